@@ -136,7 +136,14 @@ public final class BackupReplica {
             scanned -> {
               Set<KeyEntry> known = new HashSet<>(request.knownEntries());
               List<KeyEntry> unknown =
-                  scanned.entries().stream().filter(entry -> !known.contains(entry)).toList();
+                  scanned.entries().stream()
+                      .filter(
+                          entry ->
+                              !known.contains(
+                                  new KeyEntry(
+                                      entry.key(),
+                                      addLossPeriods(request.partitionIndex(), entry.state()))))
+                      .toList();
               var page = new BackupPage(unknown, scanned.lastKey());
               return unknown.isEmpty()
                   ? CompletableFuture.completedFuture(new ReadResponse(page, false))

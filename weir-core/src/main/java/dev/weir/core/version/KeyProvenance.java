@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What one cluster's state of a key proves about the versions of another state, once floors have
@@ -70,8 +71,11 @@ final class KeyProvenance {
       return true;
     }
     return other.listObservations(version).stream()
+        .map(this::applyRecordedLoss)
         .anyMatch(
-            it -> isBelowOwnFloor(version, it, mayBeLost) || isBelowRecordedFloor(version, it));
+            it ->
+                isBelowOwnFloor(version, it, mayBeLost)
+                    || isBelowRecordedFloor(version, it, mayBeLost));
   }
 
   /** Returns whether a cluster that held {@code version} has supplied a later backup. */
@@ -82,11 +86,12 @@ final class KeyProvenance {
   /**
    * Returns whether a cluster supplied the marker of {@code dot}, and held {@code version} later.
    */
-  boolean wasSuppliedBefore(Dot dot, Version version, KeyProvenance other) {
+  boolean wasSuppliedBefore(Dot dot, Version version, KeyProvenance other, long otherClusterId) {
     return !hasLaterImport(version, other)
-        && other.listObservations(version).stream()
-            .anyMatch(
-                it -> new SourceEntries(it.clusterId()).hasSuppliedPosition(state.vector(), dot));
+        && Stream.concat(
+                Stream.of(otherClusterId),
+                other.listObservations(version).stream().map(Observation::clusterId))
+            .anyMatch(it -> new SourceEntries(it).hasSuppliedPosition(state.vector(), dot));
   }
 
   private List<Observation> listObservations(Version heldVersion) {
@@ -105,25 +110,45 @@ final class KeyProvenance {
         : observations;
   }
 
+  private Observation applyRecordedLoss(Observation observation) {
+    FloorEntry loss =
+        new SourceEntries(observation.clusterId()).decodeFloor(state.vector(), FloorKind.LOSS);
+    return isOwnTime(observation) || observation.wallMs() >= loss.wallMs()
+        ? observation
+        : new Observation(
+            SourceEntries.deriveIdBeforeLoss(loss.clusterId(), loss.floorMs()),
+            observation.wallMs(),
+            observation.floorTimeMs());
+  }
+
+  private boolean isOwnTime(Observation observation) {
+    return observation.clusterId() == clusterId || observation.clusterId() == aliasId;
+  }
+
   private boolean isBelowOwnFloor(
       Version version, Observation observation, Predicate<Observation> mayBeLost) {
     Floors floors = state.vector().floors;
     FloorKind kind = FloorKind.of(version);
     long floorMs = kind == FloorKind.WRITER ? floors.writerMs() : floors.generatedMs();
-    boolean isOwnTime = observation.clusterId() == clusterId || observation.clusterId() == aliasId;
     return isBelowFloor(
         version,
         observation,
         new FloorEntry(clusterId, kind, floorMs, wallMs),
-        isOwnTime && !mayBeLost.test(observation));
+        isOwnTime(observation) && !mayBeLost.test(observation));
   }
 
-  private boolean isBelowRecordedFloor(Version version, Observation observation) {
+  private boolean isBelowRecordedFloor(
+      Version version, Observation observation, Predicate<Observation> mayBeLost) {
+    boolean isSuspect = isOwnTime(observation) && mayBeLost.test(observation);
     return floorEntries.stream()
         .filter(it -> it.kind() == FloorKind.of(version))
         .anyMatch(
             it ->
-                isBelowFloor(version, observation, it, it.clusterId() == observation.clusterId()));
+                isBelowFloor(
+                    version,
+                    observation,
+                    it,
+                    it.clusterId() == observation.clusterId() && !isSuspect));
   }
 
   private boolean isBelowFloor(

@@ -5,9 +5,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * The vector entry in which a backup's key with a floor carries its partition's {@link
- * LossPeriod}s. Another cluster may hold the only copy of a lost value, which that floor must not
- * remove. No store keeps the entry.
+ * The vector entry in which a backup's key carries its partition's {@link LossPeriod}s. Another
+ * cluster may hold the only copy of a lost value, which a later floor must not remove. No store
+ * keeps the entry.
  */
 public final class LossEntry {
   private static final Actor ACTOR = new Actor(true, new byte[Long.BYTES + 4]);
@@ -15,9 +15,10 @@ public final class LossEntry {
   private LossEntry() {}
 
   public static KeyState addPeriods(KeyState state, List<LossPeriod> periods) {
-    if (periods.isEmpty() || state.vector().floors.isEmpty()) {
+    if (periods.isEmpty() || state.isEmpty()) {
       return state;
     }
+    long boundMs = SourceEntries.getMaxBoundMs(state.vector());
     List<Marker> markers =
         periods.stream()
             .collect(
@@ -29,7 +30,7 @@ public final class LossEntry {
                     new Marker(
                         new Dot(ACTOR, 0, it.getKey()),
                         SourceEntries.ABOVE_ALL_FLOORS_MS + it.getValue(),
-                        state.vector().floors.boundMs()))
+                        boundMs))
             .toList();
     return new KeyState(
         state.vector().merge(VersionVector.of(WriterCoverage.of(markers))), state.versions());

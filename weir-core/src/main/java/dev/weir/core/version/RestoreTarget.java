@@ -17,6 +17,6 @@ public record RestoreTarget(long clusterId, WriteTime time, List<LossPeriod> los
     long earlierLossCount = lossPeriods.stream().filter(it -> it.untilMs() <= stampMs).count();
     return earlierLossCount == lossPeriods.size()
         ? clusterId
-        : Key.HASHER.hashLongLongToLong(clusterId, earlierLossCount);
+        : SourceEntries.deriveIdBeforeLoss(clusterId, earlierLossCount);
   }
 }

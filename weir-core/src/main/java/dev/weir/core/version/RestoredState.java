@@ -48,6 +48,9 @@ public final class RestoredState {
   private final BackupSource source;
   private final SourceEntries sourceEntries;
 
+  /** Origin dots name the cluster, on either side of a data loss. */
+  private final SourceEntries originEntries;
+
   private final KeyProvenance backupProvenance;
   private final KeyProvenance currentProvenance;
   private final SourceEntries.Import sourceImport;
@@ -91,8 +94,9 @@ public final class RestoredState {
             .reduce(source.startedAtMs() + sourceOffsetMs, Math::max);
     this.shiftMs = isSameCluster ? 0 : computeShiftMs();
     long clusterId = target.clusterId();
-    long sourceId = isSameCluster ? target.deriveSourceId(sourceStampMs) : source.clusterId();
+    long sourceId = isSameCluster ? target.deriveSourceId(sourceStampMs) : deriveForeignSourceId();
     this.isImport = sourceId != clusterId;
+    this.originEntries = new SourceEntries(source.clusterId());
     this.sourceEntries = new SourceEntries(sourceId);
     this.backupProvenance =
         new KeyProvenance(
@@ -115,7 +119,9 @@ public final class RestoredState {
                 it ->
                     !sourceFlooredBackup.hasVersion(it.dot())
                         || currentProvenance.hasReplaced(
-                            it, backupProvenance, this::mayBeLostInTarget))
+                            it,
+                            backupProvenance,
+                            observation -> mayBeLostInTarget(it, observation)))
             .map(Version::dot)
             .collect(Collectors.toSet());
     this.backup =
@@ -163,20 +169,63 @@ public final class RestoredState {
     return source.equals(BackupSource.UNKNOWN);
   }
 
-  private boolean mayBeLostInTarget(KeyProvenance.Observation observation) {
+  private long deriveForeignSourceId() {
+    long lossMs =
+        new SourceEntries(source.clusterId())
+            .decodeFloor(current.vector(), FloorKind.LOSS)
+            .floorMs();
+    return lossMs > 0 && sourceStampMs < lossMs
+        ? SourceEntries.deriveIdBeforeLoss(source.clusterId(), lossMs)
+        : source.clusterId();
+  }
+
+  /** Only this cluster's own backup has the timestamp that the version had here. */
+  private boolean mayBeLostInTarget(Version version, KeyProvenance.Observation observation) {
     long stampMs =
         isSameCluster ? sourceStampMs : observation.wallMs() + time.stampMs() - time.wallMs();
     return lossPeriods.stream()
+        .filter(it -> !isSameCluster || version.timestampMs() >= it.syncedMs())
         .anyMatch(it -> it.includesWrite(observation.floorTimeMs(), stampMs));
   }
 
   private boolean mayBeLostInSource(KeyProvenance.Observation observation) {
-    return !isSameCluster
-        && LossEntry.decodePeriods(wholeBackup).stream()
-            .anyMatch(
-                it ->
-                    it.includesWrite(
-                        observation.floorTimeMs(), observation.wallMs() + sourceOffsetMs));
+    long stampMs = Math.min(observation.wallMs(), time.wallMs()) + sourceOffsetMs;
+    return LossEntry.decodePeriods(wholeBackup).stream()
+        .anyMatch(it -> it.includesWrite(observation.floorTimeMs(), stampMs));
+  }
+
+  /**
+   * Records another cluster's data loss. What the key knows of that cluster from before it is
+   * copied to the id that its earlier backups have from now on.
+   */
+  private VersionVector encodeSourceLoss(VersionVector vector) {
+    List<LossPeriod> periods = LossEntry.decodePeriods(wholeBackup);
+    if (isSameCluster || periods.isEmpty() || vector.isEmpty()) {
+      return VersionVector.EMPTY;
+    }
+    long lossMs = periods.stream().mapToLong(LossPeriod::untilMs).max().orElseThrow();
+    long wallMs = Math.max(0, lossMs - sourceOffsetMs);
+    long boundMs =
+        Math.max(
+            SourceEntries.getMaxBoundMs(vector), SourceEntries.getMaxBoundMs(current.vector()));
+    var later = new SourceEntries(source.clusterId());
+    var earlier = new SourceEntries(SourceEntries.deriveIdBeforeLoss(source.clusterId(), lossMs));
+    FloorEntry recorded = later.decodeFloor(current.vector(), FloorKind.GENERATED);
+    long floorMs =
+        Math.max(
+            periods.stream()
+                .mapToLong(LossPeriod::fromMs)
+                .reduce(wholeBackup.vector().floors.generatedMs(), Math::min),
+            recorded.wallMs() < wallMs ? recorded.floorMs() : 0);
+    VersionVector entries =
+        later
+            .encodeFloor(FloorKind.LOSS, lossMs, wallMs, boundMs)
+            .merge(earlier.encodeFloors(new Floors(floorMs, sourceWriterFloorMs, boundMs), wallMs));
+    return sourceImport.timeMs() < wallMs
+        ? entries.merge(
+            earlier.encodeImportMarkers(
+                sourceImport.floorTimesByDigest(), sourceImport.timeMs(), boundMs))
+        : entries;
   }
 
   /** Keeps the floors of {@code state}. */
@@ -229,7 +278,7 @@ public final class RestoredState {
         && sourceImport.timeMs() > 0
         && isFirstImport(version)
         && (currentMarker.timestampMs() < sourceWriterFloorMs
-            || sourceEntries.hasOriginDot(current.vector(), currentMarker.dot()));
+            || originEntries.hasOriginDot(current.vector(), currentMarker.dot()));
   }
 
   /**
@@ -293,6 +342,8 @@ public final class RestoredState {
             && (isSameCluster || source.startedAtMs() >= sourceImport.timeMs());
     return !wholeBackup.vector().hasEntry(currentVersion)
         && (currentVersion.writtenAtMs() > source.startedAtMs()
+            || LossEntry.decodePeriods(wholeBackup).stream()
+                .anyMatch(it -> currentVersion.writtenAtMs() + sourceOffsetMs < it.untilMs())
             || !(isFromEarlierState
                 || backupProvenance.hasImported(currentVersion.dot())
                 || backupProvenance.hasLaterImport(currentVersion, currentProvenance)));
@@ -370,7 +421,7 @@ public final class RestoredState {
     if (source.isFormat1()) {
       vector = vector.merge(new Format1Deletes(source.clusterId()).encodeDeletes(wholeBackup));
     }
-    vector = vector.merge(encodePassedBound(passedMs));
+    vector = vector.merge(encodePassedBound(passedMs)).merge(encodeSourceLoss(vector));
     if (isImport && !vector.isEmpty()) {
       vector = vector.merge(createImportEntry(vector, passedMs));
     }
@@ -379,13 +430,13 @@ public final class RestoredState {
       Dot dot = version.dot();
       entries.add(VersionVector.of(copyEntry(restored, dot, dot, version.horizonMs())));
       if (isImport && dot.actor().isWriter()) {
-        Dot originDot = sourceEntries.deriveOriginDot(dot);
+        Dot originDot = originEntries.deriveOriginDot(dot);
         entries.add(VersionVector.of(copyEntry(restored, dot, originDot, 0)));
       }
     }
     for (Coverage coverage : restored.vector().coverages) {
       if (isImport && coverage instanceof WriterCoverage writer) {
-        entries.addAll(sourceEntries.encodeMarkerOrigins(writer, restored));
+        entries.addAll(originEntries.encodeMarkerOrigins(writer, restored));
       }
     }
     for (Version version : current.versions()) {
@@ -430,8 +481,8 @@ public final class RestoredState {
     for (Version version : isImport ? values : List.<Version>of()) {
       Dot dot = version.dot();
       if (dot.actor().isWriter()) {
-        Dot originDot = sourceEntries.deriveOriginDot(dot);
-        if (sourceEntries.hasOriginDot(delta.vector(), dot)) {
+        Dot originDot = originEntries.deriveOriginDot(dot);
+        if (originEntries.hasOriginDot(delta.vector(), dot)) {
           entries.add(VersionVector.of(copyEntry(delta, originDot, originDot, 0)));
         }
       }
@@ -439,15 +490,13 @@ public final class RestoredState {
         firstImports.add(Objects.requireNonNull(wholeBackup.findVersion(dot)));
       }
     }
-    if (!firstImports.isEmpty()) {
-      // A later time would claim that the source lacked the values of the other parts.
-      entries.add(
-          sourceEntries.encodeImport(
-              part.vector(),
-              firstImports,
-              backupProvenance::getFloorTimeMs,
-              sourceImport.timeMs()));
-    }
+    entries.add(
+        sourceEntries.encodePartImport(
+            part.vector(),
+            firstImports,
+            backupProvenance::getFloorTimeMs,
+            getStartTimeMs(),
+            sourceImport));
     return new KeyState(VersionVector.mergeAll(entries), part.versions());
   }
 
@@ -496,7 +545,8 @@ public final class RestoredState {
     if (versions.stream().anyMatch(this::isFirstImport)) {
       timeMs = Math.max(timeMs, sourceImport.timeMs());
     }
-    return sourceEntries.encodeImport(vector, versions, backupProvenance::getFloorTimeMs, timeMs);
+    return sourceEntries.encodeImport(
+        vector, versions, backupProvenance::getFloorTimeMs, timeMs, sourceImport);
   }
 
   /** The host that took the backup may have had a wrong clock. */
@@ -623,7 +673,7 @@ public final class RestoredState {
   private boolean isFromSource(Version currentVersion) {
     return isSameCluster
         ? currentVersion.writtenAtMs() <= source.startedAtMs()
-        : sourceEntries.hasOriginDot(current.vector(), currentVersion.dot());
+        : originEntries.hasOriginDot(current.vector(), currentVersion.dot());
   }
 
   /** Keeps the floors if they cover only what they had replaced, and records those of an import. */
@@ -684,7 +734,8 @@ public final class RestoredState {
         && isFirstImport(version)
         // Collection can keep a passed marker for its version, without the origin dot.
         && (currentMarker.boundMs() < time.horizonMs()
-            || currentProvenance.wasSuppliedBefore(dot, version, backupProvenance))
+            || currentProvenance.wasSuppliedBefore(
+                dot, version, backupProvenance, source.clusterId()))
         && (held == null || !held.isLive(version.writtenAtMs()));
   }
 

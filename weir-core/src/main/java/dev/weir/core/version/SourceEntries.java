@@ -45,7 +45,9 @@ record SourceEntries(long clusterId) {
     GENERATED,
     WRITER,
     /** A restore has taken the bounds below it for passed, by an estimate of the source's clock. */
-    PASSED_BOUND;
+    PASSED_BOUND,
+    /** The source's latest data loss. Its earlier states have {@link #deriveIdBeforeLoss}. */
+    LOSS;
 
     static FloorKind of(Version version) {
       return version.dot().actor().isWriter() ? WRITER : GENERATED;
@@ -56,8 +58,8 @@ record SourceEntries(long clusterId) {
   record FloorEntry(long clusterId, FloorKind kind, long floorMs, long wallMs) {}
 
   /**
-   * A decoded import entry. A dot's digest is the complement of its hash. Earlier builds of 0.3.0
-   * used the hash itself, without a time, for a writer's dot.
+   * A decoded import entry. A dot's digest is the complement of its hash. While its key's restore
+   * in parts is incomplete, the hash itself is a second digest, with the start time of that backup.
    *
    * @param timeMs a wall time, or 0 without an entry
    */
@@ -73,6 +75,11 @@ record SourceEntries(long clusterId) {
     long getFloorTimeMs(Dot dot, long defaultMs) {
       return floorTimesByDigest.getOrDefault(~hashDot(dot), defaultMs);
     }
+  }
+
+  /** Returns the source id of a cluster before the data loss that {@code lossNumber} identifies. */
+  static long deriveIdBeforeLoss(long clusterId, long lossNumber) {
+    return Key.HASHER.hashLongLongToLong(clusterId, lossNumber);
   }
 
   Dot deriveOriginDot(Dot dot) {
@@ -163,23 +170,67 @@ record SourceEntries(long clusterId) {
       VersionVector vector,
       List<Version> versions,
       ToLongFunction<Version> floorTimeMs,
-      long timeMs) {
-    long boundMs = vector.coverages.stream().mapToLong(Coverage::getBoundMs).max().orElseThrow();
+      long timeMs,
+      Import current) {
+    long boundMs = getMaxBoundMs(vector);
     Map<Long, Long> floorTimesByDigest =
         new TreeMap<>(versions.isEmpty() ? Map.of(0L, 0L) : Map.of());
     for (Version version : versions) {
       floorTimesByDigest.put(~hashDot(version.dot()), floorTimeMs.applyAsLong(version));
     }
+    // An incomplete restore of a later backup has stored these versions.
+    current
+        .floorTimesByDigest()
+        .forEach(
+            (digest, startedAtMs) -> {
+              Long pairedMs = current.floorTimesByDigest().get(~digest);
+              if (pairedMs != null && startedAtMs > timeMs) {
+                floorTimesByDigest.put(digest, startedAtMs);
+                floorTimesByDigest.put(~digest, pairedMs);
+              }
+            });
+    return encodeImportMarkers(floorTimesByDigest, timeMs, boundMs);
+  }
+
+  /**
+   * Adds the versions of one part to {@code current}, and keeps its time: a later one would claim
+   * that the source lacked the versions of the other parts.
+   */
+  VersionVector encodePartImport(
+      VersionVector vector,
+      List<Version> versions,
+      ToLongFunction<Version> floorTimeMs,
+      long startedAtMs,
+      Import current) {
+    Map<Long, Long> floorTimesByDigest = new TreeMap<>();
+    for (Version version : versions) {
+      floorTimesByDigest.put(~hashDot(version.dot()), floorTimeMs.applyAsLong(version));
+      floorTimesByDigest.put(hashDot(version.dot()), startedAtMs);
+    }
+    return encodeImportMarkers(floorTimesByDigest, current.timeMs(), getMaxBoundMs(vector));
+  }
+
+  static long getMaxBoundMs(VersionVector vector) {
+    return vector.coverages.stream()
+        .mapToLong(Coverage::getBoundMs)
+        .reduce(vector.floors.boundMs(), Math::max);
+  }
+
+  VersionVector encodeImportMarkers(Map<Long, Long> floorTimesByDigest, long timeMs, long boundMs) {
+    if (floorTimesByDigest.isEmpty()) {
+      return VersionVector.EMPTY;
+    }
     return VersionVector.of(
         WriterCoverage.of(
-            floorTimesByDigest.entrySet().stream()
-                .map(
-                    it ->
-                        new Marker(
-                            new Dot(deriveImportActor(), timeMs, it.getKey()),
-                            ABOVE_ALL_FLOORS_MS + it.getValue(),
-                            boundMs))
-                .toList()));
+            new TreeMap<>(floorTimesByDigest)
+                .entrySet().stream()
+                    .map(
+                        it ->
+                            new Marker(
+                                new Dot(deriveImportActor(), timeMs, it.getKey()),
+                                ABOVE_ALL_FLOORS_MS + it.getValue(),
+                                boundMs))
+                    .toList()));
   }
 
   /** Returns the import entries by cluster id. */

@@ -126,6 +126,31 @@ class RestoreModelTest {
         });
   }
 
+  /** RestoredStateTest has the known case in which a replaced value returns. */
+  @Test
+  void standbyAndPrimaryDropNoValueAcrossDataLoss() {
+    runSeeds(
+        model -> {
+          model.allowsReplacedValues = true;
+          Model.Cluster primary = model.source;
+          var clusters = List.of(primary, model.new Cluster(3, model.selectOffsetMs()));
+          primary.limits = KeyLimits.DEFAULT;
+          model.hasOneCoordinator = true;
+          for (int step = 0; step < 2 * STEP_COUNT; step++) {
+            if (step == STEP_COUNT) {
+              primary.loseData(null);
+              model.source = model.new Cluster(2, 0);
+            }
+            model.advanceCluster(clusters.get(model.random.nextInt(4) / 3));
+            if (model.random.nextInt(5) == 0) {
+              clusters
+                  .get(model.random.nextInt(2))
+                  .restoreBackups(model.selectBackup(), model.selectBackup());
+            }
+          }
+        });
+  }
+
   private static void exchangeBackups(Model model) {
     exchangeBackups(model, 2);
   }
@@ -218,6 +243,7 @@ class RestoreModelTest {
     long wallMs = 1_800_000_000_000L;
     long writeCount;
     boolean hasOneCoordinator;
+    boolean allowsReplacedValues;
     final boolean restoresParts;
 
     /** The TTL of {@link #MOVING_WRITER}, or 0 if it does not write. */
@@ -253,7 +279,7 @@ class RestoreModelTest {
                   wallMs,
                   cluster.isFormat1,
                   cluster.limits.equals(LIMITS) ? BackupSource.NO_OFFSET : cluster.offsetMs),
-              cluster.state,
+              LossEntry.addPeriods(cluster.state, cluster.lossPeriods),
               Set.copyOf(cluster.replacedDots)));
     }
 
@@ -406,12 +432,17 @@ class RestoreModelTest {
           backup.state().versions().forEach(it -> receivedVersions.put(it.dot(), it));
           replacedDots.addAll(backup.replacedDots());
         }
-        assertThat(listLiveDots(state.dropPassedVersions(getTime().horizonMs())))
-            .containsExactlyInAnyOrderElementsOf(
-                receivedVersions.values().stream()
-                    .filter(it -> it.isLive(wallMs) && !replacedDots.contains(it.dot()))
-                    .map(Version::dot)
-                    .toList());
+        List<Dot> expected =
+            receivedVersions.values().stream()
+                .filter(it -> it.isLive(wallMs) && !replacedDots.contains(it.dot()))
+                .map(Version::dot)
+                .toList();
+        List<Dot> actual = listLiveDots(state.dropPassedVersions(getTime().horizonMs()));
+        if (allowsReplacedValues) {
+          assertThat(expected).isSubsetOf(actual);
+        } else {
+          assertThat(actual).containsExactlyInAnyOrderElementsOf(expected);
+        }
       }
 
       /** Restores the key whole or one value at a time, which must leave the same values. */

@@ -512,12 +512,51 @@ class RestoredStateTest {
   }
 
   @Test
+  void floorCoversValueThatTheSurvivingCopyHadPulled() {
+    Version replaced = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    lossPeriods = List.of(new LossPeriod(LOSS.fromMs(), LOSS.untilMs(), START_MS + 1));
+
+    assertThat(
+            listLiveDots(
+                restoreBackup(
+                    PRIMARY, START_MS, createWrite(replaced), PRIMARY, createWriteWithFloors())))
+        .doesNotContain(replaced.dot());
+  }
+
+  @Test
+  void ownBackupFromAfterTheLossSparesValueThatAStandbySupplied() {
+    Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    KeyState standby = restoreBackup(PRIMARY, START_MS, createWrite(lost), BEHIND, KeyState.EMPTY);
+    lossPeriods = List.of(LOSS);
+    KeyState recovered = restoreBackup(BEHIND, START_MS, standby, PRIMARY, createWriteWithFloors());
+    KeyState later = LossEntry.addPeriods(createWriteWithFloors(), lossPeriods);
+
+    assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, later, PRIMARY, recovered)))
+        .contains(lost.dot());
+  }
+
+  @Test
+  @ExpectedToFail("BK-13: the standby's import entry names the primary by its id after the loss")
+  void deleteThatAStandbySuppliesAfterTheLossOutlastsAFloor() {
+    KeyState value = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
+    KeyState standby =
+        restoreBackup(PRIMARY, START_MS + 10, deleteValues(value), BEHIND, KeyState.EMPTY);
+    lossPeriods = List.of(LOSS);
+    KeyState state =
+        restoreBackup(BEHIND, START_MS + 20, standby, PRIMARY, KeyState.EMPTY)
+            .merge(createWriteWithFloors(NOW_MS));
+
+    assertThat(
+            listLiveDots(restoreBackup(PRIMARY, START_MS, value, new Cluster(1, HOUR_MS), state)))
+        .containsExactly(new Dot(SECOND_NODE, 0, 0));
+  }
+
+  @Test
   void standbyKeepsValueThatPrimaryHasLost() {
     assertThat(restoreBackupsAroundLoss(/* isNewestFirst= */ false)).hasSize(2);
   }
 
   @Test
-  @ExpectedToFail("BK-13: another cluster records a floor without the source's loss periods")
   void lostValueFollowsLaterBackupIntoAnotherCluster() {
     assertThat(restoreBackupsAroundLoss(/* isNewestFirst= */ true)).hasSize(2);
   }
@@ -603,8 +642,9 @@ class RestoredStateTest {
     assertThat(Format1.collectState(migrated, NOW_MS)).isEqualTo(KeyState.EMPTY);
   }
 
-  @Test
-  void interruptedRestoreOfLargeKeyRemovesNothingAndCanBeRepeated() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedRestoreOfLargeKeyRemovesNothingAndCanBeRepeated(boolean restoresEarlierBackup) {
     KeyState replaced = createWrite(createValue(WRITER, 1, START_MS, NEVER));
     KeyState first = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
     KeyState second = createWrite(createValue(FIRST_NODE, 1, START_MS, NEVER));
@@ -614,6 +654,12 @@ class RestoredStateTest {
     assertThat(listLiveDots(state))
         .containsExactly(new Dot(FIRST_NODE, 0, 0), new Dot(WRITER, 1, 0));
 
+    if (restoresEarlierBackup) {
+      BackupSource interrupted = source;
+      source = new BackupSource(source.clusterId(), START_MS, false);
+      state = restoreState(state, replaced);
+      source = interrupted;
+    }
     state = deleteValues(state.merge(createWriteWithFloors(NOW_MS)));
     time = new WriteTime(NOW_MS + 1, NOW_MS + 1, NOW_MS + 1);
     for (KeyState part : List.of(first, second, KeyState.EMPTY)) {

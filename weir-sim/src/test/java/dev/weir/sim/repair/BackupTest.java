@@ -463,6 +463,29 @@ class BackupTest {
     assertThat(target.cluster.readValues(target.first, "key")).containsExactly("after");
   }
 
+  @Test
+  void valueThatSurvivedTheLossOfTwoDisksStaysReplaced() {
+    var fixture = new RepairFixture(configureThreeNodes().setting("tombstone.grace_ms", "5000"));
+    waitForWatermark(fixture, fixture.getNowMs());
+    fixture.third.crash();
+    fixture.runSeconds(10);
+    assertThat(fixture.cluster.writeValue(fixture.first, "key", "survivor"))
+        .isEqualTo(WriteOutcome.OK);
+    List<KeyEntry> backup = readBackup(fixture, () -> {});
+    fixture.runSeconds(5);
+    fixture.second.replaceDisk(new DiskImage());
+    fixture.third.replaceDisk(new DiskImage());
+    fixture.cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    acknowledgeLosses(fixture);
+    rewriteThroughAllNodes(fixture, "before");
+    rewriteThroughAllNodes(fixture, "after");
+
+    restoreBackup(fixture, backup, () -> {});
+
+    assertThat(fixture.cluster.readValues(fixture.first, "key")).containsExactly("after");
+  }
+
   private static void acknowledgeLosses(RepairFixture fixture) {
     for (SimulatedHost host : fixture.cluster.getHosts()) {
       host.getNode().getRepair().getCatchUp().getLossRecords().acknowledgeLosses();

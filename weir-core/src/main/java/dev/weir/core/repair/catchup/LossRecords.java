@@ -50,7 +50,8 @@ public final class LossRecords {
               loss,
               new LossPeriod(
                   Math.max(period.fromMs(), minimum.fromMs()),
-                  Math.max(period.untilMs(), minimum.untilMs())),
+                  Math.max(period.untilMs(), minimum.untilMs()),
+                  Math.max(period.syncedMs(), minimum.syncedMs())),
               acknowledged);
     }
   }
@@ -203,7 +204,12 @@ public final class LossRecords {
       long completeMs =
           entry.acknowledged() ? 0 : context.partitions().getCompleteTimeMs(partitionIndex);
       index = entries.size();
-      entries.add(entry.raisePeriod(new LossPeriod(completeMs, 0)));
+      entries.add(
+          entry.raisePeriod(
+              new LossPeriod(
+                  completeMs,
+                  0,
+                  completeMs == 0 ? 0 : context.partitions().getSyncedTimeMs(partitionIndex))));
     }
     entries.set(index, closePeriod(entries.get(index).mergeEntry(entry)));
     if (!entries.equals(entriesByPartition.put(partitionIndex, List.copyOf(entries)))) {

@@ -1,5 +1,6 @@
 package dev.weir.core.repair.exchange;
 
+import dev.weir.core.context.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Correction;
@@ -251,12 +252,26 @@ public final class Exchange {
     Long requestNanos = roundStartNanos.get(peer);
     if (requestNanos != null) {
       tracker.lag.recordRound(requestNanos, tracker.getUnresolvedBucketsMs());
+      recordSyncedTime(summary, tracker.lag.getLagMs(loop.getNanos()));
     }
     List<BucketDigest> buckets = tracker.getConfirmedBuckets();
     if (!buckets.isEmpty()) {
       int partitionIndex = summary.position().partitionIndex();
       startPull(
           tracker, () -> pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
+    }
+  }
+
+  /** A peer that has lost its copy has no complete time, or is behind. */
+  private void recordSyncedTime(Summary summary, long lagMs) {
+    int partitionIndex = summary.position().partitionIndex();
+    if (catchUp.isCaughtUp(partitionIndex) && !summary.isBehind() && summary.completeTimeMs() > 0) {
+      // FLOOR_LAG_MS exceeds the time from a write's stamp to its acknowledgement.
+      context
+          .partitions()
+          .raiseSyncedTime(
+              partitionIndex,
+              context.node().stamps().getMillis() - StampClock.FLOOR_LAG_MS - lagMs);
     }
   }
 

@@ -54,6 +54,7 @@ public final class PartitionStates {
   private final Map<Integer, Long> backfillRequests = new TreeMap<>();
 
   private long backfillRequestCount;
+  private final Map<Integer, Long> syncedTimesMs = new HashMap<>();
 
   private long holdMs;
   private CompletableFuture<Void> holdWrite = CompletableFuture.completedFuture(null);
@@ -122,6 +123,18 @@ public final class PartitionStates {
   /** Returns whether this process has ever reset the partition. */
   public boolean mayHaveDroppedKeys(int partitionIndex) {
     return resetPartitions.get(partitionIndex);
+  }
+
+  /**
+   * Returns a timestamp below which this process has pulled every write that one other replica
+   * acknowledged, or 0. If both others lose their copies, no such write is lost.
+   */
+  public long getSyncedTimeMs(int partitionIndex) {
+    return syncedTimesMs.getOrDefault(partitionIndex, 0L);
+  }
+
+  public void raiseSyncedTime(int partitionIndex, long timeMs) {
+    syncedTimesMs.put(partitionIndex, Math.max(timeMs, getSyncedTimeMs(partitionIndex)));
   }
 
   public long getCompleteTimeMs(int partitionIndex) {
@@ -229,6 +242,7 @@ public final class PartitionStates {
     clearTimes(partitionIndex);
     resetPartitions.set(partitionIndex);
     matchedPeers.remove(partitionIndex);
+    syncedTimesMs.remove(partitionIndex);
     backfillRequests.remove(partitionIndex);
     generations.remove(partitionIndex);
     treeIdentities.remove(partitionIndex);
