@@ -22,3 +22,6 @@ The first draft of the first test passed without the fix, because the value had 
 `clock_stops_change_expiry.py overlapping-suspensions` showed 100 of 100 expired values on 0.2.0 and on 12e41727, and passes.
 
 **Cost.** After a suspension or a forward step, messages between two unconfirmed nodes can need a retry for one sampling interval of 100 ms. A write with a TTL can need one more round trip for each coordinator.
+
+Seed 43003794 on 3cacb968 showed that the wait for a clock sample also dropped sequence checks, so a write with a context got `OVERLOADED`. They are no longer dropped.
+`SequenceCheckTest.stepOfAllWallClocksDropsNoCheck` failed without that.

@@ -25,3 +25,6 @@ If both remaining replicas pause, it takes 100 to 200 ms instead of about 10.
 
 **With a second replica cooled down,** a fallback still got a regular copy at once, as the independent tester of the fix (a model) showed. A write now waits up to 200 ms for its only usable replica before it goes to a fallback, which adds
 that replica's latency. `ContextTest.writeThatTheOnlyUsableReplicaRefusesReachesNoFallback` failed before that, and `refused_writes_enter_with_slow_replica.py` passes.
+
+**Overloaded replicas count as silent.** The independent history tester (a model) pipelined 1,000 writes to a full key with 1,100 markers just after a restart, and it grew from 64 to 128 siblings in 3 of 3 runs.
+That repeated in 1 of 3 runs with logging. No replica had answered after 300 ms, so the hedge went to a fallback. This is the limit above: the coordinator cannot tell them from paused replicas, and `SIBLINGS` says that the write may appear.

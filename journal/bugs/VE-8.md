@@ -31,3 +31,8 @@ pipelining gateway from 3,949 to 388 writes/s. It now waits only for usable node
 
 The independent tester of the client fixes (a model) showed the overlapping read on real processes: 2, 28 and 9 Java writes in 40 s with paused nodes (15 on 0.2.0), and 5 and 1 on a busy host without faults.
 None was read after its answer. `java_superseded_write_was_read.py` passed once on a quieter host, so it is in no case list.
+
+**An unknown outcome without a fault.** The independent client tester (a model) raced a write without a TTL against a higher sequence with one. 259 of 800 got `UNAVAILABLE`, and such a load kept `WRITES_FAILING` raised.
+One replica had stored the write, so the key keeps its permanent marker. That replica cannot tell this from a write that got `OK` first, whose marker must stay.
+A build that counted these refusals answered `SUPERSEDED`, as 0.2.0 does, but the marker remained, and it refuses a restarted sequence for ever ([VE-5](VE-5.md)). The true answer was kept.
+Avoiding both needs a round trip before any node stores a plain write. `RefusedWriteTest.writeThatRacesAHigherSequenceWithATtlIsSupersededWithoutEffect` is expected to fail, and failed on that build too.

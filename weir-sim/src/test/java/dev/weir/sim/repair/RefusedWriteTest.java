@@ -99,6 +99,24 @@ class RefusedWriteTest extends SingleKeyScenario {
 
   @Test
   void copyThatOutlastsTheHigherSequenceIsNotReportedAsSuperseded() {
+    storeExpiringSequenceOnTwoReplicas();
+
+    assertThat(putSequence(third, 50, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(fixture.getValues(third, KEY)).containsExactly("writer:50");
+  }
+
+  @Test
+  @ExpectedToFail("VE-8: the third replica stores the write before the others refuse it")
+  void writeThatRacesAHigherSequenceWithATtlIsSupersededWithoutEffect() {
+    storeExpiringSequenceOnTwoReplicas();
+
+    assertThat(putSequence(third, 50, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+    assertThat(getState(third).vector().countMarkers()).isEqualTo(1);
+  }
+
+  private void storeExpiringSequenceOnTwoReplicas() {
     fixture.runSeconds(1);
     fixture.disableExchange();
     Version higher = createWrite("writer", 100, fixture.getNowMs()).versions().get(0);
@@ -106,9 +124,6 @@ class RefusedWriteTest extends SingleKeyScenario {
         Version.ofValue(
             higher.dot(), higher.writtenAtMs(), higher.writtenAtMs() + 1_000, new byte[1]);
     fixture.storeState(KEY, KeyState.ofWrite(expiring, VersionVector.EMPTY), first, second);
-
-    assertThat(putSequence(third, 50, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-    assertThat(fixture.getValues(third, KEY)).containsExactly("writer:50");
   }
 
   @Test

@@ -21,6 +21,19 @@ class SequenceCheckTest extends SingleKeyScenario {
     super(5);
   }
 
+  /** Each node then drops the messages that could carry a version with a lagging stamp. */
+  @Test
+  void stepOfAllWallClocksDropsNoCheck() {
+    rebootAllHostsExceptOneFallback();
+    writeKey(first, "other", 1, "other:1", null, 600).getResult();
+    byte[] context = readContext(first);
+    dropMessages(GET_TIME_MESSAGE_ID);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(30_000));
+
+    assertThat(writeKey(first, "writer", 1, "writer:1", context, 0).getResult())
+        .isEqualTo(WriteOutcome.OK);
+  }
+
   @Test
   void checkAsksReplicasThatAreStillMarkedUnreachable() {
     byte[] context = readContextBeforeDelete();
