@@ -12,6 +12,6 @@ With the default settings, a 7-minute outage showed the same.
 **Fix.** After a page that was cut short, the next one omits the keys that the same period lists earlier. Those rows do not change, and earlier pages have returned their keys.
 The tester suggested returning a key only for its latest period. That was rejected by reasoning: a version that arrives or is replaced during the scan would make it miss the key. The same holds for the earliest period.
 
-**Tests.** `MetadataLimitTest.scanByTimeDoesNotRepeatKeysForEachCheckpoint` failed before the fix. `wide_keys_delay_catch_up.py` converged in 6 s, with 7,341 states listed.
+**Tests.** `MetadataLimitTest.scanByTimeDoesNotRepeatKeysForEachCheckpoint` failed before the fix. `wide_keys_delay_catch_up.py` converged in 6 s, with 7,341 states listed, and in 37 s with `--default-settings`.
 
 **Cost.** A page after a cut reads the earlier rows of its period again. A key is still listed once for each period of 16 s in which it has a version.
