@@ -1,6 +1,6 @@
 # VE-9: A restarted sequence made a key's quorum reads fail while any member was down
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the promise check, with no fault. The independent history tester (a model) showed it with one node down: 6 and 8 of 200 keys.
 
@@ -51,6 +51,7 @@ With the oracle's rules unchanged, 2,000 seeds passed that combined restarted wr
 
 **Cost.** The successors of an unchecked restart get `HINTED` instead of `OK` until the old period ends, and so for as long as a member is down. Quorum reads now show those values, where 0.2.0 failed.
 If a node that is cut off stores a successor with an older horizon, it replaces them and is itself replaced by the old sequence. The key is then empty until the next write, as in 0.2.0, but a read may have shown them.
+`OldWriteTest.hintedRestartThatAQuorumReadReturnedStays` is the expected failure for that.
 During a rolling upgrade, nodes of 0.2.0 still count such a copy and fail such a read.
 
 An owner that is being filled makes two lookups on its peers for each write with a writer, through a new request of peer protocol 5. That load was not measured.

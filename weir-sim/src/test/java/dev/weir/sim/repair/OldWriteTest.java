@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
 class OldWriteTest extends SingleKeyScenario {
@@ -189,8 +190,7 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   /** The first attempt of sequence 2 has a horizon that the delete covers, and ends its retry. */
-  @Test
-  void restartGetsNoOkWhileAnEarlierAttemptCanStillReplaceIt() {
+  private WriteOutcome retryRestartBesideItsEarlierAttempt() {
     SimulatedHost holder = fallbacks.get(0);
     fixture.runSeconds(1);
     cluster.isolateHost(holder);
@@ -198,8 +198,24 @@ class OldWriteTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     waitUntilHorizonPassesHighSequence(RepairFixture.HINT_OFFER_MESSAGE_ID);
     storeUncheckedRestart(first, second, third);
+    return putSequence(first, 2, 0).getResult();
+  }
 
-    assertThat(putSequence(first, 2, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+  @Test
+  @ExpectedToFail("VE-9: the higher sequence still replaces the restart")
+  void hintedRestartThatAQuorumReadReturnedStays() {
+    retryRestartBesideItsEarlierAttempt();
+    var returnedValues = cluster.readValues(first, KEY);
+
+    cluster.getNetwork().heal();
+    waitUntilWatermarkPassesNow();
+
+    assertThat(cluster.readValues(first, KEY)).isEqualTo(returnedValues);
+  }
+
+  @Test
+  void restartGetsNoOkWhileAnEarlierAttemptCanStillReplaceIt() {
+    assertThat(retryRestartBesideItsEarlierAttempt()).isEqualTo(WriteOutcome.HINTED);
 
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
