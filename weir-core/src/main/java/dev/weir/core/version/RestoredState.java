@@ -55,7 +55,7 @@ public final class RestoredState {
   private final KeyProvenance currentProvenance;
   private final SourceEntries.Import sourceImport;
 
-  /** What the source has recorded of this cluster's backups. */
+  /** What the source has recorded of this cluster's backups, unless a data loss followed. */
   private final SourceEntries.Import ownImport;
 
   private final boolean isSameCluster;
@@ -107,7 +107,12 @@ public final class RestoredState {
     this.currentProvenance =
         new KeyProvenance(current, clusterId, isSameCluster ? sourceId : clusterId, Long.MAX_VALUE);
     this.sourceImport = currentProvenance.getImport(sourceId);
-    this.ownImport = backupProvenance.getImport(clusterId);
+    SourceEntries.Import recorded = backupProvenance.getImport(clusterId);
+    long recordedAtMs = recorded.timeMs() + time.stampMs() - time.wallMs();
+    this.ownImport =
+        lossPeriods.stream().anyMatch(it -> recordedAtMs < it.untilMs())
+            ? SourceEntries.Import.NONE
+            : recorded;
     this.sourceWriterFloorMs =
         Math.max(
             backup.vector().floors.writerMs(),

@@ -552,6 +552,25 @@ class RestoredStateTest {
   }
 
   @Test
+  void lostRestartReturnsFromStandbyAfterItsEarlierBackup() {
+    KeyState ended = createWrite(createValue(WRITER, 3, START_MS, START_MS + 1));
+    Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
+    KeyState earlier = restoreBackup(PRIMARY, START_MS, ended, BEHIND, KeyState.EMPTY);
+    KeyState later =
+        restoreBackup(PRIMARY, START_MS + HOUR_MS, createWrite(restarted), BEHIND, earlier);
+    lossPeriods = List.of(new LossPeriod(0, NOW_MS));
+
+    KeyState state = restoreBackup(BEHIND, NOW_MS - 1, earlier, PRIMARY, KeyState.EMPTY);
+
+    assertThat(listLiveDots(restoreBackup(BEHIND, NOW_MS, later, PRIMARY, state)))
+        .containsExactly(restarted.dot());
+    KeyState afterLoss = LossEntry.addPeriods(state, lossPeriods);
+    lossPeriods = List.of();
+    assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, afterLoss, BEHIND, later)))
+        .containsExactly(restarted.dot());
+  }
+
+  @Test
   void standbyKeepsValueThatPrimaryHasLost() {
     assertThat(restoreBackupsAroundLoss(/* isNewestFirst= */ false)).hasSize(2);
   }
