@@ -11,6 +11,7 @@ Status: partly fixed
 **Fix.** A node without a usable peer lists itself last in `CLUSTER SLOTTABLE`. If its peers are really down, the Java client sees that by itself. A write that gets `UNAVAILABLE` starts a refresh.
 A node that is isolated or being removed also sends a `RoutingNotice`, after which the client treats it as silent for writes without a writer ([CL-28](CL-28.md)).
 The table alone was not enough. The tester's bursts lost 990 of 10,000 such writes, because the client chose the isolated node whenever the other replicas were busy.
+At first only a timer sent the notice, and the independent tester of the fix (a model) saw 12 of 15 new clients fail writes right after `build()`. It now follows the handshake at once.
 
 `CLUSTER SLOTS`, `NODES` and `SHARDS` of an isolated node still name it the primary of its ranges. Listing its peers there too was built and run. With two of three nodes killed, redis-py's cluster client then failed a `STALE` read
 with `Connection refused`, which the unchanged node answers. That change was dropped.

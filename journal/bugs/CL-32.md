@@ -14,3 +14,9 @@ Status: fixed
 `UnavailableKeyTest.readsWithoutAQuorumSpendNoTimeOfAWriteBehindABarrier` and `HttpConnectionTest.failedReadSpendsNoTimeOfThePipelinedWriteBehindIt` fail without it.
 
 **Cost.** Reads that run one at a time each have their own timeout again: 60 over HTTP took 2.4 s.
+
+## Writes with a writer and a context
+
+The next independent tester (a model) showed the same refusals over HTTP behind such writes. They need their key's read quorum, so their failures are no longer charged either.
+To keep their own pipeline within 2 s, the sequence check now fails after the hedge delay once two replicas have been silent for a second, as a read does.
+`UnavailableKeyTest.sequenceChecksWithoutAQuorumNeitherFailNorDelayAPlainWrite` and the HTTP test's second case failed without the fix. The script is `pipeline_fails_plain_writes_behind_context_writes.py`.

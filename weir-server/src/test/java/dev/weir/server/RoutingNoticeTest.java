@@ -62,6 +62,11 @@ class RoutingNoticeTest {
 
       cluster.isolateHost(cluster.getHost(0));
       assertThat(client.readReply()).isEqualTo(List.of(RoutingNotice.INDEX, 1L));
+      try (var newClient = new RespTestClient(port.openSocket())) {
+        newClient.call("CLIENT", "SETINFO", RoutingNotice.CLIENT_FIELD, "1");
+        newClient.appendCommand("KV.UNORDERED").call("PING");
+        assertThat(newClient.readReply()).isEqualTo(List.of(RoutingNotice.INDEX, 1L));
+      }
       cluster.getNetwork().heal();
       assertThat(client.readReply()).isEqualTo(List.of(RoutingNotice.INDEX, 0L));
     }

@@ -3,9 +3,11 @@ package dev.weir.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.resp.SimulatedClientPort;
 import dev.weir.sim.SimulatedCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -61,8 +63,9 @@ class UnavailableKeyTest {
   private RespTestClient client;
   private List<?> frozenNames;
   private String healthyKey;
+  private String unavailableContext;
 
-  private void freezeTwoReplicas(SimulatedCluster.Builder builder) throws IOException {
+  private SimulatedCluster freezeTwoReplicas(SimulatedCluster.Builder builder) throws IOException {
     SimulatedCluster cluster = builder.nodeCount(5).build();
     port = new SimulatedClientPort(cluster);
     client = new RespTestClient(port.openSocket());
@@ -78,7 +81,9 @@ class UnavailableKeyTest {
             .filter(key -> !replicas.get(key).containsAll(frozenNames))
             .findFirst()
             .orElseThrow();
+    unavailableContext = (String) client.callForList("KV.GET", "key0").get(0);
     frozenNames.forEach(name -> cluster.getHost(new NodeId(name.toString())).getLoop().pause());
+    return cluster;
   }
 
   @AfterEach
@@ -99,6 +104,32 @@ class UnavailableKeyTest {
       client.readReply();
     }
     assertThat(client.readReply()).isEqualTo("+OK");
+  }
+
+  @Test
+  void sequenceChecksWithoutAQuorumNeitherFailNorDelayAPlainWrite() throws IOException {
+    SimulatedCluster cluster =
+        freezeTwoReplicas(SimulatedCluster.builder().setting("request.timeout_ms", "600"));
+    EventLoop loop = cluster.getHost(0).getLoop();
+    long startNanos = loop.getNanos();
+    client
+        .appendRaw(
+            ("KV.PUT key0 v WRITER w SEQ 2 CONTEXT "
+                    + unavailableContext
+                    + "\r\nHELLO 2\r\nKV.PUT "
+                    + healthyKey
+                    + " v\r\n")
+                .repeat(12))
+        .flush();
+
+    for (int index = 0; index < 12; index++) {
+      assertThat(client.readReply()).asString().startsWith("-OVERLOADED");
+      client.readReply();
+      assertThat(client.readReply()).isEqualTo("+OK");
+    }
+    assertThat(Duration.ofNanos(loop.getNanos() - startNanos))
+        .as("simulated time")
+        .isLessThan(SimulatedCluster.REQUEST_TIMEOUT);
   }
 
   @Test

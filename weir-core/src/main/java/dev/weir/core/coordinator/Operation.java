@@ -220,4 +220,13 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
     }
     return false;
   }
+
+  /** A replica whose peers are silent neither catches up nor renews its lease. */
+  final boolean isQuorumReachable(long nowNanos) {
+    return placement.isQuorum(
+        placement.listQuorumMembers().stream()
+            .filter(owner -> !dispatcher.health.getPeer(owner).isSilent(nowNanos))
+            .mapToInt(placement::getOwnerBit)
+            .sum());
+  }
 }

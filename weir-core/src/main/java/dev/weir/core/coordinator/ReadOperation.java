@@ -323,15 +323,6 @@ final class ReadOperation extends Operation<ReadResult> {
     }
   }
 
-  /** A replica whose peers are silent neither catches up nor renews its lease. */
-  private boolean isQuorumReachable(long nowNanos) {
-    return placement.isQuorum(
-        placement.listQuorumMembers().stream()
-            .filter(owner -> !dispatcher.health.getPeer(owner).isSilent(nowNanos))
-            .mapToInt(placement::getOwnerBit)
-            .sum());
-  }
-
   /** Only a read that has enough replies reserves, so that one without a quorum delays no other. */
   private void waitForBudget(long nowNanos) {
     releaseReservation();

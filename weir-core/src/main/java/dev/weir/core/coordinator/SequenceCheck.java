@@ -73,6 +73,9 @@ final class SequenceCheck {
   CompletableFuture<Void> runRounds() {
     Cancellable timer =
         context.loop().schedule(operation.getTimeoutNanos() / 2, this::failWithTimeout);
+    if (!operation.isQuorumReachable(context.loop().getNanos())) {
+      context.loop().schedule(dispatcher.getHedgeDelayNanos(), this::failIfQuorumIsUnreachable);
+    }
     startRound();
     return completion.thenRun(timer::cancel);
   }
@@ -195,6 +198,13 @@ final class SequenceCheck {
 
   private long getElapsedNanos() {
     return context.loop().getNanos() - operation.startNanos;
+  }
+
+  /** As for a read, silent replicas are asked but not awaited, which would delay a pipeline. */
+  private void failIfQuorumIsUnreachable() {
+    if (!completion.isDone() && !operation.isQuorumReachable(context.loop().getNanos())) {
+      failWithTimeout();
+    }
   }
 
   private void failWithTimeout() {

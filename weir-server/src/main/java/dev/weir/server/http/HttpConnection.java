@@ -81,7 +81,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private long headBytes;
   private long spentTimeoutNanos;
   private long startedNanos;
-  private boolean isWrite;
+
+  /** It is a write that any two nodes can store, so its failure predicts that of other writes. */
+  private boolean usesSloppyQuorum;
+
   private boolean isKeepAlive;
   private boolean isRouteRunning;
 
@@ -174,11 +177,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean hasLargeHead = request.uri().length() > ConnectionSlots.MAX_SMALL_HEAD_BYTES;
     isKeepAlive = HttpUtil.isKeepAlive(request) && !hasLargeHead;
     long bodyBytes = HttpUtil.getContentLength(request, 0L);
-    isWrite = request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
+    usesSloppyQuorum = false;
     spentTimeoutNanos = deadline.startRequest(gate.getReceivedNanos(), System.nanoTime());
     refusal = null;
     try {
       match = resources.router().findRoute(request.method().name(), getOriginForm(request));
+      usesSloppyQuorum =
+          (request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE))
+              && !(match.parameters().containsKey("writer")
+                  && match.parameters().containsKey("context"));
       resources.guard().checkAccess(match.access(), request, context.channel().remoteAddress());
       if (!resources.slots().tryClassify(context.channel(), match.access())) {
         isKeepAlive = false;
@@ -301,8 +308,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void sendReply(ChannelHandlerContext context, HttpReply reply) {
     isRouteRunning = false;
-    // Any two nodes can store a write, but a read's failure says nothing about other keys.
-    if (isWrite
+    if (usesSloppyQuorum
         && (reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
             || reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())) {
       deadline.recordFailure(startedNanos, System.nanoTime());

@@ -9,7 +9,9 @@ final class Call {
 
   final DeadlinePolicy.Receipt receipt;
   int requestBytes;
-  boolean isWrite;
+
+  /** It is a write that any two nodes can store, so its failure predicts that of other writes. */
+  boolean usesSloppyQuorum;
 
   /** The size of the read results that {@link #reply} refers to. */
   long reservedBytes;

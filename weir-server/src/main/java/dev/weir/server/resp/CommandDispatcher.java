@@ -79,6 +79,10 @@ record CommandDispatcher(
     if (reply != null) {
       session.replies.finishCall(call, reply);
     }
+    if (command == Command.KV_UNORDERED && session.acceptsRoutingNotices) {
+      // The client sends requests as soon as it has this reply, before the next tick.
+      session.updateRoutingNotice(cluster.isUnsuitable());
+    }
   }
 
   static int estimateRequestBytes(@Nullable Command command, byte[][] arguments) {

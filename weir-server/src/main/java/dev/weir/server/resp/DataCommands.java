@@ -192,7 +192,7 @@ final class DataCommands {
       this.session = session;
       this.call = call;
       this.request = request;
-      call.isWrite = true;
+      call.usesSloppyQuorum = request.writer() == null || request.context() == null;
     }
 
     @Override

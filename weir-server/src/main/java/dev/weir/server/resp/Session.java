@@ -136,8 +136,7 @@ final class Session {
     }
     if (!head.isStalled && deadlines.isStalled(head.startedNanos, progress, nowNanos)) {
       head.isStalled = true;
-      // Any two nodes can store a write, but a read's failure says nothing about other keys.
-      if (head.isWrite) {
+      if (head.usesSloppyQuorum) {
         lastStall =
             new DeadlinePolicy.Stall(getDeadlineStartNanos(head), head.startedNanos, nowNanos);
       }

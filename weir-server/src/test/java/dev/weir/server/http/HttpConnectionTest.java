@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpConnectionTest {
   /** Counts the decoded requests, and completes no write, like a client that does not read. */
@@ -74,8 +76,10 @@ class HttpConnectionTest {
   }
 
   /** The delay is a lower bound of the failure's duration, so a slow host changes no result. */
-  @Test
-  void failedReadSpendsNoTimeOfThePipelinedWriteBehindIt() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(strings = {"GET /key", "DELETE /key?writer=w&seq=1&context=c"})
+  void failedReadSpendsNoTimeOfThePipelinedWriteBehindIt(String request)
+      throws InterruptedException {
     SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(1).buildUninitialized();
     List<HttpCall> calls = new ArrayList<>();
     Route route =
@@ -100,7 +104,7 @@ class HttpConnectionTest {
             Duration.ofSeconds(1).toNanos()));
 
     channel.writeInbound(
-        Unpooled.copiedBuffer("GET /key HTTP/1.1\r\n\r\nDELETE /key HTTP/1.1\r\n\r\n", US_ASCII));
+        Unpooled.copiedBuffer(request + " HTTP/1.1\r\n\r\nDELETE /key HTTP/1.1\r\n\r\n", US_ASCII));
     Thread.sleep(250);
     cluster.runUntil(
         () -> {
