@@ -13,3 +13,9 @@ Status: fixed
 **Tests.** `PipelineDeadlineTest.requestSentAfterAFailedPipelineHasAWholeTimeout` and `http_retry_fails_after_recovery.py` failed before the fix. The neighbouring test now passes its pipelined requests' true arrival time; its expected values are unchanged.
 
 **Cost.** A connection can buffer 8 KiB more.
+
+## Pipelines of more than 8 KiB
+
+The next independent tester (a model) saw up to 736 writes of such a pipeline refused, 0.2 to 0.6 s after the quorum had returned. Its input kept an old arrival time, and no request was attempted any more.
+A read that drains the socket now advances that time. A failing pipeline also gets an attempt of 50 ms after each 100 ms without one, and a stored write ends the charge.
+`PipelineDeadlineTest.endlessPipelineGetsAttemptsUntilOneSucceeds` guards the attempts. The script is `http_pipeline_after_recovery.py`.

@@ -70,7 +70,7 @@ final class DiscardServer implements AutoCloseable {
     ByteBuf input = Unpooled.directBuffer(BUFFER_BYTES);
     ByteBuf output = Unpooled.directBuffer(BUFFER_BYTES);
     // The replies of the handshake, up to KV.UNORDERED, have no header.
-    long commandIndex = -3;
+    long commandIndex = -4;
     try (connection) {
       connection.socket().setTcpNoDelay(true);
       while (input.clear().writeBytes(connection, BUFFER_BYTES) >= 0) {

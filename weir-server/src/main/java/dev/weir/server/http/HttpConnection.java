@@ -312,6 +312,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         && (reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
             || reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())) {
       deadline.recordFailure(startedNanos, System.nanoTime());
+    } else if (usesSloppyQuorum && reply.status() == HttpResponseStatus.OK.code()) {
+      deadline.recordSuccess();
     }
     byte[] bytes = reply.body().get();
     var response =

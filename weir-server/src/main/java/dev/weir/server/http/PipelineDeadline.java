@@ -8,6 +8,8 @@ final class PipelineDeadline {
   private final long timeoutNanos;
   private long failedNanos;
   private long lastSlowFailureNanos;
+  private long lastAttemptEndNanos;
+  private long spentNanos;
 
   PipelineDeadline(long timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
@@ -24,12 +26,24 @@ final class PipelineDeadline {
     }
     failedNanos = Math.min(failedNanos, nowNanos - receivedNanos);
     // After one whole timeout, this leaves time for the keys that have a quorum.
-    return Math.max(0, failedNanos - timeoutNanos / 15);
+    spentNanos = Math.max(0, failedNanos - timeoutNanos / 15);
+    // Only an attempt can show that the quorum has returned.
+    if (nowNanos - lastAttemptEndNanos >= timeoutNanos / 15) {
+      spentNanos = Math.min(spentNanos, timeoutNanos - timeoutNanos / 30);
+    }
+    return spentNanos;
+  }
+
+  void recordSuccess() {
+    failedNanos = 0;
   }
 
   /** Call before the reply is sent. */
   void recordFailure(long startedNanos, long nowNanos) {
     failedNanos += nowNanos - startedNanos;
+    if (spentNanos < timeoutNanos) {
+      lastAttemptEndNanos = nowNanos;
+    }
     if (nowNanos - startedNanos > timeoutNanos / 5) {
       lastSlowFailureNanos = nowNanos;
     }

@@ -22,7 +22,7 @@ class PipelineDeadlineTest {
   @Test
   void pipelinedRequestsShareTheRemainderUntilTheWaitIsForgotten() {
     assertThat(deadline.startRequest(0, 1_500)).isEqualTo(1_400);
-    assertThat(deadline.startRequest(0, 1_510)).as("after a success").isEqualTo(1_400);
+    assertThat(deadline.startRequest(0, 1_510)).as("after a successful read").isEqualTo(1_400);
     deadline.recordFailure(1_510, 1_610);
 
     assertThat(deadline.startRequest(0, 1_611)).isEqualTo(1_500);
@@ -34,5 +34,18 @@ class PipelineDeadlineTest {
     deadline.startRequest(0, 1_500);
     deadline.recordFailure(1_500, 1_600);
     assertThat(deadline.startRequest(1_601, 1_601)).isZero();
+  }
+
+  @Test
+  void endlessPipelineGetsAttemptsUntilOneSucceeds() {
+    deadline.startRequest(0, 1_500);
+    deadline.recordFailure(1_500, 1_600);
+    assertThat(deadline.startRequest(0, 1_690)).isEqualTo(1_500);
+    deadline.recordFailure(1_690, 1_691);
+
+    assertThat(deadline.startRequest(0, 1_700)).isEqualTo(1_450);
+    deadline.recordSuccess();
+
+    assertThat(deadline.startRequest(0, 1_705)).isZero();
   }
 }
