@@ -118,7 +118,8 @@ final class Discovery {
 
   private boolean isUnjoined() {
     ClusterView view = views.getView();
-    return view == null || JoinStatus.of(view, context.self()) == JoinStatus.ADDRESS_CONFLICT;
+    return view == null
+        || (view.hasAddressConflict(context.self()) && isJoinable(view, context.self()));
   }
 
   boolean hasAnnounced(NodeDescriptor node) {

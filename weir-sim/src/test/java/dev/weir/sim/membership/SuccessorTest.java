@@ -68,6 +68,27 @@ class SuccessorTest {
   }
 
   @Test
+  void bannedVoterAtAnotherAddressLetsARebootedVoterRecover() {
+    SimulatedHost lost = cluster.getHost(2);
+    NodeId replacement = cluster.addHost().getId();
+    lost.cutPower();
+    cluster.runFor(DISCOVERY_TIME);
+    driver.runOperation(it -> it.replaceNode(lost.getId(), replacement, true, false));
+    cluster.getHost(0).cutPower();
+    lost.start();
+    cluster.runFor(DISCOVERY_TIME);
+    assertThat(lost.getView().isBanned(lost.getId())).isTrue();
+    lost.crash();
+    cluster.startClone(lost, lost.getDisk().getImage().copy());
+    cluster.getHost(0).start();
+    cluster.runFor(DISCOVERY_TIME);
+
+    driver.runOperation(it -> it.replaceNode(lost.getId(), null, true, false));
+
+    driver.waitUntilDeleted(lost);
+  }
+
+  @Test
   void repeatedReplacementChangesNothingAlthoughAnotherNodeIsUnjoined() {
     NodeId replaced = startSuccessor(cluster.getHost(2)).getId();
     cluster.addHost();
