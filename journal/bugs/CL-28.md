@@ -27,4 +27,5 @@ for the 15 s in which their topology can still list it. They then move their ide
 
 **Tests.** `RoutingNoticeTest` and `ClientFaultTest.movesOnlyIdempotentWritesThatALeavingNodeRefuses` failed without the fix. `node_removal_fails_java_writes.py` still fails 0 of 6,600 writes.
 
-**Cost.** A write without a writer is refused, and not stored, if it reaches a node that is shutting down, as on 0.2.0. The same holds if a removal overtakes its notice, which takes up to 100 ms.
+**Cost.** A write without a writer is refused, and not stored, if it reaches a node that is shutting down, as on 0.2.0.
+The independent tester of the fix (a model) counted 4 to 7 per `SIGTERM`, against 11 to 16 on 0.2.0. The same refusal follows if a removal overtakes its notice, which takes up to 100 ms, or if the node runs 0.2.0.

@@ -6,6 +6,7 @@ import dev.weir.core.net.NodeId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CoolDownGossipTest {
   private final SimulatedCluster cluster =
@@ -47,5 +48,19 @@ class CoolDownGossipTest {
     }
 
     assertOnlyTheFailedNodeIsAvoided();
+  }
+
+  @Test
+  @ExpectedToFail("CL-37: a removed node learns of no cool-down")
+  void removedNodeAvoidsADeadMember() {
+    SimulatedHost removed = cluster.getHost(17);
+    cluster.callNode(
+        cluster.getHost(0), node -> node.getOperations().removeNode(removed.getId(), false, false));
+    cluster.runUntil(() -> removed.getView().isBanned(removed.getId()), Duration.ofMinutes(2));
+    cluster.runFor(Duration.ofSeconds(35));
+    failed.crash();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(listAvoidedNodes(removed)).contains(failed.getId());
   }
 }
