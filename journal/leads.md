@@ -6,10 +6,9 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 - Three new nodes with 16,384 partitions were still catching up after 150 s on a busy host, as were those of 0.2.0. Both progressed steadily, and answered `HINTED` meanwhile.
 - On overloaded cores, 120 of 2,000 pipelined reads once failed just after `status --wait` had passed for a rolled-back node.
-- After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals.
+- After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals, and 200 simulated ones collected every key within 24 s.
 - 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
 - At a load average of 110, `password_rotation_fails_writes.py` failed 21 of 1,600 writes, shed or timed out, and `java_example_keys_depend_on_locale.py` was inconclusive after a failed range read.
-- After all nodes of a full cluster rebooted during a transfer, most quorum reads failed for up to 25 s.
 - A restore into a mixed cluster once kept a replaced value, and a delete in a backup of 0.1.0 spared the target's earlier sequence before [BK-23](bugs/BK-23.md).
 - Two nodes that are cut off together also list themselves first, and redis-py's reads kept failing ([CL-10](bugs/CL-10.md)). They send the Java client no notice, since each has a usable peer.
 
@@ -17,7 +16,4 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 - The parts of a key with over 2 MiB of values carry no import entry, so a failback may revive one that the primary has since replaced under a floor ([BK-13](bugs/BK-13.md)).
 - A restored marker that was raised above a writer floor of 0.2.0 escapes the source's later writer floor, so a deleted value may stay ([BK-7](bugs/BK-7.md)).
-- A directory that reveals a rollback after two rolled-back replicas have synced may leave `DATA_LOSS` unreported.
-- A peer that is restored from over 16 restarts before another node's disk loss may make that node report the loss again ([ME-15](bugs/ME-15.md)).
 - A nearly full node scans its whole index once per damaged segment.
-- The archive of discarded values checks its disk quota once and does not charge it ([ME-1](bugs/ME-1.md)).

@@ -14,7 +14,7 @@ Status: partly fixed
 A directory keeps the gaps between its incarnations, so it recognizes a position of another directory under any wall clock. Peers return their last 16 processes in every reply, and a discard waits until the node's peers have compared their disks with its records.
 A returning volume therefore reveals the rollback of the second disk. Under a slow clock, an incarnation has a random part, since two starts from one snapshot used to get the same one.
 
-Keys are saved in the backup format before a discard. The first version wrote until the disk was full, which the independent reviewer (a model) showed. It now checks the space of catch-up first, and deletes a partial file.
+Keys are saved in the backup format before a discard. The first version wrote until the disk was full, which the independent reviewer (a model) showed. It now checks the space of catch-up first and for each page, charges each page to it, and deletes a partial file. The three tests of that quota in `BackupFilesTest` fail without the checks.
 
 ## Why no fix is possible
 
@@ -26,11 +26,13 @@ Take two histories that end with the return of A's directory, which holds the va
 
 All directories hold the same in both. To tell them apart, expired keys would have to leave a permanent record, or each acknowledgement would have to wait for a durable record of its second disk's position.
 
+The same two histories cover the other remainders. If B's disk is known to be lost in both, the node keeps W, which is wrong in history 2. If 0.2.0 repaired that loss, it left no record, and W is discarded, which is wrong in history 1.
+
 **Tried.** Storing the loss on the third replica was rejected by reasoning, since it misses writes on fallbacks. Timestamps are not comparable with the loss's time, because the stamp clock can restart from a member that stopped earlier.
 Counting every reboot as a loss was built. History 1 then passed, as did 1,500 simulator seeds, but history 2 (`orphanIsDiscardedDespiteALaterReboot`) revived the value. It was not kept: history 2 needs one disk fault and history 1 two, and the backup makes history 1 recoverable.
 The first version counted every removal and the upgrade as a loss, and never gave a loss its time. The reviewer (a model) showed 80 of 80 deleted keys revived; 1,000 simulator seeds had not.
 
-**Tests.** `RemountedVolumeTest`: 5 of its first 7 cases failed on 0.2.0, and both cases of `orphanIsDiscardedDespiteAnEarlierLossOrALaterDeparture` failed on the first version. One expected failure shows the unobserved rollback. `remounted_volumes_discard_writes.py` passes, also with `--rolling`.
+**Tests.** `RemountedVolumeTest`: 5 of its first 7 cases failed on 0.2.0, and both cases of `orphanIsDiscardedDespiteAnEarlierLossOrALaterDeparture` failed on the first version. Its three expected failures show the remainders. `remounted_volumes_discard_writes.py` passes, also with `--rolling`.
 `returningVolumeRevealsTheRollbackOfTheOtherDisk` and `rollbackUnderASlowClockIsDetected` failed without their fixes. `unobserved_rollback_discards_writes.py` lost 1,000 of 1,000 writes before and passes. With `--unrecorded` it is the expected failure, and `--restore` then recovers every write.
 
 **Cost.** An old directory with suspected orphans does not catch up on those partitions while a member is down. After a second disk loss, or in a cluster of mixed releases, it keeps unacknowledged values, so one whose delete is forgotten can return. One new blob, and new fields in the ring and in two replies. Partitions with orphans also wait while the disk has no space for their backup.

@@ -12,9 +12,15 @@ Status: partly fixed
 
 `weir status --wait` exits with 0 only when every node's lag is shorter than the time since the command started, so all earlier writes have 3 copies. That takes a few seconds more.
 
-Two parts are open. Plain status tolerates 10 s of replication lag, so it can be `HEALTHY` while a recent write has two copies. One disk may still be lost then. An exact check would make each status request wait for several exchange rounds, and was not built.
+Plain `weir status` applies the same rule for up to 5 s, and otherwise reports `COPIES_MISSING`. On five nodes at 4,000 writes/s, it took 2.1 to 2.7 s.
+
+Two parts are open. The API, the metrics and the dashboard tolerate 10 s of replication lag, so they can show no failed check while a recent write has two copies. One disk may still be lost then. They cannot wait as the command does, since the dashboard takes a status that is 1 s late for a fault.
 The arguments for the safety of the metadata log's recovery were not revisited, and no failure is known.
 
-**Tests.** `CatchUpTest.coversWriteInFlightFromAProcessThatRanDuringTheReplay` failed before. `ClusterStatusTest.statusIsNotHealthyWhileARecentWriteLacksItsThirdCopy` is the expected failure. `StatusCommandsTest.lagFromBeforeTheCommandBlocksARestart` and `runbook_procedures.py missing-copies` cover `--wait`; neither was run without the change.
+**Tests.** `CatchUpTest.coversWriteInFlightFromAProcessThatRanDuringTheReplay` failed before. `ClusterStatusTest.statusIsNotHealthyWhileARecentWriteLacksItsThirdCopy` is the expected failure. `StatusCommandsTest.lagFromBeforeTheCommandBlocksARestart` and `runbook_procedures.py missing-copies` cover `--wait`. The first fails without the change, as does `statusIsHealthyOnlyOnceEarlierWritesHaveTheirCopies`.
 
-**Cost.** After a reboot, a disk loss or corruption, a node counts for quorums 3 to 5 s later. After a power loss on all nodes, quorum reads return that much later. Writes do not wait.
+**Cost.** After a reboot, a disk loss or corruption, a node counts for quorums 3 to 5 s later. After a power loss on all nodes, quorum reads return that much later. Writes do not wait. A healthy `weir status` takes up to 5 s.
+
+## Why no fix is possible
+
+This concerns a status that does not wait. A write is acknowledged with two copies, so under constant writes some lack their third at every moment. Such a status must tolerate a lag, or never be healthy.

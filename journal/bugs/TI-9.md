@@ -10,8 +10,25 @@ Status: open (tried)
 
 **Tried.** A rebooted copy counted once one replica had answered and shown no rollback. Of 300 seeds of `PARTITIONED_ROLLBACKS`, 48 then missed an acknowledged write or showed a replaced one. The running replica cannot tell a reboot from a rollback that only the absent one saw.
 
-Leaving unreachable children out of the horizon's tree was not enough to make the collection test pass. It would also need a rule for the hints of the absent member, like that of [ME-1](ME-1.md). Nothing was tried for the address change, which [ME-4](ME-4.md) restricts, or for two empty nodes.
+Leaving unreachable children out of the horizon's tree was not enough to make the collection test pass. It would also need a rule for the hints of the absent member, like that of [ME-1](ME-1.md).
 
-**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns`, `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` and `expiredKeyIsCollectedWhileAnotherMemberIsDown` are the expected failures.
+Counting a process at an unrecorded address as a copy kept the writes flowing on 3 nodes. `ClonedDiskTest.cloneIsNotOneOfTheTwoCopiesOfAWrite` then failed.
+
+A node that moves while a member that is no peer is down needs an operator, which it did not in 0.2.0. Requiring answers only from peers restored that, and `ClonedDiskTest.copyDoesNotDisplaceAWriteWhoseSecondNodeIsNoPeer` then failed.
+The rule stays, because [ME-27](ME-27.md) can lose a write, while this leaves the node's partitions with two working replicas.
+
+**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns`, `addressChangeNeedsNoOperatorWhileAMemberThatIsNoPeerIsDown`, `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` and `expiredKeyIsCollectedWhileAnotherMemberIsDown` are the expected failures.
 
 An independent tester (a model) moved a node while another was down. On 3 nodes, `node replace --accept-data-loss` timed out and all requests failed, as on 0.2.0. On 5 nodes it worked, and 38% of the keys stayed unreadable.
+
+## Why no fix is possible
+
+In each row, the running nodes have the same disks and get the same messages in both histories.
+
+| Should work | Must not work |
+|---|---|
+| A quorum read: C is down, and B has rebooted. | B and C acknowledged a write that A has not seen, and B was rolled back to just before it. The read would miss it. |
+| A write to A and to B at a new address, while the others are down | That process is a clone, and the others run behind a partition with the original. It is discarded without any check, which leaves one copy. |
+| B moves by itself while F, which is no peer, is down. | That process is a copy from just before B and F acknowledged a write behind a partition, and F is destroyed. The move gives up the last copy. |
+| A write to two empty nodes, while the others are down | The others have removed both names behind a partition. No member would ever take the write. |
+| A key is collected while F is down, and F's hint of an earlier sequence is dropped later. | No later sequence was written, and the hint's second disk was rolled back unseen. The hint is the last copy of an acknowledged write. |

@@ -97,7 +97,7 @@ class ClusterStatusTest {
   }
 
   @Test
-  @ExpectedToFail("ME-13: status tolerates 10 s of replication lag")
+  @ExpectedToFail("ME-13: the API tolerates 10 s of replication lag")
   void statusIsNotHealthyWhileARecentWriteLacksItsThirdCopy() {
     startClusterWithData();
     List<SimulatedHost> replicas = cluster.getReplicas("recent");

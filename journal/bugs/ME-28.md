@@ -1,0 +1,22 @@
+# ME-28: A moved partition forgets its data loss
+
+Status: fixed
+
+**Found by.** The independent tester of the backup fixes (a model), as a part of [BK-13](BK-13.md).
+
+**How it showed.** Three erased nodes were removed before the restore. `DATA_LOSS` vanished unacknowledged, the new replicas advanced the watermark, and the restore dropped 10 of 10 values.
+
+**Cause.** Only the nodes that found a loss recorded it, and `acknowledge-loss` deleted the record. So a later loss of those disks cleared it too, and an old directory brought an acknowledged one back.
+
+**Fix.** Invariant: a catch-up or a transfer finishes only after the node has durably merged the partition's loss records of every source. A node also sends each change to the other replicas.
+An acknowledgement marks a record, and nothing deletes one. Each has the period of the lost writes, for a restore.
+
+**Tried.** Keeping the records in the ring was rejected by reasoning: a metadata leader of 0.2.0 drops unknown fields, and the same loss can cost the metadata quorum.
+The first version compared all records with those of the replicas every second, for ever. It now sends only changes.
+
+**Tests.** Three cases of `LossRecordTest` failed before; the fourth guards against an acknowledgement that covers a later loss. `moved_partition_forgets_data_loss.py` passes.
+On real processes, a loss that 0.2.0 had found stayed reported through a rolling upgrade, an addition in the mixed cluster and the removal of both finders.
+
+**Cost.** One more round trip for each sync of a catch-up or transfer, in a new message of protocol version 5. A new blob keeps about 200 bytes for each partition that lost two copies.
+A node of 0.2.0 neither sends nor takes records, so one that leaves before its upgrade still takes its own along. Its records have no period.
+Two erased nodes of three, with 4,096 partitions on a busy host, recovered in 51 to 56 s, against 24 to 27 s on 0.2.0. The share of this change was not isolated; 30 stack samples showed mostly other work.
