@@ -17,5 +17,6 @@ Status: fixed
 ## Pipelines of more than 8 KiB
 
 The next independent tester (a model) saw up to 736 writes of such a pipeline refused, 0.2 to 0.6 s after the quorum had returned. Its input kept an old arrival time, and no request was attempted any more.
-A read that drains the socket now advances that time. A failing pipeline also gets an attempt of 50 ms after each 100 ms without one, and a stored write ends the charge.
+A failing pipeline now gets an attempt of 50 ms after each 100 ms without one, and a stored write ends the charge.
 `PipelineDeadlineTest.endlessPipelineGetsAttemptsUntilOneSucceeds` guards the attempts. The script is `http_pipeline_after_recovery.py`.
+Advancing the arrival time after a short read was tried too, and undone. The 200 HTTP writes of `ordered_pipeline_delays_errors.py` then took 3.56 s, because part of them got a new timeout.

@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """With one node killed, every node's CLUSTER SLOTS must list a live replica first, and a cluster library must write.
 
 A node tracks the health of its replication peers only, and takes every other member for healthy. A node that shares no

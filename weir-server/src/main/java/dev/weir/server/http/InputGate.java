@@ -55,9 +55,6 @@ final class InputGate extends ChannelDuplexHandler {
     }
     mayHaveUnreadInput = !bytes.isWritable();
     chunks.add(new Chunk(bytes, lastChunkNanos));
-    if (!mayHaveUnreadInput) {
-      lastChunkNanos = System.nanoTime(); // The socket is drained, so all further input is newer.
-    }
     forwardInput(context);
   }
 
