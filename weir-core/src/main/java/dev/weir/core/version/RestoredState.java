@@ -32,8 +32,8 @@ public final class RestoredState {
 
   private final KeyState wholeBackup;
 
-  /** The markers of the backup that its source may have got from a restore. */
-  private final Set<Marker> importedMarkers;
+  /** For the markers of the backup that its source may have got from a restore. */
+  private final Map<Marker, Long> originalBoundsMs;
 
   /** Without the markers that the source has dropped under a writer floor. */
   private final KeyState sourceFlooredBackup;
@@ -81,7 +81,7 @@ public final class RestoredState {
   private RestoredState(
       KeyState backup, KeyState current, BackupSource source, RestoreTarget target) {
     this.wholeBackup = backup;
-    this.importedMarkers = SourceEntries.selectImportedMarkers(backup.vector());
+    this.originalBoundsMs = SourceEntries.decodeOriginalBounds(backup.vector());
     this.current = current;
     this.source = source;
     this.time = target.time();
@@ -362,11 +362,8 @@ public final class RestoredState {
         && mayHaveRestartedBelow(marker, lower);
   }
 
-  /**
-   * A restore gives a marker an origin dot, and may have raised its bound but not its timestamp.
-   */
   private long getMinOriginalBoundMs(Marker marker) {
-    return importedMarkers.contains(marker) ? marker.timestampMs() : marker.boundMs();
+    return originalBoundsMs.getOrDefault(marker, marker.boundMs());
   }
 
   /**
@@ -376,12 +373,14 @@ public final class RestoredState {
   private boolean mayHaveRestartedBelow(Marker marker, Version lower) {
     Version version = wholeBackup.findVersion(marker.dot());
     List<Version> sameOrLaterVersions = version == null ? wholeBackup.versions() : List.of(version);
+    // The timestamp of a marker with a bound dot is not on the source's clock.
+    long sourceTimeMs =
+        originalBoundsMs.getOrDefault(marker, 0L) > marker.timestampMs()
+            ? marker.boundMs()
+            : marker.timestampMs();
     return wholeBackup.hasVersion(lower.dot())
-        || getMinOriginalBoundMs(marker)
-            < (currentProvenance.hasImported(lower.dot())
-                ? currentProvenance.getFloorTimeMs(lower)
-                : lower.horizonMs())
-        || marker.timestampMs() - sourceOffsetMs <= lower.writtenAtMs()
+        || getMinOriginalBoundMs(marker) < currentProvenance.getFloorTimeMs(lower)
+        || sourceTimeMs - sourceOffsetMs <= lower.writtenAtMs()
         || sameOrLaterVersions.stream().allMatch(it -> it.writtenAtMs() <= lower.writtenAtMs());
   }
 
@@ -442,6 +441,7 @@ public final class RestoredState {
     for (Coverage coverage : restored.vector().coverages) {
       if (isImport && coverage instanceof WriterCoverage writer) {
         entries.addAll(originEntries.encodeMarkerOrigins(writer, restored));
+        entries.addAll(encodeOriginalBounds(writer));
       }
     }
     for (Version version : current.versions()) {
@@ -537,6 +537,23 @@ public final class RestoredState {
             boundMs + 1,
             getStartTimeMs(),
             time.stampMs() + boundMs - minSourceStampMs);
+  }
+
+  private List<VersionVector> encodeOriginalBounds(WriterCoverage restored) {
+    List<VersionVector> entries = new ArrayList<>();
+    if (wholeBackup.vector().findCoverage(restored.actor()) instanceof WriterCoverage writer) {
+      for (Marker marker : writer.markers) {
+        int index = restored.findIndex(marker.dot());
+        if (index >= 0
+            && marker.boundMs() != Bounds.PERMANENT
+            && marker.timestampMs() < marker.boundMs()
+            && !originalBoundsMs.containsKey(marker)) {
+          entries.add(
+              SourceEntries.encodeOriginalBound(marker, restored.markers.get(index).boundMs()));
+        }
+      }
+    }
+    return entries;
   }
 
   /** Lists the versions that this cluster has replaced too, so that they stay replaced. */

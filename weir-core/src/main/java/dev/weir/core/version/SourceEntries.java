@@ -5,10 +5,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -23,6 +22,8 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>An <em>origin dot</em> marks a writer's version, or the position of a finite marker without
  *       one, as that cluster's.
+ *   <li>A <em>bound dot</em> has the position and timestamp of a finite marker. Its digest is the
+ *       bound that the marker had before its first restore.
  *   <li>A <em>floor entry</em> has one of that cluster's floors, and its time. No floor drops it.
  *   <li>The <em>import entry</em> has the time of the latest restored backup, and the dots that it
  *       held, with the times that floors compared there. No floor drops it.
@@ -122,17 +123,41 @@ record SourceEntries(long clusterId) {
             .anyMatch(it -> hasOriginDot(vector, it) || hasOriginDot(vector, clearDigest(it)));
   }
 
-  /** Returns the markers that share their position, as an imported one does with its origin dot. */
-  static Set<Marker> selectImportedMarkers(VersionVector vector) {
-    Set<Marker> imported = new HashSet<>();
+  /**
+   * Returns, for each marker that a restore may have prolonged, at most the bound that its write
+   * got. Such a marker shares its position with an origin dot. Without a bound dot, that is its
+   * timestamp.
+   */
+  static Map<Marker, Long> decodeOriginalBounds(VersionVector vector) {
+    Map<Marker, Long> boundsMs = new HashMap<>();
     for (Coverage coverage : vector.coverages) {
       if (coverage instanceof WriterCoverage writer && writer.markers.size() > 1) {
-        groupByPosition(writer.markers).stream()
-            .filter(it -> it.size() > 1)
-            .forEach(imported::addAll);
+        for (List<Marker> markers : groupByPosition(writer.markers)) {
+          Map<Long, Long> boundsByTimestamp =
+              markers.stream()
+                  .filter(
+                      it ->
+                          it.dot().digest() > it.timestampMs() && it.dot().digest() <= it.boundMs())
+                  .collect(
+                      Collectors.toMap(Marker::timestampMs, it -> it.dot().digest(), Math::min));
+          if (markers.size() > 1) {
+            markers.forEach(
+                it ->
+                    boundsMs.put(
+                        it, boundsByTimestamp.getOrDefault(it.timestampMs(), it.timestampMs())));
+          }
+        }
       }
     }
-    return imported;
+    return boundsMs;
+  }
+
+  /** Returns the bound dot of {@code original}, whose restored marker has {@code boundMs}. */
+  static VersionVector encodeOriginalBound(Marker original, long boundMs) {
+    Dot dot = original.dot();
+    var boundDot = new Dot(dot.actor(), dot.epoch(), dot.sequence(), original.boundMs());
+    return VersionVector.of(
+        WriterCoverage.of(new Marker(boundDot, original.timestampMs(), boundMs)));
   }
 
   /**

@@ -101,7 +101,7 @@ class RestoreModelTest {
     runSeeds(
         model -> {
           model.movingWriterTtlMs = model.random.nextBoolean() ? Version.NEVER_EXPIRES : 2 * DAY_MS;
-          exchangeBackups(model, 2);
+          exchangeBackups(model, 2 + model.random.nextInt(2));
         });
   }
 
@@ -338,12 +338,11 @@ class RestoreModelTest {
         state.versions().forEach(it -> receivedVersions.put(it.dot(), it));
         replacedDots.retainAll(survivor == null ? Set.of() : survivor.replacedDots());
         wallMs++;
+        long syncedMs = survivor == null ? 0 : survivor.source().startedAtMs() + offsetMs + 1;
+        // A member that is down stops the complete time.
+        long completeLagMs = random.nextBoolean() ? HORIZON_LAG_MS : DAY_MS;
         lossPeriods.add(
-            new LossPeriod(
-                survivor == null
-                    ? 0
-                    : survivor.source().startedAtMs() + offsetMs - HORIZON_LAG_MS + 1,
-                getTime().stampMs()));
+            new LossPeriod(Math.max(0, syncedMs - completeLagMs), getTime().stampMs(), syncedMs));
       }
 
       WriteTime getTime() {

@@ -571,6 +571,50 @@ class RestoredStateTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "BK-14: the earlier backup's marker lasts until the stamp clock reaches its bound")
+  void restartedSequenceContinuesOnStampClockThatIsBehind() {
+    KeyState ended = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1));
+    KeyState restarted = createWrite(createValue(WRITER, 1, START_MS + HOUR_MS, NEVER));
+    KeyState state = restoreBackup(PRIMARY, START_MS, ended, BEHIND, KeyState.EMPTY);
+    state = restoreBackup(PRIMARY, NOW_MS, restarted, BEHIND, state);
+    Version next = createValue(WRITER, 2, NOW_MS, NEVER);
+
+    assertThat(listLiveDots(state.merge(createWrite(BEHIND, next)))).containsExactly(next.dot());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1000", "true, 1000", "false, 3600000", "true, 3600000"})
+  void deleteInBackupOfFormat1ReplacesEarlierSequenceOfTheTarget(boolean isByContext, long ageMs) {
+    long deleteMs = NOW_MS - ageMs;
+    KeyState delete = createWrite(Version.ofTombstone(new Dot(WRITER, 3, 0), deleteMs));
+    KeyState backup =
+        isByContext
+            ? KeyState.ofWrite(
+                Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), deleteMs), delete.vector())
+            : delete;
+    source = new BackupSource(1, deleteMs, true);
+
+    assertThat(
+            listLiveDots(
+                restoreState(createWrite(createValue(WRITER, 2, START_MS, NEVER)), backup)))
+        .isEmpty();
+  }
+
+  @Test
+  void deletedSequenceOfClusterThatIsBehindPassesThroughAThirdCluster() {
+    long expiryMs = NOW_MS + 48 * HOUR_MS;
+    KeyState lower = createWrite(createValue(WRITER, 2, NOW_MS - 20, expiryMs));
+    KeyState standby =
+        deleteValues(createWrite(BEHIND, createValue(WRITER, 3, NOW_MS - 10, expiryMs)))
+            .merge(createWrite(BEHIND, Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), NOW_MS - 5)));
+    var third = new Cluster(3, 0);
+    KeyState forwarded = restoreBackup(BEHIND, NOW_MS, standby, third, KeyState.EMPTY);
+
+    assertThat(listLiveDots(restoreBackup(third, NOW_MS, forwarded, PRIMARY, lower))).isEmpty();
+  }
+
+  @Test
   void standbyKeepsValueThatPrimaryHasLost() {
     assertThat(restoreBackupsAroundLoss(/* isNewestFirst= */ false)).hasSize(2);
   }

@@ -469,8 +469,11 @@ class BackupTest {
     waitForWatermark(fixture, fixture.getNowMs());
     fixture.third.crash();
     fixture.runSeconds(10);
-    assertThat(fixture.cluster.writeValue(fixture.first, "key", "survivor"))
-        .isEqualTo(WriteOutcome.OK);
+    var request = new WriteRequest(Key.of("key"), "survivor".getBytes(UTF_8), null, 0, null, 0);
+    fixture
+        .cluster
+        .waitForResponse(fixture.cluster.submitWrite(fixture.first, request))
+        .getResult();
     List<KeyEntry> backup = readBackup(fixture, () -> {});
     fixture.runSeconds(5);
     fixture.second.replaceDisk(new DiskImage());
