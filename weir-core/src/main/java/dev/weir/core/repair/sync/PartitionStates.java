@@ -59,7 +59,7 @@ public final class PartitionStates {
   private long holdMs;
   private CompletableFuture<Void> holdWrite = CompletableFuture.completedFuture(null);
 
-  /** By partition: the peers that have not been ahead of its current generation at some time. */
+  /** By partition: the peers that were once not ahead of this generation, or caused a backfill. */
   private final Map<Integer, Set<NodeId>> matchedPeers = new HashMap<>();
 
   private final Map<Integer, Long> generations = new HashMap<>();
@@ -181,8 +181,12 @@ public final class PartitionStates {
   /** A peer that is not ahead of this copy must sync from it before it can be. */
   public void recordPeerCompleteTime(int partitionIndex, NodeId peer, long completeMs) {
     if (completeMs <= getCompleteTimeMs(partitionIndex)) {
-      matchedPeers.computeIfAbsent(partitionIndex, index -> new HashSet<>()).add(peer);
+      addMatchedPeer(partitionIndex, peer);
     }
+  }
+
+  private void addMatchedPeer(int partitionIndex, NodeId peer) {
+    matchedPeers.computeIfAbsent(partitionIndex, index -> new HashSet<>()).add(peer);
   }
 
   /**
@@ -191,6 +195,12 @@ public final class PartitionStates {
   boolean mayPredate(int partitionIndex, NodeId peer, long completeMs) {
     return completeMs > getCompleteTimeMs(partitionIndex)
         && !matchedPeers.getOrDefault(partitionIndex, Set.of()).contains(peer);
+  }
+
+  /** A backfill offers the whole copy, so it covers every later complete time of {@code peer}. */
+  void requestBackfill(int partitionIndex, NodeId peer) {
+    addMatchedPeer(partitionIndex, peer);
+    requestBackfill(partitionIndex);
   }
 
   void requestBackfill(int partitionIndex) {

@@ -136,7 +136,9 @@ final class SyncRun {
         .thenAccept(
             oldestMs -> {
               if (oldestMs < source.completeTimeMs()) {
-                context.partitions().requestBackfill(partitionIndex);
+                context
+                    .partitions()
+                    .requestBackfill(partitionIndex, session.target.source().getSourceId());
               }
             });
   }
