@@ -12,4 +12,4 @@ Status: fixed
 
 **Tests.** `VoterSpreadTest` failed before, and also checks that the ring then stays unchanged. `zone_outage_concentrates_voters.py` passes; only the tester's form of it was run without the fix.
 
-**Cost.** A returning or added node can cause a change of voters, and of the leader.
+**Cost.** A returning or added node can cause a change of voters, and of the leader. The fix made [ME-34](ME-34.md) more frequent.

@@ -39,6 +39,9 @@ final class VoterSelector {
   /** Longer than a restart, so that routine maintenance moves no voter. */
   private static final long REPLACE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /** A node that could not join the log is tried sooner only if no other can replace a voter. */
+  private static final long FAILED_LEARNER_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   /** One shared host outweighs the shared zones of all voters. */
   private static final int SHARED_HOST_WEIGHT = 100;
 
@@ -49,6 +52,7 @@ final class VoterSelector {
   private final Map<Voter, Long> absentSinceNanos = new HashMap<>();
 
   private final Set<NodeId> unreachableCandidates = new HashSet<>();
+  private final Map<NodeId, Long> learnerFailureNanos = new HashMap<>();
 
   VoterSelector(NodeContext context, MetadataLog log) {
     this.context = context;
@@ -155,6 +159,7 @@ final class VoterSelector {
     for (Voter voter : voters) {
       if (!log.getCommittedMembers().getVotingMembers().contains(new RaftMember(voter))) {
         if (needsReplacement(memberList, voter)) {
+          learnerFailureNanos.put(voter.node(), context.loop().getNanos());
           return changeMembers(voter, MembershipChangeMode.REMOVE_MEMBER);
         }
         return absentSinceNanos.containsKey(voter)
@@ -176,12 +181,20 @@ final class VoterSelector {
     boolean needsLearner =
         voters.size() < requiredCount
             || voters.stream().anyMatch(it -> needsReplacement(memberList, it));
+    long nowNanos = context.loop().getNanos();
+    learnerFailureNanos.values().removeIf(it -> nowNanos - it > FAILED_LEARNER_BACKOFF_NANOS);
+    Set<NodeId> excluded = new HashSet<>(unreachableCandidates);
+    excluded.addAll(learnerFailureNanos.keySet());
     if (needsLearner) {
-      return addLearner(view, findCandidate(memberList, voters, unreachableCandidates));
+      Optional<NodeId> candidate = findCandidate(memberList, voters, excluded);
+      if (candidate.isEmpty()) {
+        learnerFailureNanos.clear();
+      }
+      return addLearner(view, candidate);
     }
     // An absent voter would be the one to leave, which may not improve the spread.
     return absentSinceNanos.isEmpty()
-        ? addLearner(view, findBetterCandidate(memberList, voters, unreachableCandidates))
+        ? addLearner(view, findBetterCandidate(memberList, voters, excluded))
         : CompletableFuture.completedFuture(null);
   }
 

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk.Condition;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +39,30 @@ class VoterSpreadTest {
 
     assertThat(countVotersByZone()).containsExactlyInAnyOrder(2L, 2L, 1L);
     assertRingIsStable();
+  }
+
+  @Test
+  void candidatesWithStalledDisksCauseNoEndlessChanges() {
+    List<SimulatedHost> zoneHosts = Stream.of(0, 3, 6).map(cluster::getHost).toList();
+    zoneHosts.forEach(host -> host.getLoop().pause());
+    cluster.runUntil(
+        () -> Collections.disjoint(driver.getVoters(), zoneHosts), ClusterDriver.TIMEOUT);
+    zoneHosts.forEach(host -> host.getDisk().setCondition(Condition.STALLED));
+
+    zoneHosts.forEach(host -> host.getLoop().resume());
+    cluster.runFor(ClusterDriver.TIMEOUT);
+
+    assertRingIsStable();
+  }
+
+  @Test
+  void candidateWithAStalledDiskDoesNotBlockAReplacement() {
+    cluster.getHost(5).getDisk().setCondition(Condition.STALLED);
+
+    cluster.getHost(2).crash();
+    cluster.runFor(ClusterDriver.TIMEOUT);
+
+    assertThat(driver.getVoters()).doesNotContain(cluster.getHost(2), cluster.getHost(5));
   }
 
   private void assertRingIsStable() {
