@@ -13,8 +13,9 @@ An acknowledgement marks a record, and nothing deletes one. Each has the period 
 
 **Tried.** Keeping the records in the ring was rejected by reasoning: a metadata leader of 0.2.0 drops unknown fields, and the same loss can cost the metadata quorum.
 The first version compared all records with those of the replicas every second, for ever. It now sends only changes.
+That let a former replica's old directory report an acknowledged loss again, which the independent tester of these fixes (a model) showed. A starting node therefore sends its unacknowledged records.
 
-**Tests.** Three cases of `LossRecordTest` failed before; the fourth guards against an acknowledgement that covers a later loss. `moved_partition_forgets_data_loss.py` passes.
+**Tests.** Four cases of `LossRecordTest` failed before their fixes; the fifth guards against an acknowledgement that covers a later loss. `moved_partition_forgets_data_loss.py` passes.
 On real processes, a loss that 0.2.0 had found stayed reported through a rolling upgrade, an addition in the mixed cluster and the removal of both finders.
 
 **Cost.** One more round trip for each sync of a catch-up or transfer, in a new message of protocol version 5. A new blob keeps about 200 bytes for each partition that lost two copies.

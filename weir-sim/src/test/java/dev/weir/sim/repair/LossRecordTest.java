@@ -2,9 +2,11 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +70,28 @@ class LossRecordTest extends SingleKeyScenario {
     eraseDisks(List.of(first, second));
 
     assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
+  }
+
+  @Test
+  void acknowledgedLossDoesNotReturnWithTheOldDirectoryOfAFormerReplica() {
+    List<NodeId> addedIds =
+        Stream.generate(cluster::addHost).limit(12).map(SimulatedHost::getId).toList();
+    fixture.runSeconds(2);
+    cluster.callNode(third, node -> node.getOperations().addNodes(addedIds, false));
+    cluster.waitUntilConverged();
+    SimulatedHost former =
+        replicas.stream()
+            .filter(it -> !cluster.getReplicas(KEY).contains(it))
+            .findFirst()
+            .orElseThrow();
+    DiskImage image = former.getDisk().getImage().copy();
+    acknowledgeLoss(third);
+
+    former.replaceDisk(image);
+    former.start();
+    fixture.runSeconds(10);
+
+    assertThat(listLostPartitions(third)).isEmpty();
   }
 
   private void eraseDisks(List<SimulatedHost> hosts) {

@@ -200,7 +200,7 @@ final class DiskCheck {
     context.getPeers().forEach(this::reportPosition);
   }
 
-  private void reportPosition(NodeId peer) {
+  void reportPosition(NodeId peer) {
     if (!pendingPeers.add(peer)) {
       return;
     }

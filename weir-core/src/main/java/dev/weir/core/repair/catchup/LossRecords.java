@@ -78,7 +78,6 @@ public final class LossRecords {
   /** The lists are immutable. */
   private final Map<Integer, List<Entry>> entriesByPartition = new TreeMap<>();
 
-  /** After a restart, the catch-up sends what an earlier process has not. */
   private final Set<Integer> changedPartitions = new TreeSet<>();
 
   private final Map<Destination, List<Entry>> lastResponses = new HashMap<>();
@@ -96,6 +95,8 @@ public final class LossRecords {
     Saved saved = blob.readBlob();
     if (saved != null) {
       entriesByPartition.putAll(saved.entriesByPartition());
+      // An old directory may lack the acknowledgement for a partition that it does not catch up on.
+      listUnacknowledged().forEach(it -> changedPartitions.add(it.loss().partitionIndex()));
     }
   }
 
@@ -152,10 +153,12 @@ public final class LossRecords {
     // Any disconnected peer has the lowest version, so its last reply must show that too.
     if (context.node().messenger().getProtocolVersion(peer) < MIN_PROTOCOL_VERSION
         && diskCheck.findRollbacks(peer) == null) {
-      return diskCheck.hasClaimAt(peer)
-          ? completedFuture(null)
-          : CompletableFuture.failedFuture(
-              new OperationException("the protocol version of node " + peer + " is unknown"));
+      if (diskCheck.hasClaimAt(peer)) {
+        return completedFuture(null);
+      }
+      diskCheck.reportPosition(peer); // Nothing else may connect a former replica to it.
+      return CompletableFuture.failedFuture(
+          new OperationException("the protocol version of node " + peer + " is unknown"));
     }
     return context
         .node()
