@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by.** The membership fixer (a model), from a lead.
 
-**How it showed.** In the simulator, both copies of a write were rolled back while the only peers that knew their later positions were down. The write was lost, and no `DATA_LOSS` appeared for its partition, even after those peers returned. It was not shown on real processes.
+**How it showed.** In the simulator, both copies of a write were rolled back while the only peers that knew their later positions were down. The write was lost, and no `DATA_LOSS` appeared for its partition, even after those peers returned.
 
 **Cause.** Two copies had to be known as lost when one synced from the other. A rollback that was revealed later counted as repaired in every synced partition.
 
@@ -13,5 +13,6 @@ Status: fixed
 **Tried.** The first version saved a range of incarnations. Seed 2 then reported a false loss: a peer had restarted under a fast clock, and its next directory's first start fell into that range. It now saves the starts themselves.
 
 **Tests.** All four cases of `LateRollbackTest.lossOfTwoCopiesIsReported` failed before. Its two other tests guard against false reports.
+`unobserved_rollback_discards_writes.py` has such a history on real processes. It used to end `HEALTHY`, and was inconclusive after the fix. It now requires `DATA_LOSS`, and acknowledges it.
 
 **Cost.** One new blob, which keeps the last 256 such pairs of processes, and a new field in the reply to a position report.

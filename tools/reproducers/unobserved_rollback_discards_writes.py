@@ -71,11 +71,16 @@ def run_scenario():
         shutil.rmtree(directory / "n0")
         (directory / "n0-volume").rename(directory / "n0")
         cluster.start_nodes(["n0"])
+        failures = []
+        if "--control" not in sys.argv and "--unrecorded" not in sys.argv:
+            # The volume reveals that n0 and n1 had lost their copies at the same time.
+            if not wait_until(lambda: cluster.get_failed_checks() == ["DATA_LOSS"], 60):
+                failures.append(f"expected only DATA_LOSS, got {cluster.get_failed_checks()}")
+            cluster.run_cli("n0", "repair", "acknowledge-loss")
         require_precondition(wait_until(cluster.is_healthy, 60), f"failed checks: {cluster.get_failed_checks()}")
 
         shards = list(directory.glob("n0/discarded/*/slots-*"))
         log_message(f"n0 has saved {len(shards)} backups")
-        failures = []
         for shard in shards if "--restore" in sys.argv else []:
             slots = shard.name.removeprefix("slots-")
             exit_status, output = cluster.run_cli("n0", "restore", "--dir", shard.parent, "--slots", slots)
