@@ -84,6 +84,7 @@ public final class StampClock {
   private long horizonFloorMs;
   private boolean hasHeardFromPeer;
   private boolean hasSteppedForward;
+  private boolean allowsLagMark;
 
   /** Whether a step of the wall clock has ended a confirmation since the last jump. */
   private boolean wasConfirmed;
@@ -130,7 +131,8 @@ public final class StampClock {
     byte[] bytes = blobs.get(BLOB_NAME);
     SavedClock savedClock =
         bytes == null
-            ? SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null)
+            ? SavedClock.of(
+                StampState.NOT_STARTED, BackwardStep.NONE, /* allowsLagMark= */ false, null)
             : SavedClock.CODEC.fromBytes(bytes);
     SavedClock.HostTime now = readHostTime();
     StampState saved = savedClock.computeStartState(now, bytes == null ? 0 : store.getEndStampMs());
@@ -140,6 +142,7 @@ public final class StampClock {
             now.wallMs() - NANOSECONDS.toMillis(now.monotonicNanos()));
     hiddenPauses = new HiddenPauseTracker(lineage.id());
     setMillis(saved.stampMs());
+    allowsLagMark = savedClock.allowsLagMark();
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
     savedTimeline = saved.timeline();
@@ -179,8 +182,18 @@ public final class StampClock {
    * Returns whether the clock is unconfirmed and has met another such clock, which accepts its
    * stamps.
    */
-  public boolean mayIssueLaggingStamps() {
-    return lags.tracksWrites();
+  public boolean needsLagMark() {
+    return allowsLagMark && lags.tracksWrites();
+  }
+
+  /**
+   * Records that no member runs 0.2.0, in whose merges a retry with the mark has the longer TTL.
+   */
+  public void allowLagMark() {
+    if (!allowsLagMark) {
+      allowsLagMark = true;
+      Futures.detachFuture(loop, saveState());
+    }
   }
 
   /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
@@ -481,7 +494,7 @@ public final class StampClock {
             .put(
                 BLOB_NAME,
                 SavedClock.CODEC.toBytes(
-                    SavedClock.of(state, detectBackwardStep(), readHostTime())))
+                    SavedClock.of(state, detectBackwardStep(), allowsLagMark, readHostTime())))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {

@@ -109,9 +109,7 @@ final class DeltaFactory {
           DotGenerator.createWriterDot(
               writer, request.epoch(), request.sequence(), value, request.context());
     }
-    // A legacy peer would let a retry with the mark win a merge, for its longer TTL.
-    boolean needsLagMark =
-        context.stamps().mayIssueLaggingStamps() && context.messenger().getLegacyPeers().isEmpty();
+    boolean needsLagMark = context.stamps().needsLagMark();
     long expiresAtMs =
         ttlMs == Version.NEVER_EXPIRES
             ? ttlMs

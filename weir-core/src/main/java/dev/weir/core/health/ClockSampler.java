@@ -82,6 +82,9 @@ public final class ClockSampler {
   /** The latest timestamp known to be in a directory without a stamp clock, or 0. */
   private long format1TimeMs;
 
+  /** The peers that have connected with protocol 5 or later. */
+  private final Set<NodeId> upgradedPeers = new HashSet<>();
+
   private boolean hasReadFormat1Time;
   private long tickCount;
 
@@ -148,6 +151,9 @@ public final class ClockSampler {
   }
 
   private void handlePeerIdentified(NodeId peer) {
+    if (!context.messenger().getLegacyPeers().contains(peer)) {
+      upgradedPeers.add(peer);
+    }
     if (topology.getView() == null && initialSources.size() < MIN_SOURCE_COUNT) {
       initialSources.add(peer);
     }
@@ -258,6 +264,9 @@ public final class ClockSampler {
       context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);
       context.stamps().recordSample(source, sample.stamps(), this::includesOtherMembers);
       unsampledSources.remove(source);
+    }
+    if (context.stamps().isStarted() && includesOtherMembers(upgradedPeers)) {
+      context.stamps().allowLagMark();
     }
   }
 

@@ -188,6 +188,65 @@ class DowntimeTest {
   }
 
   @Test
+  void outageCountsIfTheTwoHostsThatStartFirstHaveSlowClocks() {
+    writeValueAndCutPower(true);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.getFallbacks(KEY).forEach(host -> host.setClockSkewMs(-SingleKeyScenario.HOUR_MS));
+    cluster.getFallbacks(KEY).forEach(SimulatedHost::start);
+    for (SimulatedHost host : cluster.getReplicas(KEY)) {
+      cluster.runFor(Duration.ofSeconds(2));
+      host.start();
+    }
+    setClockSkews(0);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "VE-39: this equals a quick reboot of four hosts while all wall clocks step forward")
+  void outageCountsIfOneHostWasSuspended() {
+    startCluster(true, 600_000);
+    writeValue();
+    SimulatedHost suspended = cluster.getHost(4);
+    suspended.getLoop().suspend();
+    cluster.getHosts().subList(0, 4).forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    suspended.getLoop().resume();
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void rebootedNodesMarkWritesOnlyIfAllMembersWereUpgraded(int protocolVersion) {
+    cluster = SimulatedCluster.builder().nodeCount(5).buildUninitialized();
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.getNetwork().setProtocolVersion(protocolVersion);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.callNode(cluster.getHost(0), node -> node.getOperations().initCluster(5, 4, false));
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.getNetwork().setProtocolVersion(5);
+    List<SimulatedHost> pair = cluster.getReplicas(KEY).subList(0, 2);
+    pair.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    writeValue(pair.get(0)).getResult();
+
+    assertThat(
+            pair.get(0)
+                .getStore()
+                .getState(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY))
+                .versions())
+        .singleElement()
+        .matches(version -> version.hasLagMark() == (protocolVersion == 5));
+  }
+
+  @Test
   void outageCountsIfTheHostsThatStoppedFirstStartFirst() {
     startCluster(true, 600_000);
     cluster.getFallbacks(KEY).forEach(SimulatedHost::cutPower);
