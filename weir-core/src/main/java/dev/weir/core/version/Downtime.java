@@ -35,13 +35,16 @@ public record Downtime(long endStampMs, long offsetMs, long importEndStampMs) {
 
   /**
    * Returns whether the TTL has ended at {@code stampMs} if the downtime counts. The stamp clock
-   * never runs ahead of real time, so a wall time below the version's stamp was slow.
+   * never runs ahead of real time, so a wall time below the version's stamp plus its {@code lagMs}
+   * was slow.
    */
-  boolean hasExpired(Version version, long stampMs) {
+  boolean hasExpired(Version version, long lagMs, long stampMs) {
     long expiresAtMs =
         version.timestampMs() < importEndStampMs
             ? version.expiresAtMs()
-            : Math.max(version.expiresAtMs(), version.getExpiryStampMs());
+            : Math.max(
+                version.expiresAtMs(),
+                Math.min(version.getExpiryStampMs(), Long.MAX_VALUE - lagMs) + lagMs);
     return version.timestampMs() < endStampMs && expiresAtMs <= stampMs - offsetMs;
   }
 }

@@ -58,7 +58,7 @@ public record ReadTime(
     return (version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version))
         ? overdueMs < version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS
         : overdueMs < 0
-            && !downtime.hasExpired(version, countedMs)
+            && !downtime.hasExpired(version, stampMs - countedMs, stampMs)
             && !restores.hasExpired(version, countedMs);
   }
 

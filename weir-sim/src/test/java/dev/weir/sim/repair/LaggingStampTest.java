@@ -257,6 +257,23 @@ class LaggingStampTest extends SingleKeyScenario {
         .isEqualTo(WriteOutcome.OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, -HOUR_MS})
+  void laggingValueEndsWithItsTtlAfterAnOutageOfAllHosts(long skewMs) {
+    restartInIsolation(pair, skewMs);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(10);
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(30);
+    cluster.getHosts().forEach(SimulatedHost::start);
+
+    fixture.runSeconds(TTL_SECONDS - 42);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+    fixture.runSeconds(4);
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
   @Test
   void nodesWhoseClocksStepApartAcceptEachOthersWrites() {
     separateHosts(pair);
