@@ -22,5 +22,5 @@ On real processes, `hinted_restart_fails_reads_and_writes.py` got `SUPERSEDED` f
 | Seed | Failure | Cause and correction |
 |---|---|---|
 | 41004497 on 12e41727 | A restart got `SUPERSEDED`, and appeared. | The simulated network delivered the write's frame twice, and a replica stored the second after it had refused the first. `PeerNetwork` never sends a frame again. The simulation still duplicates every other message. |
-| 6 of 600 with `CORRUPT_KEY` added to `RESTARTED_WRITERS` | A first restart was still refused after the time in which a healthy cluster forgets. | Each followed a corruption by at most 7 s, and no watermark advances while a replica catches up. A corruption now ends the cluster's healthy period, like any other loss of data. Those 600 seeds then passed. |
+| 6 of 600 with `CORRUPT_KEY` added to `RESTARTED_WRITERS` | A first restart was still refused after the time in which a healthy cluster forgets. | Each followed a corruption by at most 7 s, and no watermark advances while a replica catches up. A corruption first ended the cluster's healthy period, and those 600 seeds passed. An independent reading found that too loose, so it now suspends that period for 12 s ([CK-2](CK-2.md)). |
 | 42000806 with `SUSPENSIONS`, on a development build | A sequence check got `OVERLOADED`. | No read quorum existed for 684 of its 750 ms. The check had seen one pair of replicas at the start, and another at the end. It now needs the same pair. |

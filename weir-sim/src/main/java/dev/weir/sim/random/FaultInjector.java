@@ -136,7 +136,7 @@ final class FaultInjector {
 
   /** Transfers take milliseconds here, so faults at random times would miss most of their steps. */
   private void injectTransferFaults(ClusterView view) {
-    health.recordInterruption();
+    health.recordViewChange();
     if (isActive) {
       onChange.run();
     }
@@ -217,7 +217,7 @@ final class FaultInjector {
       case CORRUPT_KEY -> {
         boolean isCorrupt = dataLossFaults.tryCorruptKey(host);
         if (isCorrupt) {
-          health.recordInterruption();
+          health.recordCorruption();
         }
         yield isCorrupt;
       }

@@ -25,6 +25,9 @@ final class HealthHistory {
 
   private static final long UNHEALTHY = Long.MAX_VALUE;
 
+  /** No watermark advances while a replica catches up after a corruption. */
+  private static final long CORRUPTION_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(12);
+
   private final SimulatedCluster cluster;
   private final NetworkFaults networkFaults;
   private final long[] diskHealthySinceNanos = new long[MAX_HOST_COUNT];
@@ -36,6 +39,7 @@ final class HealthHistory {
   private List<SimulatedHost> hosts = List.of();
 
   private long clusterHealthySinceNanos;
+  private long corruptionNanos;
 
   HealthHistory(SimulatedCluster cluster, NetworkFaults networkFaults) {
     this.cluster = cluster;
@@ -66,14 +70,19 @@ final class HealthHistory {
     clusterHealthySinceNanos = updateSince(clusterHealthySinceNanos, isClusterHealthy());
   }
 
-  /** Records a ring change or a corruption, after which the watermark starts again. */
-  void recordInterruption() {
+  void recordCorruption() {
+    corruptionNanos = cluster.getSimulator().getNanos();
+  }
+
+  void recordViewChange() {
     clusterHealthySinceNanos = updateSince(UNHEALTHY, isClusterHealthy());
   }
 
   /** Returns since when the view is unchanged and all members are healthy, or a future time. */
   long getClusterHealthySinceNanos() {
-    return clusterHealthySinceNanos;
+    return cluster.getSimulator().getNanos() - corruptionNanos < CORRUPTION_RECOVERY_NANOS
+        ? Math.max(clusterHealthySinceNanos, corruptionNanos)
+        : clusterHealthySinceNanos;
   }
 
   private boolean isClusterHealthy() {
