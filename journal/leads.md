@@ -11,6 +11,8 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - At a load average of 110, `password_rotation_fails_writes.py` failed 21 of 1,600 writes, shed or timed out, and `java_example_keys_depend_on_locale.py` was inconclusive after a failed range read.
 - A restore into a mixed cluster once kept a replaced value, and a delete in a backup of 0.1.0 spared the target's earlier sequence before [BK-23](bugs/BK-23.md).
 - Two nodes that are cut off together also list themselves first, and redis-py's reads kept failing ([CL-10](bugs/CL-10.md)). They send the Java client no notice, since each has a usable peer.
+- At a load average of about 110, `multi_get_retries_overload_client.py` refused 6,654 reads, and also shed reads before its fault. It passed at about 95. `large_multi_get_fails_keys.py --many-tags` and `multi_get_fails_beside_isolated_node.py` were each inconclusive once.
+- Seed 7351372 of ddf3679a timed out a delete with no stored copy although three nodes were healthy, during repeated clock jumps and the loss of some message types.
 
 **By reading**
 
