@@ -12,9 +12,10 @@ The other nodes used the pair's stamps too, just after it stopped. A range had o
 The field follows the state that 0.2.0 reads. A node of that release drops it, which gives the earlier, wider range. [VE-30](VE-30.md) and [VE-32](VE-32.md) were two more sources of false lags.
 
 Offsets separate nothing if the pair's wall clocks are slow by just its lag, or pass through that error. A coordinator whose stamps may lag therefore adds 1 ms to the TTL, which is otherwise in whole seconds.
-A range that has only such writes contains no other. Merges ignore that mark, so a retry gains nothing by it. A node that reaches a peer of 0.2.0 sets none.
+A range that has only such writes contains no other. Merges ignore that mark, so a retry gains nothing by it. A node sets it only once it has met every member with peer protocol 5, which it saves.
+At first it only checked its present peers. The independent versions reviewer (a model) showed that a cut-off pair then marked a retry, which revived 58 of 100 expired values on nodes of 0.2.0.
 
-**Remainder.** The pair's own values last longer if one node stops again before it is confirmed. The other nodes' values still do under such clocks if those nodes are unconfirmed too, as when a member has not returned from a reboot of all hosts, or during the upgrade.
+**Remainder.** The pair's own values last longer if one node stops again before it is confirmed. The other nodes' values still do under such clocks if those nodes are unconfirmed too, as when a member has not returned from a reboot of all hosts, or if the pair has not met all members since the upgrade.
 The mark was built and run for that case, and fails it. A mark from the timeline id was rejected by reasoning: the replicas of a direct write would store different versions whenever their ids differ.
 
 ## Why no fix is possible
@@ -22,7 +23,7 @@ The mark was built and run for that case, and fails it. A mark from the timeline
 For the second stop, see [ttl-invariant.md](../ttl-invariant.md#what-cannot-be-told-apart). The other case has no proof.
 
 **Tests.** `LaggingStampTest.lagUnderSlowClocksProlongsNoValueThatIsWrittenAfterTheJump` and `lagUnderSlowClocksProlongsNoValueThatOtherNodesStampedDuringTheStop` failed without the fix.
-`lagUnderClocksThatAreSlowByTheStopProlongsNoValueOfTheOtherNodes` failed without the mark, and `retryWithTheLagMarkRevivesNoExpiredValue` without its merge rule.
+`lagUnderClocksThatAreSlowByTheStopProlongsNoValueOfTheOtherNodes` failed without the mark, and `retryWithTheLagMarkRevivesNoExpiredValue` without its merge rule. `DowntimeTest.rebootedNodesMarkWritesOnlyIfAllMembersWereUpgraded` covers the upgrade.
 `lagProlongsNoValueOfTheOtherNodesWhileNoClockIsConfirmed` and `secondStopOfThePairProlongsNoValue` are expected to fail. `partitioned_pair_prolongs_ttl_on_other_nodes.py` passes. `clock_stops_change_expiry.py lagging-pair` showed 100 of 100 expired values on 12e41727, and passes.
 
 **Cost.** Up to 98 more bytes in each frame while a clock is unconfirmed or a lag is known. A marked value lasts 1 ms longer.

@@ -34,4 +34,4 @@ A forward step in place of the power loss equals an ordinary suspension in the s
 `hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag` guards the other direction. `valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss` and `…OutlastsTheirClockCorrection` are expected to fail.
 On real processes, `clock_stops_change_expiry.py hidden-pause` missed 100 of 100 values on 0.2.0, and passes. `hidden-pause-and-reboot` misses all of them, and is expected to fail.
 
-**Cost.** Two nodes cannot tell whether their last writes preceded the pause. The values of the 2 to 4 s before it, or since a clock source went down, therefore last longer by the pause. One hidden pause delays freeing until the next horizon.
+**Cost.** Two nodes cannot tell whether their last writes preceded the pause. The values of the 2 to 4 s before it, or since a clock source went down, therefore last longer by the pause ([VE-41](VE-41.md)). One hidden pause delays freeing until the next horizon.

@@ -43,7 +43,7 @@ They also give the next write the same dot in both. Only a new actor for each wr
 | 3 | 2.6, 2.9, 4.6 ms | 3.1, 4.0, 4.8 ms |
 | 2 | 2.9, 1.7, 2.7 ms | 3.0, 3.3, 4.1 ms |
 
-With one replica down and syncs of 20 ms, the independent versions reviewer (a model) measured a median of 47 ms, against 25 ms on 0.2.0. [VE-36](VE-36.md) removes the second sync.
+With one replica down and syncs of 20 ms, the independent versions reviewer (a model) measured a median of 47 ms, against 25 ms on 0.2.0. [VE-36](VE-36.md) removes the second sync for writes with a writer. For the others it stored the own copy of a reused dot, and `recentSnapshotLosesNoWriteWhileAReplicaIsDown` failed.
 
 Each read reply and Raft message has about 100 more bytes. With 3 voters, one down and another suspended, ring changes wait.
 

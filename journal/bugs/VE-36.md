@@ -8,8 +8,9 @@ Status: fixed
 replica's reply to the write, which follows its sync. The quorum then waited for the coordinator's sync.
 
 **Fix.** If a replica is unusable, the coordinator at once asks the nodes that got the write for their clocks. It asks no other node, so the same clocks vouch for the stamp as before.
+A write without a writer still takes two syncs, since an early own copy lost a write after a memory snapshot ([VE-16](VE-16.md)).
 
-**Tests.** `WriteQuorumTest.bothRunningReplicasSyncAWriteWithoutAWriterAtOnce` failed without the fix. `delayed_own_copy_takes_two_syncs.py` measured writes with a TTL and syncs of 20 ms.
+**Tests.** `WriteQuorumTest.bothRunningReplicasSyncAWriteWithATtlAtOnce` failed without the fix in its first form, which had no writer. `delayed_own_copy_takes_two_syncs.py` measured writes with a TTL and syncs of 20 ms.
 The builds ran alternately, at load averages of 58 to 89 on 32 cores. Every write got `OK`.
 
 | Build | Median at 10 writes/s, ms | Median at 3,000 writes/s, ms | p99 at 3,000 writes/s, ms |

@@ -149,6 +149,37 @@ def run_lagging_pair(cluster):
     return check_values(cluster, expiry_time)
 
 
+def run_slow_pair(cluster):
+    """After an outage of all hosts, the pair starts first, with slow wall clocks."""
+    expiry_time = write_values(cluster, 0, 30)
+    stop_hosts(cluster, cluster.members)
+    time.sleep(30)
+    for index in PAIR:
+        cluster.set_clock_offset(index, -3600)
+    start_hosts(cluster, PAIR)
+    time.sleep(2)
+    start_hosts(cluster, MAJORITY)
+    set_wall_clocks(cluster, 0)
+    time.sleep(5)
+    return check_values(cluster, expiry_time)
+
+
+def run_outage_after_lag(cluster):
+    """The pair reboots cut off, acknowledges the writes and rejoins. Then all hosts reboot."""
+    stop_hosts(cluster, PAIR)
+    cluster.block_links(PAIR, MAJORITY)
+    time.sleep(30)
+    start_hosts(cluster, PAIR)
+    time.sleep(3)
+    expiry_time = write_values(cluster, PAIR[0], 30)
+    cluster.unblock_links()
+    time.sleep(10)
+    stop_hosts(cluster, cluster.members)
+    time.sleep(20)
+    start_hosts(cluster, cluster.members)
+    return check_values(cluster, expiry_time)
+
+
 def run_hidden_pause(cluster, reboots=False):
     """Both clocks of the pair pause for longer than the TTL, and it acknowledges the writes while cut off."""
     for index in PAIR:
@@ -172,13 +203,31 @@ def run_hidden_pause(cluster, reboots=False):
     return failures + check_values(cluster, expiry_time)
 
 
+def run_write_before_hidden_pause(cluster):
+    """A healthy node writes the values just before both clocks of the pair pause for longer than the TTL."""
+    time.sleep(10)
+    expiry_time = write_values(cluster, 0, 35)
+    for index in PAIR:
+        cluster.suspend_host(index)
+    time.sleep(45)
+    for index in PAIR:
+        resume_host(cluster, index, pauses_wall_clock=True)
+    time.sleep(10)
+    set_wall_clocks(cluster, 0)
+    time.sleep(8)
+    return check_values(cluster, expiry_time)
+
+
 SCENARIOS = {
+    "write-before-hidden-pause": run_write_before_hidden_pause,
     "overlapping-suspensions": run_overlapping_suspensions,
     "staggered-outage": run_staggered_outage,
     "slow-clocks-after-outage": run_slow_clocks_after_outage,
     "backward-step": run_backward_step,
     "reboots-with-member-down": run_reboots_with_member_down,
     "lagging-pair": run_lagging_pair,
+    "slow-pair": run_slow_pair,
+    "outage-after-lag": run_outage_after_lag,
     "hidden-pause": run_hidden_pause,
     "hidden-pause-and-reboot": lambda cluster: run_hidden_pause(cluster, reboots=True),
 }

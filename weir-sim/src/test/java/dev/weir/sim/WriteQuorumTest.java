@@ -39,13 +39,14 @@ class WriteQuorumTest {
   }
 
   @Test
-  void bothRunningReplicasSyncAWriteWithoutAWriterAtOnce() {
+  void bothRunningReplicasSyncAWriteWithATtlAtOnce() {
     replicas.get(2).crash();
     cluster.runFor(Duration.ofSeconds(2));
     replicas.get(1).getDisk().setSyncLatency(Duration.ofMillis(20));
 
     cluster.submitWrite(
-        coordinator, new WriteRequest(Key.of(KEY), new byte[] {'v'}, null, 0, null, 0));
+        coordinator,
+        new WriteRequest(Key.of(KEY), new byte[] {'v'}, new byte[] {'w'}, 1, null, 60));
     cluster.runFor(Duration.ofMillis(6));
 
     assertThat(cluster.getDurableValues(replicas.get(1), KEY)).isEmpty();

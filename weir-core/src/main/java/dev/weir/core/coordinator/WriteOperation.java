@@ -400,8 +400,11 @@ final class WriteOperation extends Operation<WriteOutcome> {
       deferredOwnAttempt = null;
       sendOwnCopy(nowNanos);
     }
-    if (delayedOwnAttempt != null && !reachedAllReplicas) {
+    if (delayedOwnAttempt != null
+        && !reachedAllReplicas
+        && delta.versions().get(0).dot().actor().isWriter()) {
       // The quorum needs the own copy, which would otherwise wait for the sync of another one.
+      // A generated dot does wait, because only the reply to the write shows its reuse.
       attempts.stream()
           .filter(Attempt::isInFlight)
           .forEach(

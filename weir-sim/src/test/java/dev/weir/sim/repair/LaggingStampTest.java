@@ -554,6 +554,23 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  @ExpectedToFail("VE-41: the two nodes cannot tell which writes preceded their pause")
+  void hiddenPauseOfTwoNodesProlongsNoEarlierValue() {
+    fixture.runSeconds(10);
+    putSequence(third, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(0.1);
+    pair.forEach(host -> host.getLoop().suspend());
+    fixture.runSeconds(OUTAGE_SECONDS);
+    pair.forEach(host -> host.setClockSkewMs(-OUTAGE_SECONDS * 1_000));
+    pair.forEach(host -> host.getLoop().resume());
+    fixture.runSeconds(10);
+    pair.forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
   void jumpInManySmallStepsIsALag() {
     restartInIsolation(pair, -HOUR_MS);
     putSequence(first, 1, TTL_SECONDS).getResult();

@@ -7,6 +7,7 @@ import dev.weir.core.context.StampTrailer;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Dot;
@@ -77,6 +78,20 @@ class MemorySnapshotTest extends SingleKeyScenario {
 
     assertThat(cluster.waitForResponse(cluster.submitRead(third, KEY, false)).isSuccess())
         .isFalse();
+  }
+
+  @Test
+  void recentSnapshotLosesNoWriteWhileAReplicaIsDown() {
+    third.crash();
+    fixture.runSeconds(10);
+    resumeFromSnapshot(List.of(second), 1);
+    cluster.getNetwork().heal();
+    cluster.getNetwork().delayFrames(second.getId(), ReplicaProtocol.WRITE_REPLY.id(), 1);
+
+    writeKey(first, null, 0, "after", null, 0).getResult();
+
+    third.start();
+    assertReplicasHold("before", "forgotten", "after");
   }
 
   @Test
