@@ -27,3 +27,8 @@ Afterwards the replicas dropped 4 to 8 frames each, but 252 of 49,420 writes sti
 
 Before those two fixes, the first script failed once more at a load average near 20. In 16 timed reads of 40 MiB, most took 0.2 to 0.3 s. Two took 1.3 s, and in both the coordinator used 0.9 s of system time instead of 0.1 s.
 Every read causes thousands of page faults, so the kernel's supply of new pages is the likely cause.
+
+On six quiet cores after them, the six readers still failed 7 of 74,100 writes, and the first script failed 2 small reads. With TLS, an independent tester (a model) saw one reader fail 23, 0 and 80 of about 33,000 writes, and 52 on 0.2.0.
+In 14 timed reads, most took 0.7 to 1.1 s, with about 0.3 s of system time on each replica and 0.55 s on the coordinator; one took 0.15 s. Collection pauses were under 8 ms.
+Each large buffer is new memory, and a test program needed from 2 to 229 ms for 44 MiB of huge pages on this virtual machine. The stalls of both event loops add up to the second after which a peer counts as silent.
+Only replies in parts would remove those buffers. **The first script's case is listed as passing, but fails in some runs.**

@@ -47,7 +47,8 @@ so the kernel queued connections for 1.3 s, or about 2 s of the node's CPU time,
 **Fix.** The client and HTTP ports are bound last. Their addresses are still checked first, so a node whose port is taken does not start.
 
 **Tests.** In `starting_node_holds_requests.py`, on one core of a busy host, the first write took 3.31 and 3.09 s before the fix, and 0.97 and 1.43 s after it. The control took 1.09 s.
-There is no JUnit test, because only the time shows the order. `restart_of_all_nodes_delays_replies.py --two-cores` is the expected failure for cold nodes that lack the CPU time for their load.
+There is no JUnit test, because only the time shows the order. `restart_of_all_nodes_delays_replies.py --two-cores` is the expected failure for cold nodes that lack the CPU time for their load: up to 25 s.
+Its five nodes and its generator on 8 cores, two of them shared, still took 1.8 to 2.6 s in one run. On 8 cores at a load average of 100 they had taken 8 to 12 s before the fix.
 
 **Cost.** A starting node refuses connections for that time instead.
 
