@@ -38,4 +38,4 @@ All 36 ran unchanged, one per Maven run; the soak did not. **None lost a write, 
 
 The random scenario is not marked as an expected failure, because that would also hide its safety checks.
 
-At a load average of over 100 on 32 cores, `UnavailableKeyTest` failed twice and `RangeCommandTest.seesTheEarlierWritesOfItsPipeline` once. The node answered `OVERLOADED`, because it was short of CPU time. Both now run their RESP connections on a simulated cluster, with the same requests and assertions, and each still fails when the mechanism that it guards is removed.
+At a load average of over 100 on 32 cores, `UnavailableKeyTest` failed twice and `RangeCommandTest.seesTheEarlierWritesOfItsPipeline` once. The node answered `OVERLOADED`, because it was short of CPU time. Both now run their RESP connections on a simulated cluster, with the same requests and assertions, and each still fails when the mechanism that it guards is removed. `StalledPipelineTest` failed at a load average of 107, and now runs that way too.

@@ -2,24 +2,34 @@ package dev.weir.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.server.resp.SimulatedClientPort;
+import dev.weir.sim.SimulatedCluster;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two of the three nodes are frozen, so every write waits for its whole deadline. */
-class StalledPipelineTest extends SharedCluster {
+class StalledPipelineTest {
+  private final SimulatedCluster cluster =
+      SimulatedCluster.builder().nodeCount(3).setting("request.timeout_ms", "1900").build();
+  private final SimulatedClientPort port = new SimulatedClientPort(cluster);
+  private RespTestClient client;
 
-  @Override
-  String[] getSettings() {
-    return new String[] {"peer.timeout_ms=60000", "request.timeout_ms=1900"};
+  @BeforeEach
+  void freezePeers() throws IOException {
+    List.of(1, 2).forEach(index -> cluster.getHost(index).getLoop().pause());
+    client = new RespTestClient(port.openSocket());
   }
 
-  @BeforeAll
-  void freezePeers() {
-    List.of(1, 2).forEach(cluster::freezeNode);
+  @AfterEach
+  void closePort() throws IOException {
+    client.close();
+    port.close();
   }
 
   /** Each further 16,384 commands once waited for one more deadline. */
@@ -29,7 +39,11 @@ class StalledPipelineTest extends SharedCluster {
     for (int index = 0; index < writeCount; index++) {
       client.appendCommand("KV.PUT", "key" + index, "v");
     }
-    List<String> replies = client.appendCommand("PING").readRawToEnd().lines().toList();
+    List<String> replies = new ArrayList<>();
+    client.appendCommand("PING").flush();
+    do {
+      replies.add((String) client.readReply());
+    } while (!replies.get(replies.size() - 1).equals("+PONG"));
 
     assertThat(replies).hasSize(writeCount + 1).endsWith("+PONG");
     assertThat(replies.subList(0, writeCount))
@@ -46,17 +60,14 @@ class StalledPipelineTest extends SharedCluster {
         .appendCommand("KV.UNORDERED")
         .appendCommand(read)
         .appendCommand(read)
-        .appendCommand("KV.PUT", "key", "v");
+        .appendCommand("KV.PUT", "key", "v")
+        .flush()
+        .readReply();
+    List<?> reply;
+    do {
+      reply = RespTestClient.asList(client.readReply());
+    } while (!reply.get(0).equals(2L));
 
-    assertThat(
-            client
-                .readRawToEnd()
-                .lines()
-                .dropWhile(line -> !line.equals(":2"))
-                .skip(1)
-                .findFirst()
-                .orElseThrow())
-        .startsWith("-")
-        .doesNotContain("on this connection");
+    assertThat((String) reply.get(1)).startsWith("-").doesNotContain("on this connection");
   }
 }
