@@ -1,6 +1,6 @@
 # ME-29: Two rollbacks that a peer reveals late raise no DATA_LOSS
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** The membership fixer (a model), from a lead.
 
@@ -16,3 +16,8 @@ Status: fixed
 `unobserved_rollback_discards_writes.py` has such a history on real processes. It used to end `HEALTHY`, and was inconclusive after the fix. It now requires `DATA_LOSS`, and acknowledges it.
 
 **Cost.** One new blob, which keeps the last 256 such pairs of processes, and a new field in the reply to a position report.
+
+## Why no fix is possible
+
+This concerns rollbacks that no directory has recorded. While the third replica is down, two acknowledge a write, and are restored to snapshots from just before it. All disks then equal those of two nodes that rebooted at that moment and lost nothing.
+`DataLossReportTest.lossIsReportedAfterTwoUnobservedRollbacks` is the expected failure.

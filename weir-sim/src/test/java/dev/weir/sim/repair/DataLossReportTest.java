@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A start raises the log position above the peers' records, and must not hide a rollback. */
 class DataLossReportTest extends SingleKeyScenario {
@@ -90,5 +91,22 @@ class DataLossReportTest extends SingleKeyScenario {
     fixture.waitUntilCaughtUp();
 
     assertThat(listLostPartitions(third)).hasSize(cluster.getView().getPartitionCount());
+  }
+
+  @Test
+  @ExpectedToFail("ME-29: two rollbacks that no directory has recorded look like reboots")
+  void lossIsReportedAfterTwoUnobservedRollbacks() {
+    third.crash();
+    fixture.runSeconds(3);
+    DiskImage firstImage = first.getDisk().getImage().copy();
+    DiskImage secondImage = second.getDisk().getImage().copy();
+    putSequence(first, 1, 0).getResult();
+
+    first.replaceDisk(firstImage);
+    second.replaceDisk(secondImage);
+    replicas.forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+
+    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
   }
 }
