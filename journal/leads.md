@@ -9,13 +9,11 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals, and 200 simulated ones collected every key within 24 s.
 - 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
 - At a load average of 110, `password_rotation_fails_writes.py` failed 21 of 1,600 writes, shed or timed out, and `java_example_keys_depend_on_locale.py` was inconclusive after a failed range read.
-- A restore into a mixed cluster once kept a replaced value, and a delete in a backup of 0.1.0 spared the target's earlier sequence before [BK-23](bugs/BK-23.md).
+- A restore into a mixed cluster once kept a replaced value. A coordinator of 0.2.0 drops the backup's floors ([BK-6](bugs/BK-6.md)), which would explain it.
 - Two nodes that are cut off together also list themselves first, and redis-py's reads kept failing ([CL-10](bugs/CL-10.md)). They send the Java client no notice, since each has a usable peer.
 - At a load average of about 110, `multi_get_retries_overload_client.py` refused 6,654 reads, and also shed reads before its fault. It passed at about 95. `large_multi_get_fails_keys.py --many-tags` and `multi_get_fails_beside_isolated_node.py` were each inconclusive once.
 - Seed 7351372 of ddf3679a timed out a delete with no stored copy although three nodes were healthy, during repeated clock jumps and the loss of some message types.
 
 **By reading**
 
-- The parts of a key with over 2 MiB of values carry no import entry, so a failback may revive one that the primary has since replaced under a floor ([BK-13](bugs/BK-13.md)).
-- A restored marker that was raised above a writer floor of 0.2.0 escapes the source's later writer floor, so a deleted value may stay ([BK-7](bugs/BK-7.md)).
 - A nearly full node scans its whole index once per damaged segment.

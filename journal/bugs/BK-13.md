@@ -19,15 +19,44 @@ Treating a backup as foreign after a loss was rejected without a run: most keys 
 Both forms of the script failed before and pass. Its control was inconclusive, because another job had filled the disk.
 The fix broke `WatermarkTest.emptyAndCorruptedDisksRecoverDataBelowTheWatermark`, which now acknowledges its loss of two copies first.
 
-**Cost.** A partition with `DATA_LOSS` collects no metadata until `acknowledge-loss`, as if a member were down. A restored value without a writer has two import markers.
-A restore by 0.2.0 left no import entry, so a value that it restored returns as a sibling if only a floor had replaced it (`valueThatWasRestoredWithoutImportEntryStaysBelowFloor`).
-That is new, and was accepted: such a key equals one that never had the value, and the alternative is the loss.
+## After a recorded loss
+
+A restore after `acknowledge-loss` still dropped the value. Each partition now keeps its `LossPeriod`s for ever, also when it moves ([ME-28](ME-28.md)).
+
+- A backup from before a period counts as another source, with a derived id. The cluster's floor covers its values only if their horizons are below the period.
+- Every key of a later backup carries the periods (`LossEntry`). Another cluster records them, and moves what it knows from before to a derived id. A standby therefore keeps the only copy of a lost value, in either order of the restores.
+- `KeyProvenance` replaces the separate rules for each direction ([BK-25](BK-25.md)).
+
+The independent tester of the backup fixes (a model) broke the first version in three ways, each in 3 of 3 runs.
+
+| Find | Cause | Repair |
+|---|---|---|
+| A new cluster that restored the later backup first dropped 101 of 101 values. 0.2.0 passes. | It recorded the floor without the periods. | The second point above. |
+| The primary's own later backup removed 101 of 101 values that a standby had supplied. | The periods were ignored in the same cluster. | They apply there too. |
+| After a loss of two disks that lost nothing, 128 of 400 deleted values returned. 0.2.0 passes. | Complete times stop while a member is down, so the period held every write since the first failure. | The period excludes the writes that the surviving copy had pulled, by the exchange's sync lag. |
+
+The last is only narrowed. The change stays, because the old behaviour loses the value that the backup is restored for, and a revived value can be deleted again.
+A floor with a lower limit was designed and not built: it changes every context, and helps only a key that was lost whole.
+
+**Tests.** `BackupTest.valueThatSurvivedTheLossOfTwoDisksStaysReplaced`, and in `RestoredStateTest` `lostValueReturnsOnceAfterRecordedLoss`, `standbyKeepsValueThatPrimaryHasLost`, `lostValueFollowsLaterBackupIntoAnotherCluster`,
+`ownBackupFromAfterTheLossSparesValueThatAStandbySupplied` and `lostRestartReturnsFromStandbyAfterItsEarlierBackup`, failed without their fixes. `RestoreModelTest` has two new properties with a loss.
+The one with a standby checks only that no value is dropped: about 4% of its histories revive one. The three that were traced all had a delete from before the loss that reached a cluster through a backup.
+The scripts are `restore_drops_value_under_generated_floor.py --data-loss --acknowledge`, `floor_after_loss_drops_restored_value.py` and `two_disk_loss_revives_replaced_values.py --delay`. That option is new, and leaves out the remaining window.
+
+**Cost.** A partition with `DATA_LOSS` collects no metadata until `acknowledge-loss`. After a loss, each of its keys takes up to six more markers in a backup, and an earlier backup leaves the same entries as another cluster's.
+
+| What remains | Expected failure |
+|---|---|
+| A loss without a period drops the value: an undetected one, one that 0.2.0 found, or a forced removal that raises no `DATA_LOSS`. | `floorOfItsOwnClusterSparesLostValue` |
+| A surviving value returns if it was written in the last seconds before the loss, or anywhere in the period if the survivor restarted before the detection. This is new. | `floorCoversValueThatSurvivedWithinLossPeriod` |
+| A delete from before the loss that a standby supplied is forgotten under a later floor. Joining the source's ids would fix it; that was not built. | `deleteThatAStandbySuppliesAfterTheLossOutlastsAFloor` |
+| A value that 0.2.0 restored returns if only a floor had replaced it. This is new. | `valueThatWasRestoredWithoutImportEntryStaysBelowFloor` |
 
 ## Why no fix is possible
 
-This concerns an undetected loss. In one history, a context replaces a value after its backup, and a floor drops its range. In the other, the value is lost, and the same writes follow.
+**An undetected loss.** In one history, a context replaces a value after its backup, and a floor drops its range. In the other, the key is rolled back to before that value, and the same writes follow.
 Both leave the same key and backup, but need different answers. Only a record of every actor, which is unbounded, tells them apart.
-After `acknowledge-loss` the same holds for each key of a partition that lost two copies. For a partition that lost all three, a permanent record would do; it was not built. `floorOfItsOwnClusterSparesLostValue` is the expected failure.
+Within a recorded period the two histories are the same again. There a scan that pins the surviving ranges before the acknowledgement would do; it was not built.
 
-**A moved partition.** The independent tester of the backup fixes (a model) removed the three erased nodes before the restore. `DATA_LOSS` then vanished unacknowledged, because only the nodes that found it record it.
-The new replicas advanced the watermark, and the restore dropped 10 of 10 values. No fix was tried; a transfer could carry the record. `moved_partition_forgets_data_loss.py` is the expected failure.
+**A restore by 0.2.0.** It left nothing in the key but the value and its range. In one history it restored the value, and a floor then replaced it. In the other it restored nothing of that key, and the same writes followed.
+The keys are equal, but the value must stay replaced in the first, and be restored in the second. 0.2.0 loses it in the second. This release shows a sibling in the first.

@@ -1,6 +1,6 @@
 # BK-20: A later backup keeps a deleted value with a TTL after an outage of the source
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** the independent operator tester (a model).
 
@@ -13,6 +13,8 @@ Status: partly fixed
 **Tried.** With the offset alone, markers that the outage had prolonged replaced sequences that had restarted in the target; see [BK-14](BK-14.md).
 
 **Tests.** `RestoredStateTest.deleteAfterOutageOfSourceReplacesValueOfEarlierBackup` failed without the fix. `later_backup_keeps_deleted_ttl_sibling.py` passes in its three cases. Its option `--expiring` keeps the trigger now that a writer's delete is permanent.
-Backups of 0.2.0 have no offset, so they must be restored oldest first: `deleteInBackupWithoutOffsetReplacesValueThatIsRestoredLater` is the expected failure.
 
-**Cost.** One field in the manifest, the file headers, the layout and the restore request.
+**Backups of 0.2.0.** They have no offset. A restore of one now records the highest bound that it took for passed, for as long as that bound may really last. An earlier backup then counts the same bounds as passed.
+`deleteInBackupWithoutOffsetReplacesValueThatIsRestoredLater` failed without that. No script runs this case.
+
+**Cost.** One field in the manifest, the file headers, the layout and the restore request. A key of a backup of 0.2.0 can have one more entry, which expires.

@@ -10,8 +10,10 @@ Status: fixed
 
 **Fix.** The marker stays if the lower version cannot be a restart: its horizon is not above the marker's timestamp, no restore has supplied it, and wall times put the marker's write last.
 Wall times alone lost values in `RestoreModelTest`. The horizon alone replaced a restart with a horizon of 0. With both, 5,000 seeds fail exactly as without the change (two; see BK-14).
-A lower sequence that an earlier restore supplied is still spared.
+[BK-26](BK-26.md) has since replaced the timestamp with the marker's original bound.
 
 **Tests.** `RestoredStateTest.deletedHigherSequenceReplacesEarlierWriteOfTheTarget` and `failback_keeps_lower_sequence_with_ttl.py` failed before the fix.
 
 **Cost.** None known.
+
+A tester had also seen a delete in a backup of 0.1.0 spare the target's earlier sequence before this fix. `RestoredStateTest.deleteInBackupOfFormat1ReplacesEarlierSequenceOfTheTarget` passes in its four cases.

@@ -27,3 +27,4 @@ Invariant: no delta is derived without a write that got `OK` before its page. A 
 
 The deleted value itself returns if 0.1.0 had collected its delete. That release kept nothing of such a key, so the key equals one that was lost, which a restore must bring back.
 `RestoredStateTest.valueThatFormat1HadForgottenStaysDeleted` is the expected failure.
+A delete that it had not collected at the upgrade is [BK-27](BK-27.md).

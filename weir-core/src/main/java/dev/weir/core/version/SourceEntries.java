@@ -166,10 +166,11 @@ record SourceEntries(long clusterId) {
   static VersionVector extendOriginDots(VersionVector delta, KeyState current) {
     List<VersionVector> entries = new ArrayList<>(List.of(delta));
     for (Coverage coverage : delta.coverages) {
-      if (current.vector().findCoverage(coverage.actor()) instanceof WriterCoverage held
-          && held.getLatestTimeMs() < ABOVE_ALL_FLOORS_MS) {
-        for (List<Marker> markers :
-            groupByPosition(((WriterCoverage) held.merge(coverage)).markers)) {
+      Coverage held = current.vector().findCoverage(coverage.actor());
+      if ((held == null ? coverage : held.merge(coverage)) instanceof WriterCoverage merged
+          && merged.markers.size() > 1
+          && merged.getLatestTimeMs() < ABOVE_ALL_FLOORS_MS) {
+        for (List<Marker> markers : groupByPosition(merged.markers)) {
           long boundMs = markers.stream().mapToLong(Marker::boundMs).max().orElseThrow();
           markers.stream()
               .filter(it -> boundMs != Bounds.PERMANENT && it.boundMs() < boundMs)

@@ -615,6 +615,34 @@ class RestoredStateTest {
   }
 
   @Test
+  @ExpectedToFail("BK-27: format 1 does not tell a replaced counter from an expired one")
+  void valueThatAnExpiringWriteOfFormat1ReplacedStaysReplaced() {
+    Version value = createValue(FIRST_NODE, 1, START_MS, NEVER);
+    KeyState replacing =
+        KeyState.ofWrite(
+            createValue(SECOND_NODE, 0, START_MS + 1, START_MS + 2),
+            VersionVector.of(Coverage.of(value, START_MS + Bounds.DEFAULT_GRACE_MS)));
+    KeyState migrated =
+        new Format1Conversion(START_MS, Bounds.DEFAULT_GRACE_MS).convertState(replacing);
+    source = new BackupSource(clusterId, START_MS, true);
+
+    assertThat(listLiveDots(restoreState(migrated.collect(NOW_MS), createWrite(value)))).isEmpty();
+  }
+
+  @Test
+  void originDotLastsAsLongAsItsProlongedMarker() {
+    KeyState live = createWrite(createValue(WRITER, 2, NOW_MS - 10, NOW_MS + 1));
+    KeyState forwarded = restoreBackup(PRIMARY, NOW_MS, live, BEHIND, KeyState.EMPTY);
+    KeyState state = restoreBackup(BEHIND, NOW_MS, forwarded, new Cluster(3, 0), KeyState.EMPTY);
+    Version restarted = createValue(WRITER, 1, NOW_MS + HOUR_MS, NEVER);
+
+    assertThat(
+            listLiveDots(
+                restoreLater(1, 3, state.collect(NOW_MS + HOUR_MS), createWrite(restarted))))
+        .contains(restarted.dot());
+  }
+
+  @Test
   void standbyKeepsValueThatPrimaryHasLost() {
     assertThat(restoreBackupsAroundLoss(/* isNewestFirst= */ false)).hasSize(2);
   }

@@ -1,0 +1,25 @@
+# BK-26: A restore revives the lower sequence of a writer that moved between clusters
+
+Status: partly fixed
+
+**Found by.** `RestoreModelTest.writerWithRisingSequenceMovesBetweenClusters`, a new property.
+
+**How it showed.** The standby had had an outage of all nodes. Sequence 2 reached only the primary, and sequence 3, with a TTL, only the standby, where a context deleted it. After both restores, 50 of 50 keys showed sequence 2 in both clusters.
+
+**Cause.** The fixes of [BK-14](BK-14.md) took a lower sequence for a restart if its stamp was above the marker's. The two came from different stamp clocks.
+
+**Fix.** Invariant: a restart needs evidence that its cluster had the marker and could forget it.
+
+- A restored version is lifted above a marker only if a cluster that held the version had supplied that marker, or the marker has passed. Markers without a version get an origin dot for that.
+- A backup's marker is omitted only if the lower version's stamp is above the marker's original bound, or wall times do not put the marker last. No restore lowers a bound, so every restart passes that test. A bound dot keeps the original bound through restores.
+
+**Tried.** An origin dot for the highest marker alone lost values at seeds 5,001,835 and 5,002,738, and one that did not last as long as its marker at seeds 989 and 20,014,765 (`originDotLastsAsLongAsItsProlongedMarker`).
+The first version used an imported marker's timestamp for its bound. The independent tester of the backup fixes (a model) then showed the bug through a third cluster, which 0.2.0 passes. The bound dot fixed that.
+
+**What remains.** If the clocks differ by more than the TTL plus the grace period, the lower sequence still stays in a failback, until its own TTL ends. The property's TTL therefore exceeds that difference; with 200 s it failed.
+0.2.0 applied every marker, and so destroyed restarted sequences, which is worse. A manifest that recorded the end of the last outage would give the marker's wall time; that was not built.
+
+**Tests.** In `RestoredStateTest`, `deletedSequenceReplacesLowerOneOfClusterThatIsAhead` and `deletedSequenceOfClusterThatIsBehindPassesThroughAThirdCluster` failed before, as did `restore_misorders_sequences_after_outage.py` and `chain_keeps_lower_sequence_after_outage.py`.
+`deletedSequenceReplacesLowerOneOfClusterThatIsAheadByMoreThanItsTtl` is the expected failure.
+
+**Cost.** In another cluster, each finite marker has up to two more, of about 30 bytes, until it is forgotten. They count towards the limit of 16,384.
