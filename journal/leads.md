@@ -12,7 +12,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - A restore into a mixed cluster once kept a replaced value. A coordinator of 0.2.0 drops the backup's floors ([BK-6](bugs/BK-6.md)), which would explain it.
 - Two nodes that are cut off together also list themselves first, and redis-py's reads kept failing ([CL-10](bugs/CL-10.md)). They send the Java client no notice, since each has a usable peer.
 - At a load average of about 110, `multi_get_retries_overload_client.py` refused 6,654 reads, and also shed reads before its fault. It passed at about 95. `large_multi_get_fails_keys.py --many-tags` and `multi_get_fails_beside_isolated_node.py` were each inconclusive once.
-- Seed 7351372 of ddf3679a timed out a delete with no stored copy although three nodes were healthy, during repeated clock jumps and the loss of some message types.
 
 **By reading**
 

@@ -353,7 +353,9 @@ public final class StampClock {
         && Bounds.computeBoundMs(version, version.timestampMs(), graceMs) != Bounds.PERMANENT;
   }
 
-  /** Records a response of {@code coordinator} on the connection that carries its writes. */
+  /**
+   * Records the end of a request to {@code coordinator} on the connection that carries its writes.
+   */
   public void recordRoundTrip(NodeId coordinator) {
     checkedCoordinators.add(coordinator);
   }

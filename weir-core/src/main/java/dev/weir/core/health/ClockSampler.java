@@ -96,7 +96,12 @@ public final class ClockSampler {
   }
 
   public static CompletableFuture<StampState> fetchStampState(NodeContext context, NodeId peer) {
-    return context.rpc().call(peer, GET_TIME, false, MAX_ROUND_TRIP_MS).thenApply(Sample::stamps);
+    return fetchStampState(context, peer, MAX_ROUND_TRIP_MS);
+  }
+
+  public static CompletableFuture<StampState> fetchStampState(
+      NodeContext context, NodeId peer, long timeoutMs) {
+    return context.rpc().call(peer, GET_TIME, false, timeoutMs).thenApply(Sample::stamps);
   }
 
   /** Completes when this node's directory is known not to predate an upgrade from format 1. */

@@ -47,6 +47,9 @@ public final class Replica {
   private static final long MAX_WAITING_BYTES = 16 << 20;
   private static final long HEAP_BYTES_PER_ENTRY = 256;
 
+  /** Leaves a write time to succeed. Without a response, its value may then expire late. */
+  private static final long AGE_CHECK_TIMEOUT_MS = 250;
+
   private final NodeContext context;
   private final Topology topology;
   private final Scheduler scheduler;
@@ -166,9 +169,9 @@ public final class Replica {
     }
     Futures.handleOutcome(
         context.loop(),
-        ClockSampler.fetchStampState(context, coordinator),
+        ClockSampler.fetchStampState(context, coordinator, AGE_CHECK_TIMEOUT_MS),
         state -> context.stamps().recordRoundTrip(coordinator),
-        failure -> {});
+        failure -> context.stamps().recordRoundTrip(coordinator));
     return false;
   }
 

@@ -274,12 +274,16 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
-  @Test
-  void nodesWhoseClocksStepApartAcceptEachOthersWrites() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesWhoseClocksStepApartAcceptEachOthersWrites(boolean dropsClockRequests) {
     separateHosts(pair);
     first.setClockSkewMs(HOUR_MS);
     second.setClockSkewMs(HOUR_MS + 1_500);
     fixture.runSeconds(3);
+    if (dropsClockRequests) {
+      dropMessages(GET_TIME_MESSAGE_ID);
+    }
 
     assertThat(putSequence(first, 1, TTL_SECONDS).getResult()).isEqualTo(WriteOutcome.OK);
   }
