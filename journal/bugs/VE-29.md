@@ -6,9 +6,12 @@ Status: partly fixed
 
 **Cause.** A wall clock that no peer had confirmed hid nothing, and the stamp clock had not counted the stop.
 
-**Fix.** A `STALE` or `LOCAL` read may miss values. Until the node hears a peer, its own wall clock therefore measures its reboot or suspension for them. With `ttl.count_downtime=false` they also count an outage until all members have confirmed that none kept running.
+**Fix.** A `STALE` or `LOCAL` read may miss values. Until the node hears a peer, its own wall clock therefore measures its reboot or suspension for them.
 
 **Remainder.** The values are still shown if that wall clock missed the stop too. Two replicas that resume from a suspension and reach only each other show them to all reads, quorum reads included.
+With `ttl.count_downtime=false`, the `STALE` and `LOCAL` reads of rebooted nodes that reach only each other show them too.
+
+**Tried.** Counting an unconfirmed outage for those reads passed their test. It was undone: such nodes cannot tell this from an outage of all hosts, after which that setting promises to show the values.
 
 ## Why no fix is possible
 
@@ -16,7 +19,8 @@ A cut-off node whose two clocks have both paused is in the same state as one tha
 
 Two cut-off hosts are suspended for an hour, or their wall clocks step forward by an hour. Their states are equal, and a TTL of a minute has ended in the first history only. Hiding the value would let a wall-clock error hide an acknowledged write, and a refusal would let it fail reads.
 
-**Tests.** `StampClockTest.staleReadOfANodeThatResumesInIsolationShowsNoExpiredValue` and `DowntimeTest.staleReadOfTwoRebootedNodesShowsNoExpiredValueWithoutCountingDowntime` failed without their fixes.
+**Tests.** `StampClockTest.staleReadOfANodeThatResumesInIsolationShowsNoExpiredValue` failed without the fix.
+`DowntimeTest.staleReadOfTwoRebootedNodesShowsNoExpiredValueWithoutCountingDowntime`,
 `staleReadOfAnIsolatedNodeWithAHiddenPauseShowsNoExpiredValue` and `LaggingStampTest.quorumReadOfTwoResumedNodesInIsolationShowsNoExpiredValue` are expected to fail. `stale_read_shows_expired_values.py` passes.
 
 **Cost.** On such a node, a fast wall clock hides live values from those reads.

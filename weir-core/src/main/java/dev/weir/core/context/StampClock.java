@@ -252,16 +252,13 @@ public final class StampClock {
 
   /**
    * For a read that may miss a value. Until a peer answers, this host's wall clock measures its
-   * reboot or suspension. An outage counts with either setting while another member may have kept
-   * running.
+   * reboot or suspension.
    */
   public ReadTime getStaleReadTime() {
     long wallMs = wallClock.getMillis();
-    if (!hasHeardFromPeer && (hasSteppedForward || downtimes.mayHaveStopped())) {
-      return createReadTime(wallMs, downtimes::assumeOutage);
-    }
+    boolean assumesOutage = !hasHeardFromPeer && (hasSteppedForward || downtimes.mayHaveStopped());
     return createReadTime(
-        wallMs, downtimes.mayHaveStopped() ? downtimes::getDowntime : this::getCountedDowntime);
+        wallMs, assumesOutage ? downtimes::assumeOutage : this::getCountedDowntime);
   }
 
   private Downtime getCountedDowntime(long stampMs) {

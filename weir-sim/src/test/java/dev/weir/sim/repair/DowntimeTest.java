@@ -168,6 +168,7 @@ class DowntimeTest {
   }
 
   @Test
+  @ExpectedToFail("VE-29: two cut-off nodes cannot tell whether the others have kept running")
   void staleReadOfTwoRebootedNodesShowsNoExpiredValueWithoutCountingDowntime() {
     startCluster(false, 600_000);
 
