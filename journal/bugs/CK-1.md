@@ -23,3 +23,6 @@ The first fix for the lagging watermark only went on to the fallbacks. Two of th
 After both fixes, 3 of 10,500 seeds failed, none in these two ways: two with a false `DATA_LOSS`, and one with a value that was read 6 s past its TTL through a node that had just resumed. That seed was not replayed; read replies now carry the stamp clock ([VE-16](VE-16.md)).
 
 **Cost.** None.
+
+**A remaining false failure.** In seed 46001760 of baa33b9a, a partition left a coordinator with one replica, which refused a restarted sequence. The answer was a true `OVERLOADED`.
+As with 7029681, the oracle judged the refusal that its message quotes. The oracle is unchanged.

@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** Only a failed write's time is charged. Any two nodes can store a plain write, so its failure predicts the next one's.
 
 **Tests.** `pipeline_fails_keys_with_quorum.py` failed before the fix, and passes.
-`UnavailableKeyTest.readsWithoutAQuorumSpendNoTimeOfAWriteBehindABarrier` and `HttpConnectionTest.failedReadSpendsNoTimeOfThePipelinedWriteBehindIt` fail without it.
+`UnavailableKeyTest.readsWithoutAQuorumSpendNoTimeOfAWriteBehindABarrier` and `HttpConnectionTest.onlyAFailureToStoreSpendsTimeOfThePipelinedWriteBehindIt` fail without it.
 
 **Cost.** Reads that run one at a time each have their own timeout again: 60 over HTTP took 2.4 s.
 
@@ -20,3 +20,7 @@ Status: fixed
 The next independent tester (a model) showed the same refusals over HTTP behind such writes. They need their key's read quorum, so their failures are no longer charged either.
 To keep their own pipeline within 2 s, the sequence check now fails after the hedge delay once two replicas have been silent for a second, as a read does.
 `UnavailableKeyTest.sequenceChecksWithoutAQuorumNeitherFailNorDelayAPlainWrite` and the HTTP test's second case failed without the fix. The script is `pipeline_fails_plain_writes_behind_context_writes.py`.
+
+That reopened [TI-5](TI-5.md), as another independent tester (a model) showed. With two of three disks stalled, the check passes and the write times out, so 10 pipelined writes took 15.1 s.
+A 503 of such a write is charged again, since a failed check gives 429. The HTTP test's second case now fails with the check's real code, and its third case failed without this fix.
+The script is `context_write_pipeline_delays_errors.py`.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
@@ -194,6 +195,26 @@ class WriteQuorumTest {
     coordinator.setClockSkewMs(120_000);
 
     assertThat(cluster.waitForResponse(write).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void replicaThatRefusesEveryStampDoesNotFailTheWrite() {
+    SimulatedHost refusing = replicas.get(1);
+    // With a member down, no node's stamp clock is confirmed again after this step.
+    cluster.getFallbacks(KEY).get(0).crash();
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(30_000));
+    cluster.runFor(Duration.ofSeconds(3));
+    replicas.forEach(host -> host.getDisk().setSyncLatency(Duration.ofMillis(5)));
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                !receiver.equals(refusing.getId()) || id == ReplicaProtocol.WRITE.id());
+    refusing.setClockSkewMs(60_000);
+
+    var request = new WriteRequest(Key.of(KEY), toBytes("v"), toBytes("w"), 1, null, 600);
+
+    assertThat(submit(coordinator, request).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
   private Response<WriteOutcome> submitPut(

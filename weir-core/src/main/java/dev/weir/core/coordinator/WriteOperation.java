@@ -21,8 +21,10 @@ import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededRule;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +112,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** The nodes that have refused the current stamp for a write that replaces it. */
   private int supersedingNodeCount;
+
+  /** The nodes that have refused a stamp of this write. */
+  private @Nullable Set<NodeId> stampRefusers;
 
   /** The limit for which a fallback has refused the write. */
   private ApplyResult.@Nullable Status fallbackLimit;
@@ -286,7 +291,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (!isActive() || !attempts.contains(attempt)) {
       return;
     }
-    if (stamps != null) {
+    if (stamps != null && shouldRestamp(attempt.peer.getId(), nowNanos)) {
       restampWrite(/* isDotReused= */ false, nowNanos);
       return;
     }
@@ -340,6 +345,19 @@ final class WriteOperation extends Operation<WriteOutcome> {
       }
     }
     advanceIfActive(nowNanos);
+  }
+
+  /**
+   * A new stamp discards the other nodes' replies, so a node that refuses every stamp would fail
+   * the write. It gets a second new stamp only if no other node can take its copy.
+   */
+  private boolean shouldRestamp(NodeId refusingNode, long nowNanos) {
+    if (stampRefusers == null) {
+      stampRefusers = new HashSet<>();
+    }
+    return stampRefusers.add(refusingNode)
+        || (countExpectedCopies(startNanos) < QUORUM_SIZE
+            && dispatcher.fallbacks.findNextPeer(this, nowNanos) == null);
   }
 
   /** Another write has the dot, so this process has resumed from a memory snapshot. */

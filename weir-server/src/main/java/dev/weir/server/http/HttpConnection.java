@@ -81,6 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private long headBytes;
   private long spentTimeoutNanos;
   private long startedNanos;
+  private boolean isWrite;
 
   /** It is a write that any two nodes can store, so its failure predicts that of other writes. */
   private boolean usesSloppyQuorum;
@@ -177,13 +178,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean hasLargeHead = request.uri().length() > ConnectionSlots.MAX_SMALL_HEAD_BYTES;
     isKeepAlive = HttpUtil.isKeepAlive(request) && !hasLargeHead;
     long bodyBytes = HttpUtil.getContentLength(request, 0L);
+    isWrite = request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
     usesSloppyQuorum = false;
     spentTimeoutNanos = deadline.startRequest(gate.getReceivedNanos(), System.nanoTime());
     refusal = null;
     try {
       match = resources.router().findRoute(request.method().name(), getOriginForm(request));
       usesSloppyQuorum =
-          (request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE))
+          isWrite
               && !(match.parameters().containsKey("writer")
                   && match.parameters().containsKey("context"));
       resources.guard().checkAccess(match.access(), request, context.channel().remoteAddress());
@@ -308,9 +310,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void sendReply(ChannelHandlerContext context, HttpReply reply) {
     isRouteRunning = false;
-    if (usesSloppyQuorum
-        && (reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
-            || reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())) {
+    // A failed sequence check gives 429. After its check, any two nodes can store every write.
+    if ((isWrite && reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code())
+        || (usesSloppyQuorum && reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())) {
       deadline.recordFailure(startedNanos, System.nanoTime());
     } else if (usesSloppyQuorum && reply.status() == HttpResponseStatus.OK.code()) {
       deadline.recordSuccess();

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpConnectionTest {
   /** Counts the decoded requests, and completes no write, like a client that does not read. */
@@ -77,15 +77,19 @@ class HttpConnectionTest {
 
   /** The delay is a lower bound of the failure's duration, so a slow host changes no result. */
   @ParameterizedTest
-  @ValueSource(strings = {"GET /key", "DELETE /key?writer=w&seq=1&context=c"})
-  void failedReadSpendsNoTimeOfThePipelinedWriteBehindIt(String request)
-      throws InterruptedException {
+  @CsvSource({
+    "GET /key, UNAVAILABLE, false",
+    "DELETE /key?writer=w&seq=1&context=c, OVERLOADED, false",
+    "DELETE /key?writer=w&seq=1&context=c, UNAVAILABLE, true"
+  })
+  void onlyAFailureToStoreSpendsTimeOfThePipelinedWriteBehindIt(
+      String request, ErrorCode code, boolean expectsCharge) throws InterruptedException {
     SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(1).buildUninitialized();
     List<HttpCall> calls = new ArrayList<>();
     Route route =
         call -> {
           calls.add(call);
-          throw HttpError.of(ErrorCode.UNAVAILABLE, "no quorum");
+          throw HttpError.of(code, "no quorum");
         };
     var channel = new EmbeddedChannel();
     HttpConnection.addHandlers(
@@ -113,6 +117,7 @@ class HttpConnectionTest {
         },
         SimulatedCluster.REQUEST_TIMEOUT);
 
-    assertThat(calls.get(1).deadlineStartNanos()).isEqualTo(calls.get(1).receivedNanos());
+    assertThat(calls.get(1).deadlineStartNanos() != calls.get(1).receivedNanos())
+        .isEqualTo(expectsCharge);
   }
 }
