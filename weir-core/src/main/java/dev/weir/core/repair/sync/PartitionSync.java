@@ -34,13 +34,10 @@ public final class PartitionSync {
   private static final long TICK_MS = 500;
   private static final int PARALLEL_VERIFY_COUNT = 4;
 
-  /** The limit of unacknowledged bytes per source, which its three windows divide. */
-  private static final long MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
-
   private static final long RECOVERY_WINDOW_BYTES = 4 << 20;
   private static final long WATERMARK_WINDOW_BYTES = 1 << 20;
   private static final long ROUTINE_WINDOW_BYTES =
-      MAX_UNACKNOWLEDGED_BYTES - RECOVERY_WINDOW_BYTES - WATERMARK_WINDOW_BYTES;
+      UnacknowledgedBytes.MAX_BYTES - RECOVERY_WINDOW_BYTES - WATERMARK_WINDOW_BYTES;
 
   /** Longer than the delay before a failed pull is repeated and can fail again. */
   private static final long INTERRUPTION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);

@@ -52,12 +52,13 @@ final class SourceClient {
     return window.runRequest(
         costBytes,
         () ->
-            unacknowledgedBytes.trackRequest(
+            unacknowledgedBytes.runRequest(
                 sourceId,
                 costBytes,
-                node.rpc()
-                    .call(sourceId, method, request, SourceWindow.computeTimeoutMs(costBytes))
-                    .thenCompose(consumer)));
+                () ->
+                    node.rpc()
+                        .call(sourceId, method, request, SourceWindow.computeTimeoutMs(costBytes))
+                        .thenCompose(consumer)));
   }
 
   CompletableFuture<ScanPage> scanPage(ScanRequest request) {

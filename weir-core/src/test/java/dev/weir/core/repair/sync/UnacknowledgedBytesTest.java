@@ -11,7 +11,7 @@ class UnacknowledgedBytesTest {
 
   private CompletableFuture<Void> startRequest(String sourceName, long costBytes) {
     var request = new CompletableFuture<Void>();
-    bytes.trackRequest(new NodeId(sourceName), costBytes, request);
+    bytes.runRequest(new NodeId(sourceName), costBytes, () -> request);
     return request;
   }
 
@@ -29,5 +29,28 @@ class UnacknowledgedBytesTest {
 
     startRequest("b", 40);
     assertThat(bytes.getPeakBytes()).isEqualTo(160);
+  }
+
+  @Test
+  void keyAboveItsWindowWaitsWhileTheOtherWindowsAreFull() {
+    CompletableFuture<Void> first = startRequest("a", 4 << 20);
+    startRequest("a", 3 << 20);
+    CompletableFuture<String> result =
+        bytes.runRequest(new NodeId("a"), 2 << 20, () -> CompletableFuture.completedFuture("part"));
+    assertThat(bytes.getPeakBytes()).isEqualTo(7 << 20);
+    assertThat(result).isNotDone();
+
+    first.completeExceptionally(new IllegalStateException("request failed"));
+    assertThat(result).isCompletedWithValue("part");
+  }
+
+  @Test
+  void fullWindowsWaitForNoOtherSourceAndNoKeyAboveTheLimit() {
+    startRequest("a", 8 << 20);
+    startRequest("b", 4 << 20);
+    startRequest("b", 9 << 20);
+    startRequest("b", 4 << 20);
+
+    assertThat(bytes.getPeakBytes()).isEqualTo(17 << 20);
   }
 }
