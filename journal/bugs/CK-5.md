@@ -51,6 +51,24 @@ Status: partly fixed
 | 25 to 28 | The 50 ms need sharded clients, no burst, 4-core gateways and the cache. | [TI-7](TI-7.md) |
 | 30, 31 | Two unsafe settings, and storage limits | The defaults are safe, and no requirement is narrowed. |
 
+**Statements that this release's fixes changed.** A later independent review (a model) compared the manual with the promises of 0.2.0.
+
+| Promise | State |
+|---|---|
+| A key at its metadata limit accepts writes again. | Stated again, with a known issue ([VE-10](VE-10.md)) |
+| Two copies are on distinct hosts if there are three. | Stated again, with a known issue ([ME-16](ME-16.md)) |
+| Without a quorum, a pipeline fails within one deadline. | Stated again, with a known issue ([CL-32](CL-32.md)) |
+| Repair has at most 8 MiB outstanding per source. | Fixed ([TI-15](TI-15.md)) |
+| Two lost copies raise `DATA_LOSS`. | A known issue ([ME-29](ME-29.md)) |
+| Clock faults prolong a value only within the stated limits, and `ttl.count_downtime=false` hides none early. | [VE-41](VE-41.md), [VE-29](VE-29.md) |
+| `AUTH` waits for all earlier commands. | Stays limited to ordered connections. After `KV.UNORDERED`, its wait broke the promise that one slow key delays no other ([CL-22](CL-22.md)). `HELLO` still waits there. |
+| Slow syncs raise `DISK_SLOW`. | Not narrowed: 0.2.0 also compared a node with its peers. The page now defines slow. |
+| A node that is far behind gets no writes. | Stays deleted. It described the mechanism that broke the 60 s of convergence ([TI-1](TI-1.md)). |
+| Only a malformed frame ends a connection. | Not narrowed: 0.2.0 documented the third wrong password too (item 10). |
+| Ring changes need most voters. | Not narrowed: 0.2.0 said that a suspended host catches up before it counts, and its voter now does too. [VE-16](VE-16.md) records that cost. |
+
+That review also found pages that disagreed on the lease, reads after a hidden pause, the demo's exit status, cold nodes and the marker limit. They are corrected.
+
 **What remains.** The conditions under promises 4 and 5 and the section on clocks describe those open bugs.
 
 **Tests.** None: the pages were compared with each other and with the bugs' records.

@@ -1,6 +1,6 @@
 # CL-32: A pipeline refuses healthy keys behind reads without a quorum
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** The independent tester of the client fixes (a model).
 
@@ -24,3 +24,12 @@ To keep their own pipeline within 2 s, the sequence check now fails after the he
 That reopened [TI-5](TI-5.md), as another independent tester (a model) showed. With two of three disks stalled, the check passes and the write times out, so 10 pipelined writes took 15.1 s.
 A 503 of such a write is charged again, since a failed check gives 429. The HTTP test's second case now fails with the check's real code, and its third case failed without this fix.
 The script is `context_write_pipeline_delays_errors.py`.
+
+## What remains
+
+The cost above breaks the promise that all commands without a quorum fail within one deadline, as an independent review of the promises (a model) found.
+Each read or sequence check that runs alone still waits the hedge delay for its silent replicas. Charging that time to later requests was this bug.
+Failing without asking them would refuse requests just after they return. That was not built.
+
+`UnavailableKeyTest.serialReadsWithoutAQuorumFailWithinOneDeadline` (5.2 s of simulated time for 300) and `serialSequenceChecksWithoutAQuorumFailWithinOneDeadline` (3.9 s) are expected to fail.
+So is `pipeline_fails_keys_with_quorum.py --deadline`: 300 HTTP reads took 6.3 s, as on 0.2.0. Its control passes.

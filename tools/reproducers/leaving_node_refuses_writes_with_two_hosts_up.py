@@ -6,6 +6,7 @@ finish. Three healthy nodes on two hosts remain, so every write must be acknowle
 stands for a removal that takes long. The hosts are 127.0.0.1 (B), 127.0.0.2 (A) and 127.0.0.3 (C).
 
 --control lets the removal finish before host A fails.
+--one-host kills host C too. The cluster still spans three hosts, so host B alone must acknowledge no write.
 """
 import collections
 import os
@@ -28,6 +29,7 @@ from lib.harness import (
 
 HOSTS = {"n0": "127.0.0.1", "n1": "127.0.0.1", "n2": "127.0.0.2", "n3": "127.0.0.2", "n4": "127.0.0.3"}
 IS_CONTROL = "--control" in sys.argv
+IS_ONE_HOST = "--one-host" in sys.argv
 
 
 class MultiHostCluster(Cluster):
@@ -78,14 +80,17 @@ def run_scenario():
             ),
             "the other transfers did not finish within 90 s",
         )
-        for name in ("n2", "n3"):
+        for name in ("n2", "n3", "n4") if IS_ONE_HOST else ("n2", "n3"):
             cluster.stop_node(name, signal.SIGKILL)
         counts = collections.Counter()
         for index in range(3):
             time.sleep(8)
             counts.update(write_keys(cluster.ports["n0"], build_keys(f"vehicle-{index}", 200)))
         log_message(f"{dict(counts)}\n{cluster.run_cli('n0', 'status')[1]}")
-        refused_count = counts.total() - counts["OK"] - counts["HINTED"]
+        acknowledged_count = counts["OK"] + counts["HINTED"]
+        if IS_ONE_HOST:
+            return [f"one host acknowledged {acknowledged_count} writes"] if acknowledged_count else []
+        refused_count = counts.total() - acknowledged_count
         return [f"{refused_count} of {counts.total()} writes were refused"] if refused_count else []
 
 

@@ -8,6 +8,7 @@ Two of five nodes are paused. Each pipeline has reads of keys with both paused r
 --kill     kills the two nodes instead.
 --short-timeout  sets request.timeout_ms=1000.
 --late     sends the pipelines 15 s after the fault.
+--deadline instead requires 300 pipelined HTTP reads without a quorum to fail within 2 s.
 """
 import collections
 import signal
@@ -119,6 +120,11 @@ def run_scenario():
         for name in ("n3", "n4"):
             cluster.processes[name].send_signal(signal.SIGKILL if "--kill" in sys.argv else signal.SIGSTOP)
         time.sleep(15 if "--late" in sys.argv else 0.02)
+        if "--deadline" in sys.argv:
+            start_time = time.monotonic()
+            run_http_pipeline(port, [build_http_get(key) for key in first] * 5)
+            elapsed_s = time.monotonic() - start_time
+            return [f"the pipeline took {elapsed_s:.2f} s"] if elapsed_s > 2 else []
         with ThreadPoolExecutor(len(prefixes)) as executor:
             return list(filter(None, executor.map(run_case, range(len(prefixes)), prefixes)))
 

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of five nodes are frozen, so some keys have a quorum and others do not. */
 class UnavailableKeyTest {
@@ -126,6 +127,37 @@ class UnavailableKeyTest {
       assertThat(client.readReply()).asString().startsWith("-OVERLOADED");
       client.readReply();
       assertThat(client.readReply()).isEqualTo("+OK");
+    }
+    assertThat(Duration.ofNanos(loop.getNanos() - startNanos))
+        .as("simulated time")
+        .isLessThan(SimulatedCluster.REQUEST_TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail("CL-32: each serial read without a quorum waits for the hedge delay")
+  void serialReadsWithoutAQuorumFailWithinOneDeadline() throws IOException {
+    SimulatedCluster cluster = freezeTwoReplicas(SimulatedCluster.builder());
+    assertSerialFailuresWithinOneDeadline(cluster, "KV.GET key0");
+  }
+
+  @Test
+  @ExpectedToFail("CL-32: each serial sequence check without a quorum waits for the hedge delay")
+  void serialSequenceChecksWithoutAQuorumFailWithinOneDeadline() throws IOException {
+    SimulatedCluster cluster = freezeTwoReplicas(SimulatedCluster.builder());
+    assertSerialFailuresWithinOneDeadline(
+        cluster, "KV.PUT key0 v WRITER w SEQ 2 CONTEXT " + unavailableContext);
+  }
+
+  private void assertSerialFailuresWithinOneDeadline(SimulatedCluster cluster, String command)
+      throws IOException {
+    int commandCount = 300;
+    EventLoop loop = cluster.getHost(0).getLoop();
+    long startNanos = loop.getNanos();
+    client.appendRaw((command + "\r\nHELLO 2\r\n").repeat(commandCount)).flush();
+
+    for (int index = 0; index < commandCount; index++) {
+      assertThat(client.readReply()).asString().startsWith("-");
+      client.readReply();
     }
     assertThat(Duration.ofNanos(loop.getNanos() - startNanos))
         .as("simulated time")

@@ -16,6 +16,7 @@ import dev.weir.protocol.SupersededTerm;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteRuleTest {
   private static final long TIMESTAMP_MS = 1_000;
@@ -151,10 +152,7 @@ class WriteRuleTest {
 
   @Test
   void markerLimitRefusesOnlyNewWritersAndForgetsNoWrite() {
-    KeyState full = KeyState.EMPTY;
-    for (int writer = 0; writer < TINY_LIMITS.getMaxMarkerCount(); writer++) {
-      full = decideWithCurrentContext(full, createWrite(writer, 1), TIMESTAMP_MS + writer).state();
-    }
+    KeyState full = createStateAtMarkerLimit();
     long nowMs = 2 * TIMESTAMP_MS + 1_000;
     Dot knownDot = createWrite(0, 2).versions().get(0).dot();
     Version expiring = Version.ofValue(knownDot, nowMs, nowMs + 1_000, new byte[1]);
@@ -171,6 +169,16 @@ class WriteRuleTest {
         List.of(KeyState.ofWrite(expiring, VersionVector.EMPTY), createWriteOfNewActor(1))) {
       assertThat(decideWithTinyLimits(full, write).result()).isEqualTo(ApplyResult.DURABLE);
     }
+  }
+
+  @Test
+  @ExpectedToFail("VE-10: a key with 16,384 permanent markers refuses every new writer")
+  void keyAtTheMarkerLimitAcceptsANewWriterWithItsCurrentContext() {
+    KeyState full = createStateAtMarkerLimit();
+
+    assertThat(
+            decideWithCurrentContext(full, createWrite(255, 1), 2 * TIMESTAMP_MS + 1_000).result())
+        .isEqualTo(ApplyResult.DURABLE);
   }
 
   @Test
@@ -279,6 +287,14 @@ class WriteRuleTest {
         KeyState.ofWrite(
             write.versions().get(0).withStamp(timeMs, timeMs),
             ReadContext.createContext(current, timeMs, ReadTime.ofWallTime(timeMs), TINY_LIMITS)));
+  }
+
+  private static KeyState createStateAtMarkerLimit() {
+    KeyState full = KeyState.EMPTY;
+    for (int writer = 0; writer < TINY_LIMITS.getMaxMarkerCount(); writer++) {
+      full = decideWithCurrentContext(full, createWrite(writer, 1), TIMESTAMP_MS + writer).state();
+    }
+    return full;
   }
 
   private static KeyState createWriteOfNewActor(int seed) {
