@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.stream.LongStream;
 
 /**
  * Wall time for display and expiry: the host's clock, or the median of this host and its peers'
@@ -88,20 +87,6 @@ public final class ClusterClock {
   public boolean isConfirmed() {
     readHostClock();
     return hasConfirmingSamples();
-  }
-
-  /**
-   * Returns whether most hosts, of this one and its clock sources, agree with {@link #getMillis}.
-   */
-  boolean hasMajority() {
-    readHostClock();
-    long usedOffsetMs = localOffsetMs + computeCorrectionMs();
-    long agreeingCount =
-        LongStream.concat(LongStream.of(localOffsetMs), LongStream.of(sortedOffsetsMs))
-            .filter(offsetMs -> isNear(offsetMs, usedOffsetMs))
-            .count();
-    return hasConfirmingSamples()
-        && 2 * agreeingCount > 1 + Set.copyOf(hostsByPeer.values()).size();
   }
 
   /** Returns whether the clock is unconfirmed, and its first samples may still be in flight. */

@@ -19,7 +19,7 @@ final class DowntimeTracker {
   private Downtime recorded;
   private boolean mayHaveStopped;
 
-  /** The stamp and offset at which a majority of wall clocks first measured the assumed outage. */
+  /** The stamp and offset at which a confirmed wall clock first measured the assumed outage. */
   private Downtime outage;
 
   /** The versions from before the assumed outage have lower stamps. */
@@ -65,12 +65,12 @@ final class DowntimeTracker {
     if (!mayHaveStopped) {
       return recorded;
     }
-    return addOutage(isOutageMeasured() ? outage.offsetMs() : computeOffsetMs(stampMs));
+    return isOutageMeasured() ? addMeasuredOutage() : assumeOutage(stampMs);
   }
 
-  private Downtime addOutage(long offsetMs) {
+  private Downtime addMeasuredOutage() {
     return recorded.merge(
-        new Downtime(Math.max(outageEndStampMs, recorded.endStampMs()), offsetMs, 0));
+        new Downtime(Math.max(outageEndStampMs, recorded.endStampMs()), outage.offsetMs(), 0));
   }
 
   /** Returns a downtime that makes up the whole difference from wall time. */
@@ -84,7 +84,7 @@ final class DowntimeTracker {
     if (peer.mayHaveStopped() && peer.extension().outageEndStampMs() == 0) {
       outageEndStampMs = Math.max(outageEndStampMs, peer.stampMs() + SavedClock.MAX_UNSAVED_MS);
     }
-    if (mayHaveStopped && !isOutageMeasured() && wallClock.hasMajority()) {
+    if (mayHaveStopped && !isOutageMeasured() && wallClock.isConfirmed()) {
       outage = new Downtime(stampMs, computeOffsetMs(stampMs), 0);
     }
   }
@@ -111,7 +111,7 @@ final class DowntimeTracker {
   /** No member's clock is ahead, so none kept running. */
   void confirmOutage() {
     if (mayHaveStopped && isOutageMeasured()) {
-      recorded = addOutage(outage.offsetMs());
+      recorded = addMeasuredOutage();
       mayHaveStopped = false;
     }
   }

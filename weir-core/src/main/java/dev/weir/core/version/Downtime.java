@@ -39,12 +39,13 @@ public record Downtime(long endStampMs, long offsetMs, long importEndStampMs) {
    * was slow.
    */
   boolean hasExpired(Version version, long lagMs, long stampMs) {
-    long expiresAtMs =
+    long wallMs = stampMs - offsetMs;
+    long laggingExpiryMs =
         version.timestampMs() < importEndStampMs
             ? version.expiresAtMs()
-            : Math.max(
-                version.expiresAtMs(),
-                Math.min(version.getExpiryStampMs(), Long.MAX_VALUE - lagMs) + lagMs);
-    return version.timestampMs() < endStampMs && expiresAtMs <= stampMs - offsetMs;
+            : version.getExpiryStampMs();
+    return version.timestampMs() < endStampMs
+        && version.expiresAtMs() <= wallMs
+        && laggingExpiryMs <= wallMs - lagMs;
   }
 }

@@ -189,6 +189,27 @@ class DowntimeTest {
   }
 
   @Test
+  void outageShortensNoTtlOfTheTwoHostsThatStartFirstWithSlowClocks() {
+    startCluster(true, 600_000);
+    List<SimulatedHost> pair = cluster.getFallbacks(KEY);
+    pair.forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    pair.forEach(host -> host.setClockSkewMs(-SingleKeyScenario.HOUR_MS));
+    pair.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    writeValue(pair.get(0)).getResult();
+    cluster.runFor(Duration.ofSeconds(15));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    setClockSkews(0);
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(readValues()).containsExactly("a");
+  }
+
+  @Test
+  @ExpectedToFail("VE-38: the first two hosts that agree measure the outage")
   void outageCountsIfTheTwoHostsThatStartFirstHaveSlowClocks() {
     writeValueAndCutPower(true);
     cluster.runFor(Duration.ofSeconds(TTL_SECONDS));

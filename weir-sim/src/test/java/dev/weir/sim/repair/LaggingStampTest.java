@@ -575,6 +575,35 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void restoreShortensNoTtlOfALaggingValue() {
+    restartInIsolation(pair, -OUTAGE_SECONDS * 1_000);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(10);
+
+    getStamps(third).recordImport();
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("VE-40: after a restore, a stamp does not show whether its wall time lagged too")
+  void laggingValueEndsWithItsTtlAfterARestoreAndAnOutage() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(5);
+    getStamps(third).recordImport();
+    fixture.runSeconds(5);
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(TTL_SECONDS);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(10);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
   void jumpInManySmallStepsIsALag() {
     restartInIsolation(pair, -HOUR_MS);
     putSequence(first, 1, TTL_SECONDS).getResult();
