@@ -19,4 +19,3 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 **From the simulation**
 
-- Seed 73100246 fails on 68a9cf05 and 8d0a1ad5 with "nothing replaces a write that got SUPERSEDED". Sequence 54 got `OK`, and 55 then got `UNAVAILABLE` for a higher one that the key was about to forget. It has not been traced.

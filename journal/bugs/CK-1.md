@@ -25,4 +25,5 @@ After both fixes, 3 of 10,500 seeds failed, none in these two ways: two with a f
 **Cost.** None.
 
 **A remaining false failure.** In seed 46001760 of baa33b9a, a partition left a coordinator with one replica, which refused a restarted sequence. The answer was a true `OVERLOADED`.
+In seed 73100246 of 8d0a1ad5, the coordinator was that replica itself, cut off, and the answer a true `UNAVAILABLE`.
 As with 7029681, the oracle judged the refusal that its message quotes. The oracle is unchanged.

@@ -11,7 +11,7 @@ Status: partly fixed
 | 1 | The oracle: a missing value with a TTL, after a hidden pause or after wrong clocks at an outage | **Narrowed.** A plain crash no longer counts. A hidden pause needs two resumed hosts, and excuses a missing value only until all members have met, unless one of the two stopped or stepped again ([VE-15](VE-15.md)). An outage ends when a host can measure it; a later crash or a removed host no longer extends it ([VE-11](VE-11.md)). |
 | 2 | The oracle: a key that a cycle of replacements emptied | Removed with [VE-2](VE-2.md). |
 | 3 | The oracle: expired values after repeated stops | **Narrowed.** A plain crash no longer counts. After repeated reboots or suspensions, the allowance covers only writes from before all members met again. Its length still counts from the cluster's formation, which is more than the unavoidable error ([VE-12](VE-12.md)). |
-| 4 | The simulator: a final quorum read that fails for 15 s | **Narrowed** to keys on which a restarted sequence may be stored unchecked ([VE-9](VE-9.md)). |
+| 4 | The simulator: a final quorum read that fails for 15 s | Removed with [VE-9](VE-9.md). |
 | 5 | The promise check: failed reads | Removed. A final quorum or range read is sent once, and every failed read under load is judged ([CK-3](CK-3.md)). |
 | 6 | The demo: exit status 0 without promises 3 and 4 | Removed: `HOST_LIMITED` exits with 3. **The lower load on small hosts stays.** |
 | 7 | A deleted test of a full disk | Restored. It showed two bugs ([ST-15](ST-15.md)). |
@@ -46,3 +46,15 @@ the undeclared node, and excused the 61 of the other. The old rule excused every
 | `deletes_of_tiny_values_free_nothing.py` wrote half as many keys. | The count is back, and its control is a case. |
 | The fixed jqwik seeds never try new inputs. | Unchanged, since the default tests must be deterministic. With the seeds removed, all 21 properties passed 5 runs on f2f81f12. |
 | The promise check excuses its generator's stalls without a cap. | It now excuses at most 2 s per write. `test_long_generator_stall_excuses_no_hang` failed before. |
+
+**A reading of the later changes** (the independent reviewer of checks, a model) used reverted rules and planted bugs. It found the rules for clocks and `KeyOracle` as strict as in 0.2.0.
+
+| Check | Verdict |
+|---|---|
+| A corruption ended the simulated cluster's healthy period. | Too loose. A planted stall failed 8 of 120 seeds with the old rule, and 2 with this one. The old rule failed 3 of 300 falsely. An allowance of 12 s replaces both, and failed 4. |
+| `RestoreModelTest` used only the contexts of earlier releases. | Too loose. It uses both kinds again. |
+| The simulated network no longer duplicates a write request. | Looser, and the old rule was wrong: a real resend is a new request. |
+| A sequence check must succeed only if the same two replicas stay healthy. | Looser, and the old rule was wrong. A planted bug failed 65 of 100 seeds under both. |
+| The simulated network resets a half-open connection. | Looser, and the old rule was wrong. |
+| `CommandFuzzTest` allows more entries. | Looser, and the old bound needed the bug [VE-10](VE-10.md). |
+| A script waits 300 s instead of 120 s for a healthy status after an upgrade. | Looser, and the old wait was wrong: one step of the watermark takes 150 s. A plain upgrade took up to 169 s. |

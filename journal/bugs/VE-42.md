@@ -13,5 +13,6 @@ Each refusal gave the write a new stamp, which discards the other nodes' replies
 
 **Tests.** `WriteQuorumTest.replicaThatRefusesEveryStampDoesNotFailTheWrite` failed without the fix. Its first two drafts passed without it, because a confirmed coordinator ends the refusals.
 It was not shown on real processes, where one connection carries both messages.
+Seed 47001775 of 663155d2 had the same loop, and passes there with this fix. The replica also got a time limit for its refusals, independently.
 
 **Cost.** None

@@ -14,9 +14,14 @@ from lib.membership_cluster import OperatorCluster, delete_evidence
 
 def run_scenario():
     with OperatorCluster() as cluster:
+
         def wait_for_checks(checks):
             time.sleep(4)
-            return wait_until(lambda: cluster.get_failed_checks() == checks and not cluster.get_metric("n0", "weir_ring_transfers"), 45)
+            return wait_until(
+                lambda: cluster.get_failed_checks() == checks and not cluster.get_metric("n0", "weir_ring_transfers"),
+                45,
+            )
+
         cluster.form_cluster(3, 16)
         write_keys(cluster.ports["n0"], build_keys("key", 200))
         time.sleep(6)
