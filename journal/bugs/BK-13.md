@@ -35,7 +35,10 @@ The independent tester of the backup fixes (a model) broke the first version in 
 | The primary's own later backup removed 101 of 101 values that a standby had supplied. | The periods were ignored in the same cluster. | They apply there too. |
 | After a loss of two disks that lost nothing, 128 of 400 deleted values returned. 0.2.0 passes. | Complete times stop while a member is down, so the period held every write since the first failure. | The period excludes the writes that the surviving copy had pulled, by the exchange's sync lag. |
 
-The last is only narrowed. The change stays, because the old behaviour loses the value that the backup is restored for, and a revived value can be deleted again.
+A second tester (a model) showed that this narrowing dropped 640 of 640 lost values if the two empty nodes started 12 s apart. The first copied the survivor's complete time, and then counted as intact.
+A peer now counts only once the survivor is complete beyond that peer's start. `BackupTest.lostValueReturnsAfterTwoEmptyDisksStartOneAfterTheOther` and `two_disk_loss_drops_restored_values.py --stagger` failed before.
+
+The third find is only narrowed. The change stays, because the old behaviour loses the value that the backup is restored for, and a revived value can be deleted again.
 A floor with a lower limit was designed and not built: it changes every context, and helps only a key that was lost whole.
 
 **Tests.** `BackupTest.valueThatSurvivedTheLossOfTwoDisksStaysReplaced`, and in `RestoredStateTest` `lostValueReturnsOnceAfterRecordedLoss`, `standbyKeepsValueThatPrimaryHasLost`, `lostValueFollowsLaterBackupIntoAnotherCluster`,
@@ -48,7 +51,7 @@ The scripts are `restore_drops_value_under_generated_floor.py --data-loss --ackn
 | What remains | Expected failure |
 |---|---|
 | A loss without a period drops the value: an undetected one, one that 0.2.0 found, or a forced removal that raises no `DATA_LOSS`. | `floorOfItsOwnClusterSparesLostValue` |
-| A surviving value returns if it was written in the last seconds before the loss, or anywhere in the period if the survivor restarted before the detection. This is new. | `floorCoversValueThatSurvivedWithinLossPeriod` |
+| A surviving value returns if it was written in the last seconds before the loss, or anywhere in the period if the replicas had restarted just before the first failure, or since. This is new. | `floorCoversValueThatSurvivedWithinLossPeriod` |
 | A delete from before the loss that a standby supplied is forgotten under a later floor. Joining the source's ids would fix it; that was not built. | `deleteThatAStandbySuppliesAfterTheLossOutlastsAFloor` |
 | A value that 0.2.0 restored returns if only a floor had replaced it. This is new. | `valueThatWasRestoredWithoutImportEntryStaysBelowFloor` |
 

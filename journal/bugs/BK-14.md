@@ -36,6 +36,9 @@ For a permanent marker, `RestartFloor` now raises the other writers' markers to 
 `restartBetweenBackupsOfFormat1StaysBesideOlderSibling` and `restartBetweenBackupsOfFormat1StaysInItsOwnClusterAfterRecordedLoss` cover both. All seven tests failed before.
 Reads of a restored restart no longer fail ([VE-9](VE-9.md)).
 
+Seeds 30,000,000 to 30,029,999 ran on the final rule. Two clusters and both properties with a loss passed all 30,000. Three clusters lost a restarted value in two.
+At seed 30,020,325, the middle cluster had collected the marker's origin dots but kept its expired version. Seed 30,004,593 was traced only to a marker that a cluster which is behind had prolonged. No fix was tried for them.
+
 **Tried for the clock that is behind.** A negative shift was built. It passes the test of two concurrent restores, but `BackupTest.restoreUnderFastClocksEndsNoValue` then loses a live value, so it was dropped.
 
 | What remains | Expected failure |
@@ -43,6 +46,7 @@ Reads of a restored restart no longer fail ([VE-9](VE-9.md)).
 | On a clock that is behind, the writer's next sequence gets `SUPERSEDED` until the stamp clock passes the old marker. | `restartedSequenceContinuesOnStampClockThatIsBehind` |
 | There, two restores through two coordinators at once can lose the value. The commands choose two only after a node has failed a request. | `restartedSequenceSurvivesConcurrentRestoresOnStampClockThatIsBehind` |
 | A permanent marker stays, and the later value is lost, beside another writer's older value that the request lacks: the target's own, or one in another part of a large key. | `restartBetweenBackupsOfFormat1StaysBesideOlderValueOfTarget` |
-| The same happens in the source's own cluster after a loss that it has not recorded. | `restartBetweenBackupsOfFormat1StaysInItsOwnCluster` |
+| Three clusters with outages that restore each other's backups can lose a restarted value (2 of 30,000 histories). | `RestoreModelTest.threeClustersKeepRestartedSequence` |
+| A permanent marker also stays in the source's own cluster after a loss that it has not recorded. | `restartBetweenBackupsOfFormat1StaysInItsOwnCluster` |
 
 **Cost.** As for BK-4. A lower sequence that the target accepted before the restore stays, although the backup remembers a higher one that had expired.

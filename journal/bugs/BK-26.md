@@ -18,6 +18,7 @@ The first version used an imported marker's timestamp for its bound. The indepen
 
 **What remains.** If the clocks differ by more than the TTL plus the grace period, the lower sequence still stays in a failback, until its own TTL ends. The property's TTL therefore exceeds that difference; with 200 s it failed.
 0.2.0 applied every marker, and so destroyed restarted sequences, which is worse. A manifest that recorded the end of the last outage would give the marker's wall time; that was not built.
+Two of 30,000 new seeds also keep a lower sequence although the TTL is longer. They were not traced to a rule; `RestoreModelTest.movedWriterKeepsLowerSequenceReplaced` is their expected failure.
 
 **Tests.** In `RestoredStateTest`, `deletedSequenceReplacesLowerOneOfClusterThatIsAhead` and `deletedSequenceOfClusterThatIsBehindPassesThroughAThirdCluster` failed before, as did `restore_misorders_sequences_after_outage.py` and `chain_keeps_lower_sequence_after_outage.py`.
 `deletedSequenceReplacesLowerOneOfClusterThatIsAheadByMoreThanItsTtl` is the expected failure.

@@ -13,6 +13,10 @@ A range with replaced counters becomes permanent, since no generated dot is reus
 
 **What remains.** A range stays finite if its actor holds a value with a TTL, or if the key has only such values. Those ranges also cover writes that merely expired, which must leave nothing, and format 1 does not tell the two apart.
 A value without a writer that a write with a TTL replaced can therefore still return. So can the deletes that the migration of 0.2.0 has forgotten.
+The tester of this fix (a model) found two more cases, for which no fix was tried. `upgrade_forgets_replacements.py` is their expected failure.
+
+- A writer's value without a TTL returns if its own higher sequence with a TTL had replaced it. Format 1 kept only that sequence, so the key equals one that only expires.
+- Another cluster that restores the backups from before and after the upgrade does not apply the migration's delete entries.
 
 **A failed verification.** The same tester saw `repair verify` fail for over 80 s after an upgrade with `tombstone.grace_ms=10000`. One replica had collected an expired value without a writer, and the others kept it for the default period.
 Such ranges now get the bounds that writers get. The run under load was not repeated.

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs one key through random histories with backups. Whatever the order and number of restores, a
@@ -98,11 +99,26 @@ class RestoreModelTest {
   /** RestoredStateTest has the known failure for a TTL below the difference of the stamp clocks. */
   @Test
   void writerWithRisingSequenceMovesBetweenClusters() {
-    runSeeds(
-        model -> {
-          model.movingWriterTtlMs = model.random.nextBoolean() ? Version.NEVER_EXPIRES : 2 * DAY_MS;
-          exchangeBackups(model, 2 + model.random.nextInt(2));
-        });
+    runSeeds(RestoreModelTest::moveWriter);
+  }
+
+  @Test
+  @ExpectedToFail("BK-14: a marker can lose its origin dot on the way through a third cluster")
+  void threeClustersKeepRestartedSequence() {
+    exchangeBackups(new Model(30_004_593), 3);
+    exchangeBackups(new Model(30_020_325), 3);
+  }
+
+  @Test
+  @ExpectedToFail("BK-26: the marker of a deleted higher sequence is still omitted")
+  void movedWriterKeepsLowerSequenceReplaced() {
+    moveWriter(new Model(30_005_347));
+    moveWriter(new Model(30_027_782));
+  }
+
+  private static void moveWriter(Model model) {
+    model.movingWriterTtlMs = model.random.nextBoolean() ? Version.NEVER_EXPIRES : 2 * DAY_MS;
+    exchangeBackups(model, 2 + model.random.nextInt(2));
   }
 
   @Test

@@ -466,7 +466,7 @@ class BackupTest {
   @Test
   void valueThatSurvivedTheLossOfTwoDisksStaysReplaced() {
     var fixture = new RepairFixture(configureThreeNodes().setting("tombstone.grace_ms", "5000"));
-    waitForWatermark(fixture, fixture.getNowMs());
+    waitForWatermark(fixture, fixture.getNowMs() + 5_000);
     fixture.third.crash();
     fixture.runSeconds(10);
     var request = new WriteRequest(Key.of("key"), "survivor".getBytes(UTF_8), null, 0, null, 0);
@@ -487,6 +487,36 @@ class BackupTest {
     restoreBackup(fixture, backup, () -> {});
 
     assertThat(fixture.cluster.readValues(fixture.first, "key")).containsExactly("after");
+  }
+
+  @Test
+  void lostValueReturnsAfterTwoEmptyDisksStartOneAfterTheOther() {
+    var fixture = new RepairFixture(configureThreeNodes().setting("tombstone.grace_ms", "5000"));
+    SimulatedCluster cluster = fixture.cluster;
+    waitForWatermark(fixture, fixture.getNowMs() + 5_000);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                sender.equals(fixture.first.getId()) == receiver.equals(fixture.first.getId()));
+    fixture.runSeconds(5);
+    var request = new WriteRequest(Key.of("key"), "lost".getBytes(UTF_8), null, 0, null, 0);
+    cluster.waitForResponse(cluster.submitWrite(fixture.second, request)).getResult();
+    List<KeyEntry> backup = readBackup(fixture, () -> {});
+    fixture.second.replaceDisk(new DiskImage());
+    fixture.third.replaceDisk(new DiskImage());
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    fixture.second.start();
+    fixture.runSeconds(20);
+    fixture.third.start();
+    fixture.waitUntilCaughtUp();
+    acknowledgeLosses(fixture);
+    rewriteThroughAllNodes(fixture, "before");
+    rewriteThroughAllNodes(fixture, "after");
+
+    restoreBackup(fixture, backup, () -> {});
+
+    assertThat(cluster.readValues(fixture.first, "key")).containsExactly("after", "lost");
   }
 
   private static void acknowledgeLosses(RepairFixture fixture) {

@@ -252,7 +252,7 @@ public final class Exchange {
     Long requestNanos = roundStartNanos.get(peer);
     if (requestNanos != null) {
       tracker.lag.recordRound(requestNanos, tracker.getUnresolvedBucketsMs());
-      recordSyncedTime(summary, tracker.lag.getLagMs(loop.getNanos()));
+      recordSyncedTime(summary, tracker);
     }
     List<BucketDigest> buckets = tracker.getConfirmedBuckets();
     if (!buckets.isEmpty()) {
@@ -262,16 +262,26 @@ public final class Exchange {
     }
   }
 
-  /** A peer that has lost its copy has no complete time, or is behind. */
-  private void recordSyncedTime(Summary summary, long lagMs) {
+  /**
+   * A restarted peer may have lost its copy, until this copy is complete beyond that restart. No
+   * complete time advances while a member is down or a loss is unacknowledged.
+   */
+  private void recordSyncedTime(Summary summary, BucketTracker tracker) {
     int partitionIndex = summary.position().partitionIndex();
-    if (catchUp.isCaughtUp(partitionIndex) && !summary.isBehind() && summary.completeTimeMs() > 0) {
+    long stampMs = context.node().stamps().getMillis();
+    // Corruption resets the complete time without a restart.
+    boolean isReset = summary.completeTimeMs() < context.store().getWatermarkMs(partitionIndex);
+    long observedAtMs = tracker.observeTree(isReset ? 0 : summary.position().treeId(), stampMs);
+    if (!isReset
+        && summary.completeTimeMs() > 0
+        && observedAtMs < context.partitions().getCompleteTimeMs(partitionIndex)
+        && catchUp.isCaughtUp(partitionIndex)
+        && !summary.isBehind()) {
       // FLOOR_LAG_MS exceeds the time from a write's stamp to its acknowledgement.
+      long lagMs = tracker.lag.getLagMs(loop.getNanos());
       context
           .partitions()
-          .raiseSyncedTime(
-              partitionIndex,
-              context.node().stamps().getMillis() - StampClock.FLOOR_LAG_MS - lagMs);
+          .raiseSyncedTime(partitionIndex, stampMs - StampClock.FLOOR_LAG_MS - lagMs);
     }
   }
 
