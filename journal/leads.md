@@ -4,6 +4,7 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 **Seen**
 
+- On oversubscribed cores, `http_pipeline_after_recovery.py` and the `ping` case of `ordered_pipeline_delays_errors.py` each failed once.
 - Three new nodes with 16,384 partitions were still catching up after 150 s on a busy host, as were those of 0.2.0. Both progressed steadily, and answered `HINTED` meanwhile.
 - On overloaded cores, 120 of 2,000 pipelined reads once failed just after `status --wait` had passed for a rolled-back node.
 - After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals, and 200 simulated ones collected every key within 24 s.
@@ -19,3 +20,4 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 **From the simulation**
 
+- A node marks its lagging writes only after it has once connected to every member. In a large cluster it may never do so, and that fix of [VE-12](bugs/VE-12.md) would not apply.

@@ -33,3 +33,5 @@ Failing without asking them would refuse requests just after they return. That w
 
 `UnavailableKeyTest.serialReadsWithoutAQuorumFailWithinOneDeadline` (5.2 s of simulated time for 300) and `serialSequenceChecksWithoutAQuorumFailWithinOneDeadline` (3.9 s) are expected to fail.
 So is `pipeline_fails_keys_with_quorum.py --deadline`: 300 HTTP reads took 6.3 s, as on 0.2.0. Its control passes.
+
+For writes with a writer and a context, that remainder is a regression of the fix above. With two nodes paused, 100 such HTTP writes took 2.5 to 4.2 s, against 1.7 s before it (`context_write_pipeline_delays_errors.py pause --deep`).

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The check for a trailing comment looked for whitespace before `#` in the value, from which that whitespace had been removed. A secret file whose only line is a comment had the same effect.
 
-**Fix.** The check reads the whole line. Both kinds of file also refuse a value whose first word is `#`. `NAME=#abc` and a secret file with only `#abc` stay valid.
+**Fix.** The check reads the whole line. Both kinds of file also refuse a value that starts with `#` and has whitespace or nothing else. The first fix missed `#TODO set this`, as another tester (a model) showed. `NAME=#abc` and a secret file with only `#abc` stay valid.
 
-**Tests.** Two cases of `ConfigurationTest.namesTheCauseAndNoSecret` and one of `CredentialStoreTest.keepsThePreviousPasswordAfterAnInvalidChange` failed without the fix.
+**Tests.** Three cases each of `ConfigurationTest.namesTheCauseAndNoSecret` and `CredentialStoreTest.keepsThePreviousPasswordAfterAnInvalidChange` failed without the fix.
 
 **Cost.** A node with such a file no longer starts.

@@ -25,7 +25,7 @@ public final class PasswordFile {
       throw new IllegalArgumentException(file + " is empty; expected one password per line");
     }
     // A comment would become a guessable password.
-    if (passwords.get(0).matches("#(\\s.*)?")
+    if (isComment(passwords.get(0))
         || (passwords.size() > 1 && passwords.stream().anyMatch(it -> it.startsWith("#")))) {
       throw new IllegalArgumentException(
           file + " has a line that starts with '#'; a password file cannot have comments");
@@ -53,5 +53,10 @@ public final class PasswordFile {
           file
               + " may be truncated: it no longer ends with a line feed; add one if it is complete");
     }
+  }
+
+  /** A single word such as {@code #abc} is a password. */
+  public static boolean isComment(String text) {
+    return text.matches("#+|#.*\\s.*");
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.server.config;
 
+import dev.weir.protocol.credential.PasswordFile;
 import dev.weir.protocol.credential.TextFile;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -18,7 +19,7 @@ final class ConfigFile {
   private static final Pattern ASSIGNMENT =
       Pattern.compile("\\h*([\\w-]+(?:\\.[\\w-]+)+|[a-z_-]+)\\h*=\\h*(.*?)\\h*");
 
-  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*|#(\\s.*)?");
+  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*");
   private static final Pattern TRAILING_COMMENT = Pattern.compile("\\h#");
 
   private ConfigFile() {}
@@ -35,6 +36,7 @@ final class ConfigFile {
       Map.Entry<String, String> assignment = parseAssignment(location, line);
       String name = assignment.getKey();
       if (AMBIGUOUS_VALUE.matcher(assignment.getValue()).matches()
+          || PasswordFile.isComment(assignment.getValue())
           || TRAILING_COMMENT.matcher(line).find()) {
         throw new ConfigurationException(
             location + ": write the value of " + name + " without quotes or a trailing comment");

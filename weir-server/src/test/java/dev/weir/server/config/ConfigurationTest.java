@@ -58,6 +58,7 @@ class ConfigurationTest {
         "auth.password=hunter2 # note | trailing comment",
         "auth.password = #hunter2 | trailing comment",
         "auth.password=# hunter2 | trailing comment",
+        "auth.password=#TODO hunter2 | trailing comment",
         "auth.password=hunter2;AUTH.password=x | line 2: auth.password is set twice",
         "auth.peer_secret=hunter2 | auth.peer_secret and WEIR_PEER_SECRET differ",
         "auth.password_file=absent.txt | cannot read absent.txt"

@@ -113,6 +113,8 @@ class CredentialStoreTest {
     ";, is empty",
     "old;# new, cannot have comments",
     ";# unused, cannot have comments",
+    ";#TODO set this, cannot have comments",
+    ";##, cannot have comments",
     "new;reader, share a value",
     "1;2;3;4;5;6;7;8;9, more than 8 values"
   })
