@@ -45,13 +45,15 @@ A floor with a lower limit was designed and not built: it changes every context,
 `ownBackupFromAfterTheLossSparesValueThatAStandbySupplied` and `lostRestartReturnsFromStandbyAfterItsEarlierBackup`, failed without their fixes. `RestoreModelTest` has two new properties with a loss.
 The one with a standby checks only that no value is dropped: about 4% of its histories revive one. The three that were traced all had a delete from before the loss that reached a cluster through a backup.
 The scripts are `restore_drops_value_under_generated_floor.py --data-loss --acknowledge`, `floor_after_loss_drops_restored_value.py` and `two_disk_loss_revives_replaced_values.py --delay`. That option is new, and leaves out the remaining window.
+The tester's own form still fails, and is a `fail` case. After the last repair `--delay` failed twice too: its partitions were empty until the first failure, and a partition's first write looks like a restart. It now writes earlier keys, and passed once.
+Two runs of `--stagger` were inconclusive, because the paused node shut down, probably on a hang-up signal of a background shell. Both passed in the foreground.
 
 **Cost.** A partition with `DATA_LOSS` collects no metadata until `acknowledge-loss`. After a loss, each of its keys takes up to six more markers in a backup, and an earlier backup leaves the same entries as another cluster's.
 
 | What remains | Expected failure |
 |---|---|
 | A loss without a period drops the value: an undetected one, one that 0.2.0 found, or a forced removal that raises no `DATA_LOSS`. | `floorOfItsOwnClusterSparesLostValue` |
-| A surviving value returns if it was written in the last seconds before the loss, or anywhere in the period if the replicas had restarted just before the first failure, or since. This is new. | `floorCoversValueThatSurvivedWithinLossPeriod` |
+| A surviving value returns if it was written in the last seconds before the loss, or anywhere in the period if the replicas had restarted or the partition was empty just before the first failure, or since. This is new. | `floorCoversValueThatSurvivedWithinLossPeriod` |
 | A delete from before the loss that a standby supplied is forgotten under a later floor. Joining the source's ids would fix it; that was not built. | `deleteThatAStandbySuppliesAfterTheLossOutlastsAFloor` |
 | A value that 0.2.0 restored returns if only a floor had replaced it. This is new. | `valueThatWasRestoredWithoutImportEntryStaysBelowFloor` |
 

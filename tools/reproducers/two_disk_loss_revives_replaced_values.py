@@ -5,7 +5,8 @@ n3's disk fails. Keys are written and backed up. n4's disk fails too, and both n
 through three nodes rewrite and delete the keys. Then the backup is restored.
 --control keeps n4's disk. --restore-first also restores before the acknowledgement, as the runbook says. --remove removes both nodes
 after the loss. --previous runs PREVIOUS_WEIR_LAUNCHER.
---delay waits 5 s before n4's disk fails. Without it, the result depends on whether the writes fall into the last 3.5 s.
+--delay writes to every partition and waits for the watermark before the first failure, and 5 s before the second.
+Without it, the writes are within the loss period.
 """
 import os
 import shutil
@@ -24,7 +25,14 @@ def run_scenario():
         cluster.form_cluster(5, 16)
         keys, vehicle_keys, port = build_keys("order", 400), build_keys("vehicle", 400), cluster.ports["n0"]
         backup_directory = cluster.directory / "backup"
+        if "--delay" in sys.argv:
+            require_ok(port, [build_put(key) for key in build_keys("earlier", 400)])
+        formed_at_ms = time.time() * 1000
         time.sleep(10)
+        if "--delay" in sys.argv:
+            require_precondition(
+                wait_until(lambda: min(cluster.get_watermarks_ms().values()) > formed_at_ms + 3000, 60), "no watermark"
+            )
         cluster.stop_nodes(["n3"], signal.SIGKILL)
         time.sleep(5)
         require_ok(port, [("KV.PUT", key, "old") for key in keys] + [build_put(key, 1, 3600) for key in vehicle_keys])
