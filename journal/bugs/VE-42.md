@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** After a forward step of its wall clock, a replica refuses an old-looking write until it has had a response from the coordinator ([VE-34](VE-34.md)). This one received writes, but no response.
 Each refusal gave the write a new stamp, which discards the other nodes' replies. Earlier refusals always ended with the first new stamp, so that fix exposed the loop.
 
-**Fix.** Invariant: one node restarts a write only once, unless no other node can take its copy. A further refusal counts as the failure of that node.
+**Fix.** Invariant: one node restarts a write only once, unless no usable node can take its copy. A further refusal counts as the failure of that node.
+The first version also counted cooled nodes, and failed the writes of a cut-off pair in `LaggingStampTest.nodesWhoseClocksStepApartAcceptEachOthersWrites`.
 
 **Tests.** `WriteQuorumTest.replicaThatRefusesEveryStampDoesNotFailTheWrite` failed without the fix. Its first two drafts passed without it, because a confirmed coordinator ends the refusals.
 It was not shown on real processes, where one connection carries both messages.

@@ -349,15 +349,18 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /**
    * A new stamp discards the other nodes' replies, so a node that refuses every stamp would fail
-   * the write. It gets a second new stamp only if no other node can take its copy.
+   * the write. It gets a second new stamp only if no usable node can take its copy.
    */
   private boolean shouldRestamp(NodeId refusingNode, long nowNanos) {
     if (stampRefusers == null) {
       stampRefusers = new HashSet<>();
     }
-    return stampRefusers.add(refusingNode)
-        || (countExpectedCopies(startNanos) < QUORUM_SIZE
-            && dispatcher.fallbacks.findNextPeer(this, nowNanos) == null);
+    if (stampRefusers.add(refusingNode)) {
+      return true;
+    }
+    Peer next = dispatcher.fallbacks.findNextPeer(this, nowNanos);
+    int spareCount = next != null && next.isUsable() ? 1 : 0;
+    return countExpectedCopies(startNanos) + spareCount < QUORUM_SIZE;
   }
 
   /** Another write has the dot, so this process has resumed from a memory snapshot. */
