@@ -31,6 +31,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-24](ST-24.md) | The first reads of a key over 8 MiB fail on a healthy cluster | fixed |
 | [ST-25](ST-25.md) | A node with a full disk cannot start after the upgrade, and is not restarted | fixed |
 | [ST-26](ST-26.md) | One read of a key over 32 MiB fails other clients' reads | partly fixed |
+| [ST-27](ST-27.md) | States over 256 KiB can exceed the state cache | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
@@ -63,8 +64,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-30](VE-30.md) | Two rebooted nodes that meet first prolong the values of an unconfirmed cluster | fixed |
 | [VE-31](VE-31.md) | Reads of a key with many markers stalled other keys | fixed |
 | [VE-32](VE-32.md) | One node that stops twice prolongs values | fixed |
-| [VE-33](VE-33.md) | A restarted sequence is refused after a context replaces its value | open (not reached) |
-| [VE-34](VE-34.md) | A quorum read shows a hinted value 5 s after its TTL | open (not reached) |
+| [VE-33](VE-33.md) | A restarted sequence is refused after a context replaces its value | fixed |
+| [VE-34](VE-34.md) | A host's suspension counts as the lag of other nodes' writes | fixed |
+| [VE-35](VE-35.md) | An outage does not count if the hosts that stopped first start first | fixed |
+| [VE-36](VE-36.md) | With one replica down, a write with a TTL takes two syncs | fixed |
+| [VE-37](VE-37.md) | A link with a delay of over 2.5 s stalls the metadata log | fixed |
+| [VE-38](VE-38.md) | Two slow clocks of five erase an outage of all hosts | open (tried) |
+| [VE-39](VE-39.md) | An outage of all hosts does not count if one was suspended | open (tried) |
+| [VE-40](VE-40.md) | A recorded lag delays expiry after an outage of all hosts | partly fixed |
+| [VE-41](VE-41.md) | A hidden pause of two hosts prolongs the values just before it | open (tried) |
+| [VE-42](VE-42.md) | One replica that refuses every stamp fails a write | fixed |
+| [VE-43](VE-43.md) | A backward step of two hosts revives expired values in `STALE` reads | open (not reached) |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -83,11 +93,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-16](BK-16.md) | A replica that is down during a restore never gets a restored delete | fixed |
 | [BK-17](BK-17.md) | A standby drops the last writes of a degraded primary | fixed |
 | [BK-18](BK-18.md) | A restore skips the rest of a page after keys with much metadata | fixed |
-| [BK-20](BK-20.md) | A later backup keeps a deleted value with a TTL after an outage of the source | partly fixed |
+| [BK-20](BK-20.md) | A later backup keeps a deleted value with a TTL after an outage of the source | fixed |
 | [BK-22](BK-22.md) | A restore empties keys if the stamp clock is behind the floors | fixed |
 | [BK-23](BK-23.md) | A failback keeps a sequence that a deleted TTL write had replaced | fixed |
-| [BK-24](BK-24.md) | A restore of a key over 2 MiB revives replaced values | open (not reached) |
-| [BK-25](BK-25.md) | A floor does not pass through a third cluster | open (not reached) |
+| [BK-24](BK-24.md) | A restore of a key over 2 MiB revives replaced values | fixed |
+| [BK-25](BK-25.md) | A floor does not pass through a third cluster | fixed |
+| [BK-26](BK-26.md) | A restore revives the lower sequence of a writer that moved between clusters | partly fixed |
+| [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | partly fixed |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -102,8 +114,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-12](ME-12.md) | Intact nodes exit if two seeds belong to another cluster | fixed |
 | [ME-13](ME-13.md) | Catch-up's wait can end before writes in flight do | partly fixed |
 | [ME-14](ME-14.md) | A displaced original refuses every write while /readyz passes | fixed |
-| [ME-15](ME-15.md) | DATA_LOSS, READS_FAILING and HANDOFF_FAILING can be false | partly fixed |
-| [ME-16](ME-16.md) | A leaving node counts as a third host | fixed |
+| [ME-15](ME-15.md) | DATA_LOSS, READS_FAILING and HANDOFF_FAILING can be false | fixed |
+| [ME-16](ME-16.md) | A leaving node counts as a third host | partly fixed |
 | [ME-17](ME-17.md) | A read fails if its replies lack the lag of their stamps | fixed |
 | [ME-18](ME-18.md) | A replaced node takes its name back from its successor | fixed |
 | [ME-19](ME-19.md) | With one node down, a slow transfer target fails quorum reads | fixed |
@@ -112,6 +124,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-25](ME-25.md) | A repeated `node replace --with` never finished once the old node had died | fixed |
 | [ME-26](ME-26.md) | An old directory never catches up if its keys have large metadata | fixed |
 | [ME-27](ME-27.md) | A copy displaces the last copy of a write while a member that is no peer is silent | fixed |
+| [ME-28](ME-28.md) | A moved partition forgets its data loss | fixed |
+| [ME-29](ME-29.md) | Two rollbacks that a peer reveals late raise no DATA_LOSS | partly fixed |
+| [ME-30](ME-30.md) | A zone outage concentrates the metadata voters for ever | fixed |
+| [ME-31](ME-31.md) | Two full replicas that missed many writes serve no quorum read after a reboot | open (not reached) |
+| [ME-32](ME-32.md) | A removed voter at an unrecorded address cannot be appointed | fixed |
+| [ME-33](ME-33.md) | A replica that stays one step behind a peer repeats its backfill for ever | fixed |
+| [ME-34](ME-34.md) | A candidate with a failed disk blocks all voter changes | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -143,7 +162,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-29](CL-29.md) | A large read times out on a slow link | partly fixed |
 | [CL-30](CL-30.md) | The Python examples failed with redis-py 4.3 when their seed died | fixed |
 | [CL-31](CL-31.md) | HTTP refuses single writes after a failed pipeline | fixed |
-| [CL-32](CL-32.md) | A pipeline refuses healthy keys behind reads without a quorum | fixed |
+| [CL-32](CL-32.md) | A pipeline refuses healthy keys behind reads without a quorum | partly fixed |
+| [CL-33](CL-33.md) | Nodes that are no peers of a failed node listed it as primary | fixed |
+| [CL-34](CL-34.md) | The Java client read arrays after their future had completed | fixed |
+| [CL-35](CL-35.md) | A large `multiGet` failed keys beside an isolated node | fixed |
+| [CL-36](CL-36.md) | A comment in a config file became a password | fixed |
+| [CL-37](CL-37.md) | A removed node that still runs lists a dead node as primary | open (not reached) |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
@@ -157,6 +181,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-11](TI-11.md) | Nodes that lack nothing are briefly cooled as far behind | fixed |
 | [TI-12](TI-12.md) | One unjoined scrape target silences the alerts for lost quorums | fixed |
 | [TI-13](TI-13.md) | Every write waits 200 ms for a stalled replica that is not cooled down | fixed |
+| [TI-14](TI-14.md) | Keys with many writers delay catch-up | fixed |
+| [TI-15](TI-15.md) | Repair exceeds its 8 MiB per source with large keys | fixed |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |
