@@ -241,11 +241,14 @@ class RestoreModelTest {
 
   private static void runSeeds(Consumer<Model> scenario) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      var model = new Model(seed);
-      try {
-        scenario.accept(model);
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("seed=" + seed, e);
+      for (boolean hasLegacyContexts : List.of(false, true)) {
+        var model = new Model(seed);
+        model.hasLegacyContexts = hasLegacyContexts;
+        try {
+          scenario.accept(model);
+        } catch (AssertionError | RuntimeException e) {
+          throw new AssertionError("seed=" + seed + ", hasLegacyContexts=" + hasLegacyContexts, e);
+        }
       }
     }
   }
@@ -254,6 +257,7 @@ class RestoreModelTest {
 
   private static final class Model {
     final Random random;
+    boolean hasLegacyContexts = true;
     Cluster source;
     final List<Backup> backups = new ArrayList<>();
     long wallMs = 1_800_000_000_000L;
@@ -367,6 +371,12 @@ class RestoreModelTest {
       }
 
       /** Sequences are random, so one restarts whenever the key has forgotten a higher one. */
+      private VersionVector createContext(long watermarkMs, ReadTime time) {
+        return hasLegacyContexts
+            ? LegacyContexts.createContext(state, watermarkMs, time, limits)
+            : ReadContext.createContext(state, watermarkMs, time, limits);
+      }
+
       void writeRandomly(boolean makesFloors) {
         wallMs += 1 + random.nextInt(random.nextInt(4) == 0 ? 100_000 : 5_000);
         WriteTime time = getTime();
@@ -397,8 +407,7 @@ class RestoreModelTest {
         VersionVector context =
             random.nextBoolean()
                 ? VersionVector.EMPTY
-                : LegacyContexts.createContext(
-                    state, makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs), limits);
+                : createContext(makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs));
         KeyState write =
             KeyState.ofWrite(
                 version,
