@@ -4,6 +4,7 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 **Seen**
 
+- A backup waited 30 s for a paused node.
 - On oversubscribed cores, `http_pipeline_after_recovery.py` and the `ping` case of `ordered_pipeline_delays_errors.py` each failed once.
 - Three new nodes with 16,384 partitions were still catching up after 150 s on a busy host, as were those of 0.2.0. Both progressed steadily, and answered `HINTED` meanwhile.
 - On overloaded cores, 120 of 2,000 pipelined reads once failed just after `status --wait` had passed for a rolled-back node.

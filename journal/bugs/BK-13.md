@@ -65,3 +65,9 @@ Within a recorded period the two histories are the same again. There a scan that
 
 **A restore by 0.2.0.** It left nothing in the key but the value and its range. In one history it restored the value, and a floor then replaced it. In the other it restored nothing of that key, and the same writes followed.
 The keys are equal, but the value must stay replaced in the first, and be restored in the second. 0.2.0 loses it in the second. This release shows a sibling in the first.
+
+## Lost writes that were hinted
+
+The independent tester of the last fixes (a model) split four nodes in half, and later destroyed three disks. After `acknowledge-loss` and contexts through three nodes, a restore dropped 193 of 193 lost values that had got `HINTED`, in 2 of 2 runs and on 0.2.0.
+By reading, the synced time follows either peer, which covers only `OK` writes. The lesser time of both would widen the revival after two successive disk failures, and was not built.
+`restore_drops_lost_hinted_values.py` is the expected failure.

@@ -21,3 +21,9 @@ Status: partly fixed
 
 This concerns rollbacks that no directory has recorded. While the third replica is down, two acknowledge a write, and are restored to snapshots from just before it. All disks then equal those of two nodes that rebooted at that moment and lost nothing.
 `DataLossReportTest.lossIsReportedAfterTwoUnobservedRollbacks` is the expected failure.
+
+## A rollback that the node itself notices
+
+The independent tester of the last fixes (a model) rolled one replica back without a reboot and erased another, while the third was stopped. 400 of 400 `OK` writes were lost without `DATA_LOSS`, in 2 of 2 runs and on 0.2.0.
+The proof above does not cover this: `DiskEvidence` logs the rollback, but only the positions that peers remember count as one. A fix would report that evidence to the peers durably. It was not tried.
+`rollback_and_empty_disk_report_no_loss.py` is the expected failure.

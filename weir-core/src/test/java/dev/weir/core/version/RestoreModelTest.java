@@ -370,13 +370,13 @@ class RestoreModelTest {
         return new WriteTime(stampMs, hasHorizon ? stampMs - HORIZON_LAG_MS : 0, wallMs);
       }
 
-      /** Sequences are random, so one restarts whenever the key has forgotten a higher one. */
       private VersionVector createContext(long watermarkMs, ReadTime time) {
         return hasLegacyContexts
             ? LegacyContexts.createContext(state, watermarkMs, time, limits)
             : ReadContext.createContext(state, watermarkMs, time, limits);
       }
 
+      /** Sequences are random, so one restarts whenever the key has forgotten a higher one. */
       void writeRandomly(boolean makesFloors) {
         wallMs += 1 + random.nextInt(random.nextInt(4) == 0 ? 100_000 : 5_000);
         WriteTime time = getTime();

@@ -57,6 +57,6 @@ public final class PasswordFile {
 
   /** A single word such as {@code #abc} is a password. */
   public static boolean isComment(String text) {
-    return text.matches("#+|#.*\\s.*");
+    return text.matches("(?U)#+|#.*\\s.*");
   }
 }

@@ -114,6 +114,7 @@ class CredentialStoreTest {
     "old;# new, cannot have comments",
     ";# unused, cannot have comments",
     ";#TODO set this, cannot have comments",
+    ";#\u00a0unused, cannot have comments",
     ";##, cannot have comments",
     "new;reader, share a value",
     "1;2;3;4;5;6;7;8;9, more than 8 values"
