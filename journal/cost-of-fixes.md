@@ -24,7 +24,7 @@ The third run's tail was not diagnosed.
 
 ## The demo after further fixes
 
-The same method compared 57e8b57 with 0d9919c3. All six runs passed all six promises. Later commits were not timed.
+The same method compared 57e8b57 with 0d9919c3. All six runs passed all six promises.
 
 | | 0.2.0 | 0d9919c3 |
 |---|---|---|
@@ -37,3 +37,18 @@ The same method compared 57e8b57 with 0d9919c3. All six runs passed all six prom
 | Errors in the whole run | 2, 2, 2 | **8, 7, 12** |
 
 [CL-26](bugs/CL-26.md) addressed the earlier errors. It also explains the remaining ones, which are late writes with a context. The differences in time were not diagnosed.
+
+## The demo with db168cfb
+
+The same method again, and all six runs passed all six promises. Other tenants took CPU time from three runs, so those do not show the fixes' cost. No difference was diagnosed.
+
+| | 0.2.0 | db168cfb |
+|---|---|---|
+| Healthy p99, ms | 9.79, 4.67, 14.27 | 4.80, 4.99, 7.39 |
+| Fault p99, ms | 16.26, 6.50, 11.84 | 6.78, 7.36, **24.83** |
+| Fault p99.9, ms | 24.96, 14.59, 16.51 | 16.19, 15.10, **159.74** |
+| CPU per write in the fault, us | 183, 161, 176 | 173, 188, **219** |
+| Convergence, s | 11.2, 10.9, 9.6 | 10.9, 10.4, **17.8** |
+| Writes missed in the fault, of 1.2 million | 0, 2, 0 | **5, 3, 5** |
+| Errors in the whole run | 0, 3, 1 | **6, 4, 6** |
+| Wait for the host's CPUs, s | 178, 1, 69 | 1, 1, 349 |
