@@ -27,3 +27,15 @@ After both fixes, 3 of 10,500 seeds failed, none in these two ways: two with a f
 **A remaining false failure.** In seed 46001760 of baa33b9a, a partition left a coordinator with one replica, which refused a restarted sequence. The answer was a true `OVERLOADED`.
 In seed 73100246 of 8d0a1ad5, the coordinator was that replica itself, cut off, and the answer a true `UNAVAILABLE`.
 As with 7029681, the oracle judged the refusal that its message quotes. The oracle is unchanged.
+
+## New seeds
+
+Only finished batches count. Up to a quarter of each had tiny limits.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 12e41727 | 8,000 | A duplicated request, which only the simulator made ([CK-2](CK-2.md)). An unfinished batch had [ME-15](ME-15.md). |
+| 3cacb968 | 8,000 | [ME-32](ME-32.md), and a dropped sequence check ([VE-34](VE-34.md)) |
+| baa33b9a | 10,000 | The false failure above |
+| 663155d2 | 8,000 | [VE-42](VE-42.md) |
+| db168cfb | 20,000 | None |

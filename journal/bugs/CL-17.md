@@ -25,7 +25,7 @@ which 0.2.0 promises not to limit, and the other clients' p99 still missed 50 ms
 | `slots`, 200 connections | 15, 14 | 47, 34 | 0 |
 
 The limit of 16 was not taken, because it would meter ordinary keys with nine writers. A flood that saturates a node still raises the p99 past 50 ms, so `wide-key` and `mget` are expected failures.
-`slots` failed only at a load average of 110, with a p99 of 156 ms.
+`slots` failed only on a busy host, with a p99 of 156 ms at a load average of 110, and 55 ms at about 45.
 
 The lower limit also left the burst too small to grow one key to 1,024 entries.
 
