@@ -8,7 +8,7 @@ Status: partly fixed
 |---|---|---|---|
 | 8080058, 8113596, 8126980, 7050754, 2816633 | A write fails with two healthy nodes | A forward step of the wall clock counts as a suspension. The coordinator refused its own copy until it heard from a peer, and never sent it again. | Fixed: it resends that copy. |
 | 8060617, 8105486 | Nothing replaces a refused write | One replica had accepted a restarted sequence. Another, whose watermark was a step behind, refused it, and that ended the write as `UNAVAILABLE`. | Fixed: it gets the write again as a spare copy, and the answer is `HINTED`. |
-| 7029681 | The same | The coordinator's own watermark was behind, and no other node answered. `UNAVAILABLE` was right, but its message quoted that refusal, which the oracle judges. | Unchanged |
+| 7029681 | The same | The coordinator's own watermark was behind, and no other node answered. `UNAVAILABLE` was right, but its message quoted that refusal, which the oracle judged. | Fixed in the oracle; see below. |
 | 1900012 | The same | A delete was remembered until the bound of a direct retry that had got `SUPERSEDED`. The trace does not show which node stored that retry; a fallback is likely. | See [VE-5](VE-5.md), and [VE-8](VE-8.md) for a replica. |
 | 2820744 | An acknowledged write is missing | | See [VE-2](VE-2.md). |
 | 7058683, 7074848 | A superseded context may apply | | See [VE-1](VE-1.md). |
@@ -24,9 +24,20 @@ After both fixes, 3 of 10,500 seeds failed, none in these two ways: two with a f
 
 **Cost.** None.
 
-**A remaining false failure.** In seed 46001760 of baa33b9a, a partition left a coordinator with one replica, which refused a restarted sequence. The answer was a true `OVERLOADED`.
+**False failures.** In seed 46001760 of baa33b9a, a partition left a coordinator with one replica, which refused a restarted sequence. The answer was a true `OVERLOADED`.
 In seed 73100246 of 8d0a1ad5, the coordinator was that replica itself, cut off, and the answer a true `UNAVAILABLE`.
-As with 7029681, the oracle judged the refusal that its message quotes. The oracle is unchanged.
+As with 7029681, the oracle judged the refusal that its message quotes.
+
+The rule was that no node refuses the successor of a restarted sequence once a quorum read has shown the restart. But only two of the three replicas need to know of it, and
+a coordinator that reaches only the third cannot do better.
+
+| Attempt | Result |
+|---|---|
+| Judge a quoted refusal only by the liveness rule | Rejected from the traces. Messages were being dropped to four nodes in 8060617, so they did not count as healthy, although two replicas answered. |
+| Judge it by the replies that the coordinator got | Kept. `WriteReplyLog` records the delivered replies. The shown restart is ignored only if no owner reported a copy, and at most one owner refused or was healthy. That refusal still needs a replacing write that may be remembered. `SUPERSEDED` is judged as before. |
+
+With the new rule applied to each seed's own commit, 8060617 and 8105486 still fail at the same write, and 7029681, 46001760 and 73100246 pass.
+`KeyOracleTest.allowsOnlyASingleReplicaToRefuseTheSuccessorOfAShownRestart` covers the oracle's part.
 
 ## New seeds
 

@@ -87,6 +87,21 @@ class KeyOracleTest {
     assertThat(checkRead("b")).isEmpty();
   }
 
+  @Test
+  void allowsOnlyASingleReplicaToRefuseTheSuccessorOfAShownRestart() {
+    assertThat(oracle.checkSingleRefusal(sendPut("other", "second", 1, Set.of(), 0))).isPresent();
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
+    nowNanos += 65 * SECOND_NANOS;
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    assertThat(checkRead("a")).isEmpty();
+
+    WriteAttempt successor = sendPut("b", "first", 2, Set.of(), 0);
+    assertThat(oracle.checkSuperseded(successor)).isPresent();
+    assertThat(oracle.checkSingleRefusal(successor)).isEmpty();
+    nowNanos += 16 * SECOND_NANOS;
+    assertThat(oracle.checkSingleRefusal(sendPut("c", "first", 3, Set.of(), 0))).isPresent();
+  }
+
   /** The limit is 9/8 of the TTL and the grace period, plus 12 s for the watermark. */
   @Test
   void rejectsSupersededOnceTheWatermarkAllowanceHasPassed() {

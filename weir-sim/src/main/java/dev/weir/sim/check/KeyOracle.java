@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -108,6 +109,19 @@ public final class KeyOracle {
 
   /** The answer {@code SUPERSEDED} needs a replacer of {@code attempt}, or of its original. */
   public Optional<String> checkSuperseded(WriteAttempt attempt) {
+    return checkRefusal(attempt, this::mayReplace);
+  }
+
+  /** One replica also needs a replacer, but may have missed a restart that a quorum has shown. */
+  public Optional<String> checkSingleRefusal(WriteAttempt attempt) {
+    return checkRefusal(
+        attempt,
+        (replacer, original) ->
+            mayReplaceBySequence(replacer, original) || mayReplace(replacer, original));
+  }
+
+  private Optional<String> checkRefusal(
+      WriteAttempt attempt, BiPredicate<WriteAttempt, WriteAttempt> isReplacer) {
     if (!attempt.isSuperseded && lastShownNanos.containsKey(attempt.write.name())) {
       return Optional.empty(); // The refusal said that the write may take effect, and it did.
     }
@@ -115,7 +129,7 @@ public final class KeyOracle {
       if ((isSameWrite(original, attempt) || original.write.mayEqualDelete(attempt.write))
           && mayBeRemembered(original, attempt)
           && attempts.stream()
-              .anyMatch(it -> !isSameWrite(it, original) && mayReplace(it, original))) {
+              .anyMatch(it -> !isSameWrite(it, original) && isReplacer.test(it, original))) {
         return Optional.empty();
       }
     }
@@ -289,9 +303,13 @@ public final class KeyOracle {
   }
 
   /** An attempt also absorbs the retries of its own write, which keep its expiry time. */
+  private boolean mayReplaceBySequence(WriteAttempt replacer, WriteAttempt attempt) {
+    return (replacer.write.followsInSequence(attempt.write) || isSameWrite(replacer, attempt))
+        && mayBeRemembered(replacer, attempt);
+  }
+
   private boolean mayReplace(WriteAttempt replacer, WriteAttempt attempt) {
-    return ((replacer.write.followsInSequence(attempt.write) || isSameWrite(replacer, attempt))
-            && mayBeRemembered(replacer, attempt)
+    return (mayReplaceBySequence(replacer, attempt)
             && !wasShownAfter(attempt, replacer)
             && !followsShownRestart(attempt, replacer))
         || (!replacer.isSuperseded && replacer.write.contextValues().contains(attempt.write.name()))

@@ -4,12 +4,18 @@ import dev.weir.core.Node;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
@@ -17,8 +23,10 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -36,6 +44,7 @@ final class RequestSender {
   private final HealthHistory health;
   private final ClockHistory clocks;
   private final DirectRouting direct;
+  private final WriteReplyLog writeReplies;
 
   RequestSender(
       SimulatedCluster cluster, Counters counters, HealthHistory health, ClockHistory clocks) {
@@ -46,6 +55,7 @@ final class RequestSender {
     this.health = health;
     this.clocks = clocks;
     this.direct = new DirectRouting(cluster);
+    this.writeReplies = new WriteReplyLog(cluster);
   }
 
   /** Returns a request that the caller sends at once, unless no node is responsive. */
@@ -68,8 +78,10 @@ final class RequestSender {
   final class Request {
     final RequestInterval interval;
     private final SimulatedHost host;
+    private final long startNanos = simulator.getNanos();
     private final SimulatedLoop loop;
     private final Node node;
+    private List<SimulatedHost> initialTargets = List.of();
 
     private Request(SimulatedHost host) {
       this.host = host;
@@ -151,7 +163,7 @@ final class RequestSender {
       if (trySendDirectWrite(description, request, onResponse)) {
         return;
       }
-      List<SimulatedHost> targets = health.listWriteTargets(host, request.key());
+      initialTargets = health.listWriteTargets(host, request.key());
       boolean needsCheck = request.writer() != null && request.context() != null;
       List<SimulatedHost> readTargets =
           needsCheck ? health.listReadTargets(host, request.key()) : List.of();
@@ -176,7 +188,7 @@ final class RequestSender {
               counters.increment(
                   "write check failed " + (hadReadQuorum ? "with" : "without") + " read quorum");
             } else if (!isSuperseded(response) && !hasTooManySiblings(response)) {
-              checkLiveness(request.key(), targets, response);
+              checkLiveness(request.key(), response);
             }
             onResponse.accept(response);
           });
@@ -209,10 +221,50 @@ final class RequestSender {
           });
     }
 
+    /**
+     * Returns whether the coordinator of the failed {@code request} knows of no owner that stored
+     * it, and at most one owner has refused it or was healthy throughout.
+     */
+    boolean hasOnlyOneRefusal(WriteRequest request) {
+      byte[] writer = request.writer();
+      ClusterView view = host.getView();
+      if (writer == null || view == null) {
+        return false;
+      }
+      Key key = request.key();
+      Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
+      Predicate<Dot> isRequestDot =
+          dot ->
+              dot.actor().equals(new Actor(true, writer))
+                  && dot.epoch() == request.epoch()
+                  && dot.sequence() == request.sequence();
+      Set<NodeId> reachedNodes = new HashSet<>();
+      listHealthyTargets(key).forEach(target -> reachedNodes.add(target.getId()));
+      Set<NodeId> storingNodes = new HashSet<>();
+      // The coordinator's reply to itself does not pass the network.
+      if (host.getDisk().getImage().getState(placement.partitionIndex(), key).versions().stream()
+          .anyMatch(version -> isRequestDot.test(version.dot()))) {
+        storingNodes.add(host.getId());
+      }
+      for (WriteReplyLog.Reply reply :
+          writeReplies.listReplies(host.getId(), key, isRequestDot, startNanos)) {
+        switch (reply.status()) {
+          case DURABLE -> storingNodes.add(reply.sender());
+          case FAILED, NOT_ADMITTED -> {}
+          default -> reachedNodes.add(reply.sender());
+        }
+      }
+      return storingNodes.stream().noneMatch(placement::isOwner)
+          && reachedNodes.stream().filter(placement::isOwner).count() <= 1;
+    }
+
+    private List<SimulatedHost> listHealthyTargets(Key key) {
+      return health.listWriteTargets(host, key).stream().filter(initialTargets::contains).toList();
+    }
+
     /** A write whose coordinator could reach two healthy nodes throughout is acknowledged. */
-    private void checkLiveness(Key key, List<SimulatedHost> initialTargets, Response<?> response) {
-      List<SimulatedHost> targets =
-          health.listWriteTargets(host, key).stream().filter(initialTargets::contains).toList();
+    private void checkLiveness(Key key, Response<?> response) {
+      List<SimulatedHost> targets = listHealthyTargets(key);
       if (targets.size() >= 2) {
         simulator.fail(
             "a write of %s via %s failed although %s are healthy: %s"
@@ -284,6 +336,13 @@ final class RequestSender {
   /** A refused write whose context may still take effect has the code {@code UNAVAILABLE}. */
   static boolean isSuperseded(Response<?> response) {
     return response.getErrorMessage().contains(" is replaced by ");
+  }
+
+  /** Returns whether the Java client would report {@code SUPERSEDED} after a direct attempt. */
+  static boolean coversDirectAttempt(Response<?> response) {
+    String message = response.getErrorMessage();
+    return message.startsWith(ErrorCode.SUPERSEDED + " " + SupersededTerm.QUORUM_PREFIX)
+        && SupersededTerm.parseMessage(message) != SupersededTerm.ENDING;
   }
 
   private static String getOutcome(Response<?> response) {

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Random reads and writes on a few keys. Every answer is checked when it arrives. */
 final class Workload {
@@ -248,7 +249,7 @@ final class Workload {
   }
 
   private void sendWrite(TrackedKey tracked, Write write, int retryCount) {
-    sender.openRequest().ifPresent(request -> sendAttempt(tracked, write, request));
+    sender.openRequest().ifPresent(request -> sendAttempt(tracked, write, request, null));
     if (write.record().writer() != null
         && retryCount < MAX_RETRY_COUNT
         && random.nextInt(10) == 0) {
@@ -256,7 +257,9 @@ final class Workload {
     }
   }
 
-  private void sendAttempt(TrackedKey tracked, Write write, Request request) {
+  /** {@code directAttempt} precedes this one, where the Java client would have fallen back. */
+  private void sendAttempt(
+      TrackedKey tracked, Write write, Request request, @Nullable WriteAttempt directAttempt) {
     WriteAttempt attempt = tracked.oracle.addAttempt(write.record(), request.interval);
     request.sendWrite(
         attempt,
@@ -281,12 +284,24 @@ final class Workload {
           } else if (RequestSender.isSuperseded(response)) {
             if (response.getErrorCode() == ErrorCode.SUPERSEDED) {
               attempt.recordSuperseded();
+              if (directAttempt != null && RequestSender.coversDirectAttempt(response)) {
+                directAttempt.recordSuperseded();
+              }
             }
             reportViolation(
-                tracked, response::getErrorMessage, tracked.oracle.checkSuperseded(attempt));
+                tracked,
+                response::getErrorMessage,
+                response.getErrorCode() != ErrorCode.SUPERSEDED
+                        && request.hasOnlyOneRefusal(write.request())
+                    ? tracked.oracle.checkSingleRefusal(attempt)
+                    : tracked.oracle.checkSuperseded(attempt));
           } else if (response.getErrorMessage().endsWith(DirectClient.NO_RESULT)) {
             scheduleWhileRunning(
-                0, () -> sender.openRequest().ifPresent(next -> sendAttempt(tracked, write, next)));
+                0,
+                () ->
+                    sender
+                        .openRequest()
+                        .ifPresent(next -> sendAttempt(tracked, write, next, attempt)));
           }
         });
   }

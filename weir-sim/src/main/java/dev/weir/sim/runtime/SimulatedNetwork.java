@@ -50,6 +50,12 @@ public final class SimulatedNetwork {
     boolean isDelivered(NodeId sender, NodeId receiver, int messageId);
   }
 
+  /** Sees a frame just before its receiver does. It must not change the bytes. */
+  @FunctionalInterface
+  public interface DeliveryListener {
+    void onDelivery(NodeId sender, NodeId receiver, byte[] frame);
+  }
+
   private record Link(NodeId sender, NodeId receiver) {}
 
   private record Source(NodeId sender, int messageId) {}
@@ -72,6 +78,7 @@ public final class SimulatedNetwork {
   private Conditions conditions = Conditions.HEALTHY;
   private @Nullable FrameFilter filter;
   private Consumer<byte[]> frameListener = frame -> {};
+  private DeliveryListener deliveryListener = (sender, receiver, frame) -> {};
 
   public SimulatedNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -112,6 +119,10 @@ public final class SimulatedNetwork {
   /** Shows {@code listener} every frame that is sent. It must not change the bytes. */
   public void setFrameListener(Consumer<byte[]> listener) {
     frameListener = listener;
+  }
+
+  public void setDeliveryListener(DeliveryListener listener) {
+    deliveryListener = listener;
   }
 
   /** Silently drops what {@code sender} sends to {@code receiver}, in that direction only. */
@@ -289,6 +300,7 @@ public final class SimulatedNetwork {
     }
 
     private void receiveFrame(NodeId sender, byte[] frame) {
+      deliveryListener.onDelivery(sender, self.id(), frame);
       getMessenger().receive(sender, Unpooled.wrappedBuffer(frame));
       if (getMessenger().getMalformedFrameCount() > 0) {
         throw new IllegalStateException(
