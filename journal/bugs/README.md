@@ -168,6 +168,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-35](CL-35.md) | A large `multiGet` failed keys beside an isolated node | fixed |
 | [CL-36](CL-36.md) | A comment in a config file became a password | fixed |
 | [CL-37](CL-37.md) | A removed node that still runs lists a dead node as primary | open (not reached) |
+| [CL-38](CL-38.md) | Invisible characters in a secret file became guessable secrets | fixed |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |

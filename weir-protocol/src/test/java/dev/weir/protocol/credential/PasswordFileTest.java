@@ -1,6 +1,7 @@
 package dev.weir.protocol.credential;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,5 +19,33 @@ class PasswordFileTest {
 
     assertThat(PasswordFile.readPasswords(file)).containsExactly("pass word", "a#b");
     assertThat(PasswordFile.readFirstPassword(file)).isEqualTo("pass word");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(
+      strings = {
+        "a\0b\0\r\0\n\0",
+        "\u001a",
+        "\u00a0",
+        "\u200b",
+        "\u00a0# hunter2",
+        "hunter2\u00a0",
+        "\uFEFF\uFEFFhunter2",
+        "hunter2\uFEFFnew"
+      })
+  void refusesAnInvisibleCharacter(String line, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("password"), "old\n" + line);
+
+    assertThatThrownBy(() -> PasswordFile.readPasswords(file))
+        .hasMessageContaining("line 2 has the invisible character U+")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(strings = {"a\tb", "a\u00a0b", "a\u200db", "\u00e4\u2764\ufe0f"})
+  void keepsOtherCharacters(String password, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("password"), password);
+
+    assertThat(PasswordFile.readPasswords(file)).containsExactly(password);
   }
 }

@@ -69,6 +69,13 @@ enum SecretSource {
     if (Stream.of(values).anyMatch(value -> value.length() > MAX_LENGTH)) {
       throw new ConfigurationException(settingName + " exceeds " + MAX_LENGTH + " characters");
     }
+    for (String value : values) {
+      String source = sourceByValues.values().iterator().next();
+      if (value.isBlank()) {
+        throw new ConfigurationException(source + " has only whitespace");
+      }
+      PasswordFile.checkVisible(source, value.strip());
+    }
     return new Secret(values);
   }
 }

@@ -59,6 +59,7 @@ class ConfigurationTest {
         "auth.password = #hunter2 | trailing comment",
         "auth.password=# hunter2 | trailing comment",
         "auth.password=#TODO hunter2 | trailing comment",
+        "auth.password=\u200b | auth.password has the invisible character U+200B",
         "auth.password=hunter2;AUTH.password=x | line 2: auth.password is set twice",
         "auth.peer_secret=hunter2 | auth.peer_secret and WEIR_PEER_SECRET differ",
         "auth.password_file=absent.txt | cannot read absent.txt"
@@ -115,5 +116,11 @@ class ConfigurationTest {
             ServerSettings.ALL.stream()
                 .map(setting -> setting.name() + "=" + setting.defaultText())
                 .toList());
+  }
+
+  @Test
+  void refusesABlankSecretInTheEnvironment() {
+    assertThatThrownBy(() -> loadText("", Map.of("WEIR_PEER_SECRET", "\r")))
+        .hasMessageContaining("WEIR_PEER_SECRET has only whitespace");
   }
 }
