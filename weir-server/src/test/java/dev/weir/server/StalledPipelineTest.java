@@ -2,6 +2,7 @@ package dev.weir.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.server.resp.SimulatedClientPort;
 import dev.weir.sim.SimulatedCluster;
 import java.io.IOException;
@@ -18,10 +19,17 @@ class StalledPipelineTest {
   private final SimulatedCluster cluster =
       SimulatedCluster.builder().nodeCount(3).setting("request.timeout_ms", "1900").build();
   private final SimulatedClientPort port = new SimulatedClientPort(cluster);
+  private final List<NodeId> disconnectedPeers = new ArrayList<>();
   private RespTestClient client;
 
   @BeforeEach
   void freezePeers() throws IOException {
+    cluster
+        .getHost(0)
+        .getNode()
+        .getContext()
+        .messenger()
+        .addPeerUnreachableListener(disconnectedPeers::add);
     List.of(1, 2).forEach(index -> cluster.getHost(index).getLoop().pause());
     client = new RespTestClient(port.openSocket());
   }
@@ -30,6 +38,9 @@ class StalledPipelineTest {
   void closePort() throws IOException {
     client.close();
     port.close();
+    // A closed peer connection would fail the writes before their deadline. The simulated network
+    // has no peer.timeout_ms, and must keep the connection to a paused node.
+    assertThat(disconnectedPeers).isEmpty();
   }
 
   /** Each further 16,384 commands once waited for one more deadline. */
@@ -39,11 +50,7 @@ class StalledPipelineTest {
     for (int index = 0; index < writeCount; index++) {
       client.appendCommand("KV.PUT", "key" + index, "v");
     }
-    List<String> replies = new ArrayList<>();
-    client.appendCommand("PING").flush();
-    do {
-      replies.add((String) client.readReply());
-    } while (!replies.get(replies.size() - 1).equals("+PONG"));
+    List<String> replies = client.appendCommand("PING").readRawToEnd().lines().toList();
 
     assertThat(replies).hasSize(writeCount + 1).endsWith("+PONG");
     assertThat(replies.subList(0, writeCount))
@@ -60,14 +67,17 @@ class StalledPipelineTest {
         .appendCommand("KV.UNORDERED")
         .appendCommand(read)
         .appendCommand(read)
-        .appendCommand("KV.PUT", "key", "v")
-        .flush()
-        .readReply();
-    List<?> reply;
-    do {
-      reply = RespTestClient.asList(client.readReply());
-    } while (!reply.get(0).equals(2L));
+        .appendCommand("KV.PUT", "key", "v");
 
-    assertThat((String) reply.get(1)).startsWith("-").doesNotContain("on this connection");
+    assertThat(
+            client
+                .readRawToEnd()
+                .lines()
+                .dropWhile(line -> !line.equals(":2"))
+                .skip(1)
+                .findFirst()
+                .orElseThrow())
+        .startsWith("-")
+        .doesNotContain("on this connection");
   }
 }

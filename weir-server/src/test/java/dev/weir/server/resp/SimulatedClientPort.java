@@ -18,6 +18,7 @@ import dev.weir.sim.SimulatedCluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -96,6 +97,13 @@ public final class SimulatedClientPort implements AutoCloseable {
       }
 
       @Override
+      public void shutdownOutput() {
+        TestSupport.runOnLoop(
+            outputLoop,
+            () -> channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE));
+      }
+
+      @Override
       public InputStream getInputStream() {
         return new InputStream() {
           @Override
@@ -105,7 +113,9 @@ public final class SimulatedClientPort implements AutoCloseable {
 
           @Override
           public int read(byte[] bytes, int offset, int length) throws IOException {
-            return readOutput(channel, Unpooled.wrappedBuffer(bytes, offset, length).clear());
+            return length == 0
+                ? 0
+                : readOutput(channel, Unpooled.wrappedBuffer(bytes, offset, length).clear());
           }
         };
       }
