@@ -50,6 +50,7 @@ class Cluster:
     """`addresses` maps node names to (host, client port). `environment` holds the passwords and the trust file."""
 
     client_name = "RESP"
+    may_lack_commands = False
 
     def __init__(self, launcher, addresses, environment):
         self.launcher = str(launcher)

@@ -71,6 +71,22 @@ def revive_deleted_value(record):
     edit_final_reads(record, lambda write: write.sequence == HIGH_SEQUENCE and write.is_permanent(), True)
 
 
+def forget_delete(record):
+    """Shows a low sequence that was sent 2 grace periods after a delete of HIGH_SEQUENCE."""
+    deletes = (write for write in record.writes if write.value is None and write.sequence == HIGH_SEQUENCE)
+    restarted_keys = {write.key for write in record.writes if write.epoch}
+    end_times = {write.key: write.end + 2 * record.conditions.grace_seconds for write in deletes}
+
+    def is_after_grace_period(write):
+        return write.key not in restarted_keys and write.start > end_times.get(write.key, math.inf)
+
+    edit_final_reads(record, is_after_grace_period, True)
+
+
+def interrupt_final_range(record):
+    next(each for each in record.ranges if each.is_converged).is_complete = False
+
+
 def find_page(record):
     return next(page for each in record.ranges if each.is_converged for page in each.pages if len(page) > 3)
 
@@ -118,9 +134,11 @@ EDITS = [
     (check_durability, "lost write", partial(lose_restarted_sequence, epoch=0)),
     (check_durability, "dropped sibling", partial(lose_restarted_sequence, epoch=1)),
     (check_durability, "stale read", revive_deleted_value),
+    (check_durability, "stale read", forget_delete),
     (check_read_availability, "unavailable read", fail_read),
     (check_ranges, "lost write", lambda record: find_page(record).clear()),
     (check_ranges, "range order", lambda record: find_page(record).reverse()),
+    (check_ranges, "failed read", interrupt_final_range),
     (check_unsafe_removals, "unguarded removal", accept_unsafe_removal),
     (check_convergence, "invented value", lambda record: edit_copy(record.replica_values, INVALID)),
     (check_convergence, "lost write", lambda record: edit_copy(record.replicas.observations, ABSENT)),

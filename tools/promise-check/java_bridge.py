@@ -27,6 +27,8 @@ def run_java_bridge(cluster, jar_directory, class_directory):
     command = ["java", "-Xms1g", "-Xmx1g", "-cp", f"{class_directory}:{jars}", "JavaClientBridge", seeds]
     with subprocess.Popen(command, stdout=subprocess.PIPE, env=cluster.environment) as process:
         try:
-            yield JavaBridge(cluster.launcher, {JAVA_CLIENT: ("127.0.0.1", int(process.stdout.readline()))}, {})
+            bridge = JavaBridge(cluster.launcher, {JAVA_CLIENT: ("127.0.0.1", int(process.stdout.readline()))}, {})
+            bridge.may_lack_commands = jar_directory is not None
+            yield bridge
         finally:
             process.kill()

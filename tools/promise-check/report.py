@@ -15,7 +15,7 @@ def list_restart_delays(writes):
     for write in (write for write in writes if write.outcome == "OK"):
         if write.sequence == HIGH_SEQUENCE and not write.is_permanent():
             removals[write.key] = write
-        elif write.key in removals:
+        elif write.key in removals and write.value:
             delays.append(write.end - removals.pop(write.key).start)
     return delays
 

@@ -94,6 +94,25 @@ class HistoryTest(unittest.TestCase):
         writes.append(create_write("b", 35, "SUPERSEDED", writer="w", sequence=2))
         self.assertEqual(list_violations(writes, ["a"], start=40), ["false SUPERSEDED"])
 
+    def test_requires_permanent_marker_of_delete_with_writer(self):
+        delete = create_write(None, 0, writer="w", sequence=9)
+        for outcome in ("OK", "HINTED", "UNAVAILABLE"):
+            writes = [delete, create_write("a", 500, outcome, writer="w", sequence=1)]
+            self.assertEqual(list_violations(writes, ["a"], start=999), ["stale read"])
+        for outcome in ("SUPERSEDED", "HINTED"):
+            writes = [delete, create_write("a", 500, outcome, writer="w", sequence=1)]
+            self.assertEqual(list_violations(writes, [], start=999, is_converged=True), [])
+
+    def test_requires_restarted_sequence_after_delete_without_writer(self):
+        writes = [
+            create_write("high", 0, writer="w", sequence=9, ttl_seconds=5),
+            create_write(None, 2, seen_values=["high"], has_context=True),
+        ]
+        early, late = (create_write("a", start, writer="w", sequence=1) for start in (10, 40))
+        self.assertEqual(list_violations([*writes, early], ["a"], start=50), ["stale read"])
+        self.assertEqual(list_violations([*writes, late], ["a"], start=50), [])
+        self.assertEqual(list_violations([*writes, late], [], start=50), ["lost write"])
+
     def test_requires_permanent_marker_of_value_without_ttl(self):
         writes = [
             create_write("a", 0, writer="w", sequence=8),

@@ -102,7 +102,9 @@ class Workload:
             client = Client(self, index, 0)
             for prefix in prefixes[index // len(self.endpoints) :: shard_count]:
                 range_read = client.read_range(prefix, 0, KEYS_PER_TAG)
-                range_read.is_converged = range_read.error_code != "UNSUPPORTED"
+                range_read.is_converged = (
+                    range_read.error_code != "UNSUPPORTED" or not client.endpoint.may_lack_commands
+                )
 
         with ThreadPoolExecutor(CLIENT_COUNT) as executor:
             list(executor.map(read_shard, range(CLIENT_COUNT)))
@@ -316,7 +318,7 @@ class RestartingClient(Client):
         key = self.workload.create_unique_key("restart")
         if self.random.random() < 0.5:
             self.record_write(key, writer="other-writer", sequence=1)
-        restart = self.random.choice([self.restart_after_retention, self.restart_with_epoch])
+        restart = self.random.choice([self.restart_after_retention, self.restart_after_delete, self.restart_with_epoch])
         epoch, sequence = yield from restart(key)
         for step in range(1, 9):
             self.send_read(key)
@@ -327,21 +329,32 @@ class RestartingClient(Client):
                 self.write_sequence(key, HIGH_SEQUENCE + 1 + step)
 
     def restart_after_retention(self, key):
-        """Sends low sequences until the key forgets an expired value. Returns the epoch and sequence."""
-        self.write_sequence(key, HIGH_SEQUENCE, ttl_seconds=1)
+        """Sends low sequences until the key forgets a value with a TTL. Returns the epoch and sequence."""
+        is_deleted = self.random.random() < 0.5
+        self.write_sequence(key, HIGH_SEQUENCE, ttl_seconds=5 if is_deleted else 1)
+        if is_deleted and (context := self.run_read(key)):
+            self.record_write(key, True, context)
         for sequence in itertools.count(1):
             yield from [True] * self.random.randrange(1, 6)
             if self.write_sequence(key, sequence)[0].outcome == "OK":
                 return 0, sequence
             self.send_read(key)
 
+    def restart_after_delete(self, key):
+        """The key has no value of this writer, so only the delete's marker can refuse a low sequence."""
+        return (yield from self.raise_epoch_after_retries(key, *self.write_sequence(key, HIGH_SEQUENCE, True)))
+
     def restart_with_epoch(self, key):
-        """Retries a deleted value and sends low sequences for up to 5 grace periods, and then raises the epoch."""
+        """Deletes a value without a TTL, whose marker must refuse its retries and low sequences."""
         original, command = self.write_sequence(key, HIGH_SEQUENCE)
         if self.random.random() < 0.5 and (context := self.run_read(key)):
             self.record_write(key, True, context)
         else:
             self.write_sequence(key, HIGH_SEQUENCE + 1, True)
+        return (yield from self.raise_epoch_after_retries(key, original, command))
+
+    def raise_epoch_after_retries(self, key, original, command):
+        """Retries `command` and sends low sequences for up to 5 grace periods, and then raises the epoch."""
         end, sequences = time.monotonic() + self.random.uniform(0, 5) * self.workload.grace_seconds, itertools.count(2)
         while original.outcome in ACKNOWLEDGED and time.monotonic() < end:
             yield from [True] * self.random.randrange(1, 12)
