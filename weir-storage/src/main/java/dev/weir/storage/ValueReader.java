@@ -13,6 +13,7 @@ import dev.weir.storage.io.IoExecutor;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -200,9 +201,32 @@ final class ValueReader {
       return CompletableFuture.failedFuture(
           new StoreException("the node has no memory for loading valueBytes=" + heapBytes));
     }
-    var diskReads = new ArrayList<FrameRead>();
+    if (purpose == Purpose.CLIENT && !retainsFrames) {
+      Iterator<FrameRead> remaining = reads.iterator();
+      return Futures.repeatUntilDone(
+              resources.loop, () -> CompletableFuture.completedFuture(readCachedPart(remaining)))
+          .thenCompose(unused -> readMissingBytes(keys, states, reads, purpose));
+    }
     for (FrameRead read : reads) {
       readCachedBytes(read, retainsFrames);
+    }
+    return readMissingBytes(keys, states, reads, purpose);
+  }
+
+  /** Bounds what one task of the event loop copies. Returns whether no read remains. */
+  private boolean readCachedPart(Iterator<FrameRead> remaining) {
+    for (long valueBytes = 0; valueBytes < ValueBudget.MAX_PART_BYTES && remaining.hasNext(); ) {
+      FrameRead read = remaining.next();
+      readCachedBytes(read, /* retainsFrame= */ false);
+      valueBytes += read.version.valueLength();
+    }
+    return !remaining.hasNext();
+  }
+
+  private CompletableFuture<Optional<List<KeyState>>> readMissingBytes(
+      List<PartitionKey> keys, List<KeyState> states, List<FrameRead> reads, Purpose purpose) {
+    var diskReads = new ArrayList<FrameRead>();
+    for (FrameRead read : reads) {
       if (read.missingBytes > 0) {
         diskReads.add(read);
       }

@@ -4,11 +4,13 @@ import static dev.weir.storage.StoreFixture.getKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,6 +56,29 @@ class ValueLoadTest extends StoreTestBase {
     otherLoads.release();
     assertThat(fixture.read(0, KEY).versions()).hasSize(1);
     assertThat(fixture.loop.get(budget::getUsedBytes)).isZero();
+  }
+
+  @Test
+  void firstTaskOfALargeReadAllocatesOnePart() {
+    int siblingCount = 12;
+    for (int index = 0; index < siblingCount; index++) {
+      fixture.apply(KEY, createLargePut("writer" + index, Version.NEVER_EXPIRES));
+    }
+    assertThat(fixture.read(0, KEY).versions()).hasSize(siblingCount);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var read = new CompletableFuture<KeyState>();
+
+    long allocatedBytes =
+        fixture.loop.get(
+            () -> {
+              long startBytes = threads.getCurrentThreadAllocatedBytes();
+              fixture.store.read(0, KEY, read::complete);
+              return threads.getCurrentThreadAllocatedBytes() - startBytes;
+            });
+
+    assertThat(fixture.loop.await(read).isLoaded()).isTrue();
+    // A part's frames, their values, and small objects.
+    assertThat(allocatedBytes).isLessThan(3 * ValueBudget.MAX_PART_BYTES);
   }
 
   @Test

@@ -27,16 +27,33 @@ final class ReadBudget {
     private final Runnable refusalListener;
     private final ValueBudget.Reservation heap =
         valueBudget.createReservation(ValueBudget.Use.RESULT);
+    private long replyBytes;
     private boolean isGranted;
 
     private Reservation(long sizeBytes, Runnable grantListener, Runnable refusalListener) {
       this.refusalListener = refusalListener;
       this.sizeBytes = sizeBytes;
+      replyBytes = Math.min(sizeBytes, ValueBudget.MAX_PART_BYTES);
       this.grantListener = grantListener;
     }
 
     long getSizeBytes() {
       return sizeBytes;
+    }
+
+    /** Returns the value bytes that one reply may have. */
+    long getReplyBytes() {
+      return replyBytes;
+    }
+
+    /**
+     * Raises {@link #getReplyBytes} to {@code minBytes} or the read's size, if the heap has room.
+     */
+    boolean tryRaiseReplyBytes(long minBytes) {
+      long addedBytes = Math.max(0, Math.min(minBytes, sizeBytes) - replyBytes);
+      boolean isAdded = heap.tryAddBytes(addedBytes);
+      replyBytes += isAdded ? addedBytes : 0;
+      return isAdded;
     }
 
     boolean isGranted() {
@@ -90,8 +107,8 @@ final class ReadBudget {
     while (!waiting.isEmpty() && reservedBytes < MAX_RESERVED_BYTES) {
       Reservation first = waiting.iterator().next();
       waiting.remove(first);
-      // A read holds one copy of the values while it decodes the next.
-      if (!first.heap.tryAddBytes(2 * first.sizeBytes)) {
+      // A read holds one copy of the values while it decodes a reply.
+      if (!first.heap.tryAddBytes(first.sizeBytes + first.replyBytes)) {
         first.refusalListener.run();
         continue;
       }

@@ -12,6 +12,7 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
 import dev.weir.protocol.ErrorCode;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a {@code QUORUM} result merges counted replies only. Any other replica may hold a
  * value whose tombstone has been collected. No result merges a reply whose values were omitted: the
- * round is repeated once {@link ReadBudget} has room for them.
+ * round is repeated once {@link ReadBudget} has room for them. Values that exceed one reply follow
+ * in a {@link ValueFetch}.
  *
  * <p>Invariant: a stalled read, which waits for unresponsive replicas, holds nothing that another
  * request needs.
@@ -50,6 +52,9 @@ final class ReadOperation extends Operation<ReadResult> {
   /** After a pause of this process, every peer looks stalled until its replies have been read. */
   private static final int MIN_STALL_CHECK_COUNT = 5;
 
+  private static final String LATE_VALUES_MESSAGE =
+      "the values of this large key did not arrive before the deadline";
+
   private final ReadResources resources;
   private final boolean allowsStale;
   private List<ReplicaCopy> countedCopies = new ArrayList<>(QUORUM_SIZE);
@@ -59,6 +64,9 @@ final class ReadOperation extends Operation<ReadResult> {
 
   /** Set under a granted reservation. The copies then have no values of their own. */
   private @Nullable ReadValues values;
+
+  /** Set from a round whose result lacks values until the next round. */
+  private @Nullable ValueFetch fetch;
 
   /** The largest size that a reply in {@link #countedCopies} or {@link #staleState} omitted. */
   private long omittedBytes;
@@ -150,7 +158,7 @@ final class ReadOperation extends Operation<ReadResult> {
     if (values != null && reply.omittedBytes() > getMaxReadBytes()) {
       return; // A replica of protocol version 4 sends a state only with all its values.
     }
-    KeyState state = values == null ? reply.state() : values.detachValues(reply.state());
+    KeyState state = values == null ? reply.state() : values.detachValues(node, reply.state());
     boolean isCurrent = checkEpoch(attempt, reply.epoch());
     if (isCurrent && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
       attempt.result = Attempt.Result.COUNTED;
@@ -184,6 +192,9 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   private void advanceRound(long nowNanos) {
+    if (fetch != null) {
+      return;
+    }
     if (reservation != null && !reservation.isGranted()) {
       if (nowNanos - roundStartNanos >= MAX_BUDGET_WAIT_NANOS) {
         expire();
@@ -215,7 +226,7 @@ final class ReadOperation extends Operation<ReadResult> {
         sendRead(next, nowNanos);
       }
     }
-    if (isActive() && !isStalled && isStallDue(nowNanos)) {
+    if (isActive() && fetch == null && !isStalled && isStallDue(nowNanos)) {
       isStalled = true;
       resources.running().release(0);
       resources.stalled().acquire(0);
@@ -328,11 +339,15 @@ final class ReadOperation extends Operation<ReadResult> {
     releaseReservation();
     reservation = resources.budget().reserve(omittedBytes, this::startReservedRound, this::expire);
     maxValueBytes = reservation.getSizeBytes();
+    discardReplies();
+    roundStartNanos = nowNanos;
+  }
+
+  private void discardReplies() {
     attempts.clear();
     countedCopies.clear();
     staleState = null;
     omittedBytes = 0;
-    roundStartNanos = nowNanos;
   }
 
   private void startReservedRound() {
@@ -341,7 +356,14 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   private void releaseReservation() {
-    values = null;
+    if (fetch != null) {
+      fetch.stopRequests();
+      fetch = null;
+    }
+    if (values != null) {
+      values.retainSiblings(List.of()); // An unanswered request for a part refers to them.
+      values = null;
+    }
     if (reservation != null) {
       reservation.release();
     }
@@ -374,6 +396,8 @@ final class ReadOperation extends Operation<ReadResult> {
   void expire() {
     if (reservation != null && !reservation.isGranted()) {
       fail(ErrorCode.OVERLOADED, ReadBudget.OVERLOAD_MESSAGE);
+    } else if (fetch != null) {
+      fail(ErrorCode.UNAVAILABLE, LATE_VALUES_MESSAGE);
     } else if (staleState != null && omittedBytes == 0) {
       succeedWith(attachValues(staleState), /* watermarkMs= */ 0, ReadSource.STALE);
     } else {
@@ -416,10 +440,8 @@ final class ReadOperation extends Operation<ReadResult> {
     }
   }
 
-  /** The key is too large, or it has grown or the read's time has changed since the reservation. */
   private void handleMissingValues(KeyState state, ReadResult result) {
     long nowNanos = dispatcher.context.loop().getNanos();
-    long copyBytes = Objects.requireNonNull(values).getMaxCopyBytes();
     if (result.getValueBytes() > getMaxReadBytes()) {
       fail(
           ErrorCode.TOOLARGE,
@@ -428,12 +450,50 @@ final class ReadOperation extends Operation<ReadResult> {
               key,
               state,
               getMaxReadBytes()));
-    } else if (maxValueBytes == getMaxReadBytes() || isOverdue(nowNanos)) {
-      fail(
-          ErrorCode.UNAVAILABLE, "the replicas of this large key differ; retry after their repair");
-    } else {
-      omittedBytes = Math.max(maxValueBytes, Math.max(copyBytes, result.getValueBytes()));
+    } else if (isOverdue(nowNanos)) {
+      fail(ErrorCode.UNAVAILABLE, LATE_VALUES_MESSAGE);
+    } else if (result.getValueBytes() > maxValueBytes) {
+      omittedBytes = result.getValueBytes();
       waitForBudget(nowNanos);
+    } else {
+      ReadValues known = Objects.requireNonNull(values);
+      known.retainSiblings(result.siblings());
+      discardReplies();
+      fetch = new ValueFetch(dispatcher.context, key, known);
+      fetch.requestValues(result.siblings(), outcome -> finishFetch(result, outcome));
+    }
+  }
+
+  /**
+   * The result is that of the round, so a value that has expired since then is still part of it.
+   */
+  private void finishFetch(ReadResult result, ValueFetch.Outcome outcome) {
+    try {
+      switch (outcome) {
+        case COMPLETE -> succeed(Objects.requireNonNull(values).attachValues(result));
+        case REPLACED -> {
+          // A reply has the new values together with their state if they fit. Its limit doubles, so
+          // that no rate of writes starves the read.
+          ReadBudget.Reservation granted = Objects.requireNonNull(reservation);
+          granted.tryRaiseReplyBytes(2 * granted.getReplyBytes());
+          repeatReservedRound();
+        }
+        case FAILED ->
+            dispatcher
+                .context
+                .loop()
+                .schedule(RETRY_DELAY_NANOS << roundCount, this::repeatReservedRound);
+      }
+    } catch (RuntimeException e) {
+      failWithInternalError("read coordination", e);
+    }
+  }
+
+  private void repeatReservedRound() {
+    if (isActive()) {
+      fetch = null;
+      Objects.requireNonNull(values).time = dispatcher.context.stamps().getReadTime();
+      startRound(dispatcher.context.loop().getNanos());
     }
   }
 
@@ -471,15 +531,24 @@ final class ReadOperation extends Operation<ReadResult> {
 
   private void sendRead(Peer peer, long nowNanos) {
     Attempt attempt = addAttempt(peer);
-    ReadTime time =
-        values != null
-                && dispatcher.context.messenger().getProtocolVersion(peer.getId())
-                    >= ReplicaProtocol.LIVE_READ_PROTOCOL_VERSION
-            ? values.time
-            : null;
+    ReadTime time = null;
+    List<Dot> knownDots = List.of();
+    if (values != null && ReadValues.supportsParts(dispatcher.context, peer.getId())) {
+      time = values.time;
+      knownDots = values.listDots();
+    } else if (reservation != null && !reservation.tryRaiseReplyBytes(maxValueBytes)) {
+      return; // As after a dropped frame, the attempt never becomes pending.
+    }
+    long replyBytes = reservation == null ? maxValueBytes : reservation.getReplyBytes();
     var read =
         new ReplicaProtocol.Read(
-            attempt.requestId, placement.partitionIndex(), key, maxValueBytes, allowsStale, time);
+            attempt.requestId,
+            placement.partitionIndex(),
+            key,
+            replyBytes,
+            allowsStale,
+            time,
+            knownDots);
     dispatcher.sendAttempt(
         attempt,
         time == null ? ReplicaProtocol.READ : ReplicaProtocol.LIVE_READ,

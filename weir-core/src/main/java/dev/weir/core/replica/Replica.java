@@ -8,6 +8,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
+import dev.weir.core.replica.ReplicaProtocol.ValueRead;
 import dev.weir.core.replica.ReplicaProtocol.Write;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.ClusterView;
@@ -15,15 +16,20 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -89,6 +95,7 @@ public final class Replica {
     context.messenger().register(ReplicaProtocol.READ, this::handleRead);
     context.messenger().register(ReplicaProtocol.LIVE_READ, this::handleRead);
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
+    context.rpc().registerQuery(ReplicaProtocol.READ_VALUES, this::handleValueRead);
     new SequenceCheckService(context, this).start();
   }
 
@@ -344,7 +351,7 @@ public final class Replica {
             partitionIndex,
             read.key(),
             read.maxValueBytes(),
-            read::selectsValue,
+            read.createValueFilter(),
             state -> runReadStep(coordinator, read, () -> finishRead.accept(state)));
   }
 
@@ -375,6 +382,32 @@ public final class Replica {
     var reply = new ReadReply(read.requestId(), epoch, status, watermarkMs, state, omittedBytes);
     context.messenger().send(coordinator, selectReplyType(read, state), reply);
     readProgress.recordReply(coordinator);
+  }
+
+  private CompletableFuture<KeyState> handleValueRead(NodeId coordinator, ValueRead read) {
+    Placement placement = findPlacement(coordinator, read.key());
+    if (placement == null) {
+      throw new OperationException("this node or coordinator=" + coordinator + " is not a member");
+    }
+    Set<Dot> dots = Set.copyOf(read.dots());
+    Predicate<Version> isRequested = version -> dots.contains(version.dot());
+    var loaded = new CompletableFuture<Optional<KeyState>>();
+    context
+        .store()
+        .read(
+            placement.partitionIndex(),
+            read.key(),
+            ValueRead.MAX_VALUE_BYTES,
+            isRequested,
+            state -> loaded.complete(Optional.ofNullable(state)));
+    return loaded.thenApply(
+        result -> {
+          KeyState state =
+              result.orElseThrow(() -> new OperationException("the store's read failed"));
+          return StateParts.isolateVersions(
+              state,
+              state.versions().stream().filter(isRequested.and(it -> it.value() != null)).toList());
+        });
   }
 
   private CompletableFuture<Boolean> handleReadRepair(NodeId coordinator, KeyEntry entry) {

@@ -8,13 +8,19 @@ import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
+import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between a coordinator and a replica. */
@@ -24,6 +30,8 @@ public final class ReplicaProtocol {
 
   private static final ApplyResult.Status[] RESULT_STATUSES = ApplyResult.Status.values();
   private static final SupersededTerm[] TERMS = SupersededTerm.values();
+  private static final Codec<List<Dot>> DOTS_CODEC =
+      Codec.listOf(Codec.of(ReplicaProtocol::encodeDot, ReplicaProtocol::decodeDot));
 
   /**
    * One client write.
@@ -133,6 +141,7 @@ public final class ReplicaProtocol {
    * read only if the request {@code allowsStale}.
    *
    * @param time null except in {@link #LIVE_READ}
+   * @param knownDots the values that the coordinator already has; empty without a {@code time}
    */
   public record Read(
       long requestId,
@@ -140,9 +149,15 @@ public final class ReplicaProtocol {
       Key key,
       long maxValueBytes,
       boolean allowsStale,
-      @Nullable ReadTime time) {
-    boolean selectsValue(Version version) {
-      return time == null || time.isLive(version);
+      @Nullable ReadTime time,
+      List<Dot> knownDots) {
+    Predicate<Version> createValueFilter() {
+      if (time == null) {
+        return version -> true;
+      }
+      Set<Dot> known = Set.copyOf(knownDots);
+      Predicate<Version> isLive = time::isLive;
+      return isLive.and(version -> !known.contains(version.dot()));
     }
 
     private void encode(ByteBuf output) {
@@ -151,6 +166,7 @@ public final class ReplicaProtocol {
       output.writeBoolean(allowsStale);
       if (time != null) {
         ReadTime.CODEC.encode(time, output);
+        DOTS_CODEC.encode(knownDots, output);
       }
     }
 
@@ -161,7 +177,23 @@ public final class ReplicaProtocol {
           Key.CODEC.decode(input),
           Wire.readVarLong(input),
           input.readBoolean(),
-          hasTime ? ReadTime.CODEC.decode(input) : null);
+          hasTime ? ReadTime.CODEC.decode(input) : null,
+          hasTime ? DOTS_CODEC.decode(input) : List.of());
+    }
+  }
+
+  /** The request of {@link #READ_VALUES}. */
+  public record ValueRead(Key key, List<Dot> dots) {
+    /** The limit for the sum of the requested values. */
+    public static final long MAX_VALUE_BYTES = Limits.MAX_VALUE_BYTES;
+
+    private void encode(ByteBuf output) {
+      Key.CODEC.encode(key, output);
+      DOTS_CODEC.encode(dots, output);
+    }
+
+    private static ValueRead decode(ByteBuf input) {
+      return new ValueRead(Key.CODEC.decode(input), DOTS_CODEC.decode(input));
     }
   }
 
@@ -245,6 +277,18 @@ public final class ReplicaProtocol {
       new MessageType<>(
           14, TrafficClass.RANGE, ReadReply.createCodec(KeyStateCodec.WITH_LOADED_VALUES));
 
+  /**
+   * Returns those of the requested values that the node still holds. It says nothing about the
+   * key's state, and needs {@link #LIVE_READ_PROTOCOL_VERSION}.
+   */
+  public static final RpcMethod<ValueRead, KeyState> READ_VALUES =
+      new RpcMethod<>(
+          15,
+          "value read",
+          TrafficClass.RANGE,
+          Codec.of(ValueRead::encode, ValueRead::decode),
+          KeyStateCodec.WITH_VALUES);
+
   /** A full window of such replies takes half of the default send buffer. */
   static final long MAX_SMALL_READ_REPLY_BYTES = 2048;
 
@@ -293,6 +337,18 @@ public final class ReplicaProtocol {
           Codec.of(SequenceReply::encode, SequenceReply::decode));
 
   private ReplicaProtocol() {}
+
+  private static void encodeDot(Dot dot, ByteBuf output) {
+    Wire.writeBytes(output.writeBoolean(dot.actor().isWriter()), dot.actor().id());
+    Wire.writeVarLong(output, dot.epoch());
+    Wire.writeVarLong(output, dot.sequence());
+    output.writeLong(dot.digest());
+  }
+
+  private static Dot decodeDot(ByteBuf input) {
+    var actor = new Actor(input.readBoolean(), Wire.readBytes(input));
+    return new Dot(actor, Wire.readVarLong(input), Wire.readVarLong(input), input.readLong());
+  }
 
   private static void encodeResult(ApplyResult result, ByteBuf output) {
     output.writeByte(result.status().ordinal()).writeByte(result.term().ordinal());

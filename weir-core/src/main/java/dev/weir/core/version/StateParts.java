@@ -23,13 +23,15 @@ public final class StateParts {
 
   /** Returns {@code state} with the values that {@code values} has. Copies of a dot share one. */
   public static KeyState attachValues(KeyState state, Function<Dot, @Nullable Version> values) {
-    return state.mapVersions(
-        version -> {
-          Version copy = version.kind() == Version.Kind.VALUE ? values.apply(version.dot()) : null;
-          return copy == null || copy.value() == null
-              ? version
-              : version.withPayload(copy.valueLength(), copy.value(), 0);
-        });
+    return state.mapVersions(version -> attachValue(version, values));
+  }
+
+  /** As {@link #attachValues}, for one version. */
+  public static Version attachValue(Version version, Function<Dot, @Nullable Version> values) {
+    Version copy = version.kind() == Version.Kind.VALUE ? values.apply(version.dot()) : null;
+    return copy == null || copy.value() == null
+        ? version
+        : version.withPayload(copy.valueLength(), copy.value(), 0);
   }
 
   /** Returns the loaded values that have bytes, or else all of {@code state} but such values. */

@@ -11,6 +11,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -55,6 +58,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static final int MAX_HEADER_BYTES = 16 * 1024;
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
+  private static final int MAX_BODY_PART_BYTES = 1 << 20;
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
   /** More requests than fit in one slice of {@link InputGate}. */
@@ -319,10 +323,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     byte[] bytes = reply.body().get();
     var response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(reply.status()),
-            Unpooled.wrappedBuffer(bytes));
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()));
     response
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
@@ -334,10 +335,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (reply.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"weir\"");
     }
+    context.write(response);
+    writeBody(context, bytes, 0);
+  }
+
+  /** Each part has its own task, since copying and encrypting it blocks all other connections. */
+  private void writeBody(ChannelHandlerContext context, byte[] bytes, int offset) {
+    int endOffset = Math.min(bytes.length, offset + MAX_BODY_PART_BYTES);
+    boolean isLast = endOffset == bytes.length;
+    ByteBuf part = Unpooled.wrappedBuffer(bytes, offset, endOffset - offset);
     context
-        .writeAndFlush(response)
+        .writeAndFlush(isLast ? new DefaultLastHttpContent(part) : new DefaultHttpContent(part))
         .addListener(
             result -> {
+              if (result.isSuccess() && !isLast) {
+                // A timer runs after the next read of the sockets, unlike a plain task.
+                context
+                    .executor()
+                    .schedule(() -> writeBody(context, bytes, endOffset), 0, TimeUnit.NANOSECONDS);
+                return;
+              }
               reservation.release();
               if (result.isSuccess() && isKeepAlive) {
                 // A task, so that pipelined requests do not recurse.

@@ -285,7 +285,7 @@ final class DataCommands {
       } else if (command == Command.GET) {
         receiver.accept(describeSingleValue(result.siblings()));
       } else {
-        receiver.accept((output, version) -> writeResult(output, version, result));
+        receiver.accept(describeResult(result));
       }
       session.sequencer.recordResult(replyBytes);
       session.sequencer.finishOperation(this);
@@ -383,24 +383,32 @@ final class DataCommands {
     return replyBytes;
   }
 
-  static void writeResult(ByteBuf output, RespVersion version, ReadResult result) {
-    // A large buffer grows in steps of 4 MiB, each of which copies it.
-    output.ensureWritable(Math.toIntExact(estimateResultBytes(result)));
-    RespWriter.writeArrayHeader(output, 3);
-    RespWriter.writeBulkString(output, result.context());
-    RespWriter.writeArrayHeader(output, result.siblings().size());
-    for (Version sibling : result.siblings()) {
-      RespWriter.writeArrayHeader(output, 4);
-      RespWriter.writeBulkString(output, Objects.requireNonNull(sibling.value()));
-      if (sibling.dot().actor().isWriter()) {
-        RespWriter.writeBulkString(output, sibling.dot().actor().id());
-        RespWriter.writeBulkDecimal(output, sibling.dot().sequence());
-      } else {
-        RespWriter.writeNull(output, version);
-        RespWriter.writeNull(output, version);
+  static CompositeReply describeResult(ReadResult result) {
+    ReadSource source = result.source(); // The last part must not keep the values on the heap.
+    return visitor -> {
+      visitor.accept(
+          (output, version) -> {
+            RespWriter.writeArrayHeader(output, 3);
+            RespWriter.writeBulkString(output, result.context());
+            RespWriter.writeArrayHeader(output, result.siblings().size());
+          });
+      for (Version sibling : result.siblings()) {
+        visitor.accept((output, version) -> writeSibling(output, version, sibling));
       }
-      RespWriter.writeInteger(output, sibling.writtenAtMs());
+      visitor.accept((output, version) -> RespWriter.writeBulkString(output, source.name()));
+    };
+  }
+
+  private static void writeSibling(ByteBuf output, RespVersion version, Version sibling) {
+    RespWriter.writeArrayHeader(output, 4);
+    RespWriter.writeBulkString(output, Objects.requireNonNull(sibling.value()));
+    if (sibling.dot().actor().isWriter()) {
+      RespWriter.writeBulkString(output, sibling.dot().actor().id());
+      RespWriter.writeBulkDecimal(output, sibling.dot().sequence());
+    } else {
+      RespWriter.writeNull(output, version);
+      RespWriter.writeNull(output, version);
     }
-    RespWriter.writeBulkString(output, result.source().name());
+    RespWriter.writeInteger(output, sibling.writtenAtMs());
   }
 }

@@ -7,7 +7,6 @@ import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
@@ -106,19 +105,22 @@ record DirectCommands(DataCommands data, DataService service) {
         ReplyWriter.ofInteger(waitMicros));
   }
 
-  private static void writeReadReply(
-      ByteBuf output, RespVersion version, DirectReply<ReadResult> reply) {
+  private static CompositeReply describeReadReply(DirectReply<ReadResult> reply) {
+    ReplyWriter result =
+        reply.result() == null ? ReplyWriter.NULL : DataCommands.describeResult(reply.result());
+    return visitor -> {
+      visitor.accept((output, version) -> writeReadHeader(output, reply));
+      result.visitParts(visitor);
+    };
+  }
+
+  private static void writeReadHeader(ByteBuf output, DirectReply<ReadResult> reply) {
     RespWriter.writeArrayHeader(output, 6);
     RespWriter.writeInteger(output, reply.vote());
     RespWriter.writeInteger(output, reply.summary().digest());
     RespWriter.writeInteger(output, reply.summary().writerHash());
     RespWriter.writeInteger(output, reply.summary().sequence());
     RespWriter.writeInteger(output, reply.summary().boundMs());
-    if (reply.result() == null) {
-      RespWriter.writeNull(output, version);
-    } else {
-      DataCommands.writeResult(output, version, reply.result());
-    }
   }
 
   /** Answers {@code call} with the result or the error. */
@@ -176,10 +178,7 @@ record DirectCommands(DataCommands data, DataService service) {
         hasMemory = session.replies.tryReserve(call, replyBytes);
         session.sequencer.recordResult(replyBytes);
       }
-      finishRead(
-          hasMemory
-              ? (output, version) -> writeReadReply(output, version, reply)
-              : ReplyQueue.REPLIES_FULL);
+      finishRead(hasMemory ? describeReadReply(reply) : ReplyQueue.REPLIES_FULL);
     }
 
     @Override

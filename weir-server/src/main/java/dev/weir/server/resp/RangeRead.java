@@ -6,11 +6,8 @@ import dev.weir.core.range.RangeResult;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.RespVersion;
-import dev.weir.protocol.RespWriter;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.RangeArguments;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** One {@code KV.RANGE}. Thread ownership: the event loop only. */
@@ -66,7 +63,7 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
     session.sequencer.recordResult(replyBytes);
     finishRead(
         session.replies.tryReserve(call, replyBytes)
-            ? (output, version) -> writePage(output, version, page)
+            ? describePage(page)
             : ReplyQueue.REPLIES_FULL);
   }
 
@@ -82,19 +79,15 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
     session.sequencer.finishOperation(this);
   }
 
-  private static void writePage(ByteBuf output, RespVersion version, RangeResult page) {
-    RespWriter.writeArrayHeader(output, 2);
+  private static ReplyWriter describePage(RangeResult page) {
     String cursor = RangeArguments.encodeCursor(page);
-    if (cursor == null) {
-      RespWriter.writeNull(output, version);
-    } else {
-      RespWriter.writeBulkString(output, cursor);
-    }
-    RespWriter.writeArrayHeader(output, page.entries().size());
-    for (RangeResult.Entry entry : page.entries()) {
-      RespWriter.writeArrayHeader(output, 2);
-      RespWriter.writeBulkString(output, entry.key().getBytes());
-      DataCommands.writeResult(output, version, entry.result());
-    }
+    return ReplyWriter.ofArray(
+        cursor == null ? ReplyWriter.NULL : ReplyWriter.ofText(cursor),
+        ReplyWriter.ofArray(page.entries().stream().map(RangeRead::describeEntry).toList()));
+  }
+
+  private static ReplyWriter describeEntry(RangeResult.Entry entry) {
+    return ReplyWriter.ofArray(
+        ReplyWriter.ofBytes(entry.key().getBytes()), DataCommands.describeResult(entry.result()));
   }
 }

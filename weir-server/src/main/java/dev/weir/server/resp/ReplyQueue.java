@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
@@ -46,6 +47,9 @@ final class ReplyQueue {
   private static final ReplyWriter INTERNAL_ERROR =
       ReplyWriter.ofError(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
 
+  /** Replaces a reply that was split, so that each value leaves the heap with its part. */
+  private static final ReplyWriter SPLIT_REPLY = (buffer, respVersion) -> {};
+
   private final NettyEventLoop loop;
   private final Channel channel;
   private final ReplyBudget budget;
@@ -56,6 +60,12 @@ final class ReplyQueue {
 
   /** In ordered mode every unanswered call; in unordered mode only the completed ones. */
   private final ArrayDeque<Call> queue = new ArrayDeque<>();
+
+  /**
+   * The rest of the first call's reply, if that is too large for one turn. It does not wait for the
+   * socket, so a client that does not read holds no heap for it.
+   */
+  private final ArrayDeque<ReplyWriter> remainingParts = new ArrayDeque<>(0);
 
   private RespVersion version = RespVersion.RESP2;
   private long nextUnorderedIndex = -1;
@@ -131,7 +141,9 @@ final class ReplyQueue {
     if (call.unorderedIndex >= 0) {
       queue.add(call);
     }
-    writeReadyReplies(1);
+    if (remainingParts.isEmpty()) {
+      writeReadyReplies(1);
+    }
   }
 
   /** Answers commands that do not run. A series of equal refusals takes constant memory. */
@@ -152,7 +164,9 @@ final class ReplyQueue {
 
   /** Sends a message that answers no command. Only an unordered connection can tell it apart. */
   void sendNotice(ReplyWriter notice) {
-    if (channel.isOpen()) {
+    if (!remainingParts.isEmpty()) {
+      remainingParts.add(notice);
+    } else if (channel.isOpen()) {
       writeReply(new Call(-1, Receipt.createFixed(loop.getNanos()), 0), notice);
     }
   }
@@ -164,7 +178,7 @@ final class ReplyQueue {
   /** One result can release many later replies. Those past {@code maxBytes} wait for a turn. */
   private void writeReadyReplies(long maxBytes) {
     long encodedBytes = 0;
-    while (!queue.isEmpty() && !isOutputFull()) {
+    while (!queue.isEmpty() && (!remainingParts.isEmpty() || !isOutputFull())) {
       Call call = queue.element();
       if (call.reply == null) {
         return;
@@ -174,25 +188,62 @@ final class ReplyQueue {
           turnRequester.run();
           return;
         }
-        int replyBytes = writeReply(call, call.reply);
-        boolean isCheap = replyBytes <= MAX_CHEAP_REPLY_BYTES || call.reply instanceof Refusal;
-        encodedBytes += isCheap ? 0 : replyBytes;
-        if (call.replyCount > 0) {
+        if (remainingParts.isEmpty() && call.reservedBytes <= ValueBudget.MAX_PART_BYTES) {
+          int replyBytes = writeReply(call, call.reply);
+          boolean isCheap = replyBytes <= MAX_CHEAP_REPLY_BYTES || call.reply instanceof Refusal;
+          encodedBytes += isCheap ? 0 : replyBytes;
+        } else {
+          encodedBytes += writeNextPart(call, call.reply);
+        }
+        if (call.replyCount > 0 || !remainingParts.isEmpty()) {
           continue;
         }
       }
+      remainingParts.clear();
       queue.remove();
       callCount--;
       releaseRequestBytes(call);
       requestBudget.addUnansweredBytes(-CALL_OVERHEAD_BYTES);
-      reservedBytes -= call.reservedBytes;
-      budget.removeResult(call.reservedBytes);
+      releaseResultBytes(call, call.reservedBytes);
       progressListener.run();
     }
   }
 
-  private int writeReply(Call call, ReplyWriter reply) {
+  private void releaseResultBytes(Call call, long byteCount) {
+    call.reservedBytes -= byteCount;
+    reservedBytes -= byteCount;
+    budget.removeResult(byteCount);
+  }
+
+  private int writeNextPart(Call call, ReplyWriter reply) {
     ByteBuf buffer = output.startMessage();
+    int startIndex = buffer.writerIndex();
+    try {
+      if (remainingParts.isEmpty()) {
+        if (call.unorderedIndex >= 0) {
+          RespWriter.writeUnorderedHeader(buffer, call.unorderedIndex);
+        }
+        reply.visitParts(remainingParts::add);
+        call.reply = SPLIT_REPLY;
+        call.replyCount--;
+      }
+      remainingParts.remove().writeTo(buffer, version);
+    } catch (RuntimeException e) {
+      // Earlier parts may have been sent, so no error reply can follow.
+      loop.reportRequestFailure("RESP encoding", e);
+      buffer.writerIndex(startIndex);
+      channel.close();
+    }
+    int partBytes = buffer.writerIndex() - startIndex;
+    releaseResultBytes(call, Math.min(partBytes, call.reservedBytes));
+    budget.addBytes(partBytes);
+    output.finishMessage();
+    return partBytes;
+  }
+
+  private int writeReply(Call call, ReplyWriter reply) {
+    // Each step in which a buffer grows copies it.
+    ByteBuf buffer = output.startMessage().ensureWritable(Math.toIntExact(call.reservedBytes));
     int startIndex = buffer.writerIndex();
     if (call.unorderedIndex >= 0) {
       RespWriter.writeUnorderedHeader(buffer, call.unorderedIndex);

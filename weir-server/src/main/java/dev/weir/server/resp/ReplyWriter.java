@@ -23,6 +23,11 @@ interface ReplyWriter {
     return 1;
   }
 
+  /** Passes on replies whose encodings, in that order, are the encoding of this one. */
+  default void visitParts(Consumer<ReplyWriter> visitor) {
+    visitor.accept(this);
+  }
+
   /** Encodes now, for a reply that is sent many times and is the same in both versions. */
   static ReplyWriter ofEncoded(Consumer<ByteBuf> encoder) {
     ByteBuf buffer = Unpooled.buffer();
@@ -55,10 +60,10 @@ interface ReplyWriter {
     return ofArray(List.of(elements));
   }
 
-  static ReplyWriter ofArray(List<ReplyWriter> elements) {
-    return (output, version) -> {
-      RespWriter.writeArrayHeader(output, elements.size());
-      elements.forEach(element -> element.writeTo(output, version));
+  static CompositeReply ofArray(List<ReplyWriter> elements) {
+    return visitor -> {
+      visitor.accept((output, version) -> RespWriter.writeArrayHeader(output, elements.size()));
+      elements.forEach(element -> element.visitParts(visitor));
     };
   }
 

@@ -8,6 +8,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials;
 import dev.weir.sim.SimulatedCluster;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,52 @@ class HttpConnectionTest {
     var channel = new EmbeddedChannel();
     HttpConnection.addHandlers(channel, resources);
     return channel;
+  }
+
+  private EmbeddedChannel openChannel(SimulatedCluster cluster, Route route) {
+    var channel = new EmbeddedChannel();
+    HttpConnection.addHandlers(
+        channel,
+        new HttpResources(
+            new Router()
+                .addRoute("GET", "/key", Access.CLIENT, route)
+                .addRoute("DELETE", "/key", Access.CLIENT, route),
+            new RequestGuard(new Authenticator(() -> Credentials.UNSET), "localhost"),
+            cluster.getHost(0).getLoop(),
+            null,
+            resources.slots(),
+            budget,
+            budget,
+            budget,
+            Duration.ofSeconds(1).toNanos()));
+    return channel;
+  }
+
+  @Test
+  void writesALargeBodyInParts() {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(1).buildUninitialized();
+    String body = "0123456789".repeat(400_000);
+    HttpReply reply = HttpReply.ofBytes(200, "text/plain", body.getBytes(US_ASCII));
+    EmbeddedChannel channel =
+        openChannel(cluster, call -> CompletableFuture.completedFuture(reply));
+
+    channel.writeInbound(
+        Unpooled.copiedBuffer(
+            "GET /key HTTP/1.1\r\n\r\nGET /key HTTP/1.1\r\nConnection: close\r\n\r\n", US_ASCII));
+    cluster.runUntil(
+        () -> {
+          channel.runPendingTasks();
+          return !channel.isOpen();
+        },
+        SimulatedCluster.REQUEST_TIMEOUT);
+
+    var output = new StringBuilder();
+    for (ByteBuf part; (part = channel.readOutbound()) != null; part.release()) {
+      assertThat(part.readableBytes()).isLessThanOrEqualTo(1 << 20);
+      output.append(part.toString(US_ASCII));
+    }
+    assertThat(output.toString().replace(body, "BODY"))
+        .matches("(HTTP/1.1 200 OK\r\n(.+\r\n)+\r\nBODY){2}");
   }
 
   @Test
@@ -91,21 +139,7 @@ class HttpConnectionTest {
           calls.add(call);
           throw HttpError.of(code, "no quorum");
         };
-    var channel = new EmbeddedChannel();
-    HttpConnection.addHandlers(
-        channel,
-        new HttpResources(
-            new Router()
-                .addRoute("GET", "/key", Access.CLIENT, route)
-                .addRoute("DELETE", "/key", Access.CLIENT, route),
-            new RequestGuard(new Authenticator(() -> Credentials.UNSET), "localhost"),
-            cluster.getHost(0).getLoop(),
-            null,
-            resources.slots(),
-            budget,
-            budget,
-            budget,
-            Duration.ofSeconds(1).toNanos()));
+    EmbeddedChannel channel = openChannel(cluster, route);
 
     channel.writeInbound(
         Unpooled.copiedBuffer(request + " HTTP/1.1\r\n\r\nDELETE /key HTTP/1.1\r\n\r\n", US_ASCII));

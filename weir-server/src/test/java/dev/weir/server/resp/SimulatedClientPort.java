@@ -17,6 +17,7 @@ import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.sim.SimulatedCluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.ByteArrayOutputStream;
@@ -79,8 +80,8 @@ public final class SimulatedClientPort implements AutoCloseable {
   }
 
   /** Returns a socket whose streams lead to a new connection. It uses no network. */
-  public Socket openSocket() {
-    var channel = new EmbeddedChannel();
+  public Socket openSocket(ChannelHandler... precedingHandlers) {
+    var channel = new EmbeddedChannel(precedingHandlers);
     var connection = new ClientConnection(resources, channel, connections.size());
     connections.add(connection);
     channel.pipeline().addLast(connection);

@@ -1,0 +1,194 @@
+package dev.weir.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.store.ValueBudget;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
+import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.runtime.SimulatedNetwork.Conditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key whose values exceed one reply is read in parts. */
+class LargeKeyReadTest {
+  private static final String KEY = "large";
+  private static final int WRITER_COUNT = 12;
+
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(5).build();
+  private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+  private final SimulatedHost coordinator = cluster.getFallbacks(KEY).get(0);
+  private final long[] sequences = new long[WRITER_COUNT];
+
+  private static byte[] createValue(int writerIndex, long sequence) {
+    byte[] value = new byte[writerIndex == 0 ? 0 : Limits.MAX_VALUE_BYTES / (1 + writerIndex % 3)];
+    Arrays.fill(value, (byte) (WRITER_COUNT * sequence + writerIndex));
+    return value;
+  }
+
+  private Response<WriteOutcome> submitWrite(int writerIndex) {
+    long sequence = ++sequences[writerIndex];
+    byte[] writer = Integer.toString(writerIndex).getBytes(UTF_8);
+    return cluster.submitWrite(
+        replicas.get(0),
+        new WriteRequest(
+            Key.of(KEY), createValue(writerIndex, sequence), writer, sequence, null, 0));
+  }
+
+  private void writeSiblings() {
+    for (int index = 0; index < WRITER_COUNT; index++) {
+      cluster.waitForResponse(submitWrite(index)).getResult();
+    }
+    cluster.waitUntilConverged();
+    cluster.runFor(Duration.ofSeconds(3));
+  }
+
+  private void assertSiblings(
+      Response<ReadResult> read, ReadSource expectedSource, long[] minSequences) {
+    ReadResult result = cluster.waitForResponse(read).getResult();
+    assertThat(result.source()).isEqualTo(expectedSource);
+    assertThat(result.siblings().size()).isEqualTo(WRITER_COUNT);
+    for (Version sibling : result.siblings()) {
+      int writerIndex = Integer.parseInt(sibling.dot().actor().toString());
+      long sequence = sibling.dot().sequence();
+      assertThat(sequence).isGreaterThanOrEqualTo(minSequences[writerIndex]);
+      assertThat(Arrays.mismatch(sibling.value(), createValue(writerIndex, sequence)))
+          .isEqualTo(-1);
+    }
+  }
+
+  private Response<ReadResult> runReadUntilFirstPart() {
+    int messageId = ReplicaProtocol.READ_VALUES.id();
+    long frameCount = cluster.getNetwork().getFrameCount(messageId);
+    Response<ReadResult> read = cluster.submitRead(coordinator, KEY, false);
+    cluster.runUntil(
+        () -> cluster.getNetwork().getFrameCount(messageId) > frameCount,
+        SimulatedCluster.REQUEST_TIMEOUT);
+    return read;
+  }
+
+  private void assertNoHeapIsReserved() {
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(coordinator.getNode().getContext().store().getValueBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void noFrameExceedsOnePart() {
+    writeSiblings();
+    var frameSizes = new IntSummaryStatistics();
+    cluster.getNetwork().setFrameListener(frame -> frameSizes.accept(frame.length));
+
+    Response<ReadResult> read = cluster.submitRead(coordinator, KEY, false);
+
+    assertSiblings(read, ReadSource.QUORUM, sequences);
+    assertThat((long) frameSizes.getMax()).isLessThan(ValueBudget.MAX_PART_BYTES);
+    assertThat(cluster.getNetwork().getSentBytes(TrafficClass.RANGE))
+        .isLessThan(2 * read.getResult().getValueBytes());
+    assertNoHeapIsReserved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void readSurvivesAReplicaThatPausesBetweenParts(int replicaIndex) {
+    writeSiblings();
+    Response<ReadResult> read = runReadUntilFirstPart();
+    replicas.get(replicaIndex).getLoop().pause();
+
+    assertSiblings(read, ReadSource.QUORUM, sequences);
+  }
+
+  @Test
+  void readFailsAndReleasesItsHeapIfNoPartArrives() {
+    writeSiblings();
+    Response<ReadResult> read = runReadUntilFirstPart();
+    replicas.forEach(replica -> replica.getLoop().pause());
+
+    assertThat(cluster.waitForResponse(read).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertNoHeapIsReserved();
+  }
+
+  @Test
+  void staleReadFetchesAllPartsFromOneReplica() {
+    writeSiblings();
+    replicas.subList(1, 3).forEach(replica -> replica.getLoop().pause());
+
+    assertSiblings(cluster.submitRead(coordinator, KEY, true), ReadSource.STALE, sequences);
+  }
+
+  @Test
+  void peersOfProtocolVersion4SendTheWholeKey() {
+    writeSiblings();
+    cluster.getNetwork().setProtocolVersion(4);
+
+    assertSiblings(cluster.submitRead(coordinator, KEY, false), ReadSource.QUORUM, sequences);
+    assertSiblings(cluster.submitRead(replicas.get(0), KEY, false), ReadSource.QUORUM, sequences);
+    assertThat(cluster.getNetwork().getFrameCount(ReplicaProtocol.READ_VALUES.id())).isZero();
+  }
+
+  /** Each request for a part arrives after its values were replaced. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, WRITER_COUNT})
+  void continuousWritesStarveNoRead(int activeWriterCount) {
+    writeSiblings();
+    cluster.getNetwork().delayFrames(coordinator.getId(), ReplicaProtocol.READ_VALUES.id(), 100);
+    long[] minSequences = sequences.clone();
+
+    Response<ReadResult> read = runReadUntilFirstPart();
+    while (!read.isDone()) {
+      for (int index = 0; index < activeWriterCount; index++) {
+        submitWrite(index);
+      }
+      cluster.runFor(Duration.ofMillis(50));
+    }
+
+    assertSiblings(read, ReadSource.QUORUM, minSequences);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void readsOnAFaultyNetworkAreCurrentOrRefused(long seed) {
+    writeSiblings();
+    var random = new Random(seed);
+    long[] acknowledgedSequences = sequences.clone();
+    cluster.getNetwork().setConditions(new Conditions(0.03, 0.05, 0.2, 40));
+    int successCount = 0;
+    for (int step = 0; step < 15; step++) {
+      int writerIndex = random.nextInt(WRITER_COUNT);
+      Response<WriteOutcome> write = cluster.waitForResponse(submitWrite(writerIndex));
+      if (write.getErrorCode() == null && write.getResult() == WriteOutcome.OK) {
+        acknowledgedSequences[writerIndex] = sequences[writerIndex];
+      }
+      List<Response<ReadResult>> reads = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        reads.add(cluster.submitRead(cluster.getHost(random.nextInt(5)), KEY, false));
+        cluster.runFor(Duration.ofMillis(random.nextInt(30)));
+        submitWrite(random.nextInt(WRITER_COUNT));
+      }
+      for (Response<ReadResult> read : reads) {
+        if (cluster.waitForResponse(read).getErrorCode() == null) {
+          assertSiblings(read, ReadSource.QUORUM, acknowledgedSequences);
+          successCount++;
+        }
+      }
+    }
+    assertThat(successCount).isGreaterThan(35);
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+    assertNoHeapIsReserved();
+  }
+}
