@@ -6,7 +6,8 @@ import dev.weir.core.net.NodeId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoolDownGossipTest {
   private final SimulatedCluster cluster =
@@ -50,17 +51,27 @@ class CoolDownGossipTest {
     assertOnlyTheFailedNodeIsAvoided();
   }
 
-  @Test
-  @ExpectedToFail("CL-37: a removed node learns of no cool-down")
-  void removedNodeAvoidsADeadMember() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedNodeAvoidsADeadMember(boolean isPowerLoss) {
     SimulatedHost removed = cluster.getHost(17);
     cluster.callNode(
         cluster.getHost(0), node -> node.getOperations().removeNode(removed.getId(), false, false));
     cluster.runUntil(() -> removed.getView().isBanned(removed.getId()), Duration.ofMinutes(2));
     cluster.runFor(Duration.ofSeconds(35));
-    failed.crash();
+    assertThat(listAvoidedNodes(removed)).isEmpty();
+    if (isPowerLoss) {
+      failed.cutPower();
+    } else {
+      failed.crash();
+    }
     cluster.runFor(Duration.ofSeconds(5));
 
-    assertThat(listAvoidedNodes(removed)).contains(failed.getId());
+    assertThat(listAvoidedNodes(removed)).containsExactly(failed.getId());
+
+    failed.start();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(listAvoidedNodes(removed)).isEmpty();
   }
 }

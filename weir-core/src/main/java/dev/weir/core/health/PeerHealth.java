@@ -9,6 +9,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.store.StoreStatus;
@@ -82,6 +83,10 @@ public final class PeerHealth {
   private final long windowBytes;
   private final Map<NodeId, Peer> peers = new LinkedHashMap<>();
   private Set<NodeId> replicationPeers = new LinkedHashSet<>();
+
+  /** On a removed node, which gets neither heartbeats nor gossip but still steers clients. */
+  private Set<NodeId> probedMembers = Set.of();
+
   private int slowLocalIntervalCount;
   private long medianLatencyNanos;
   private long lastTickNanos;
@@ -234,6 +239,10 @@ public final class PeerHealth {
     if (view != null) {
       replicationPeers = new LinkedHashSet<>(view.getPeers(context.selfId()));
       replicationPeers.forEach(this::getPeer);
+      if (view.isBanned(context.selfId())) {
+        probedMembers = new LinkedHashSet<>(view.getMembers().stream().map(Member::id).toList());
+        probedMembers.forEach(this::getPeer);
+      }
       getPeer(context.selfId());
     }
   }
@@ -282,7 +291,7 @@ public final class PeerHealth {
       boolean needsSample =
           !peer.isUsable()
               || (peer.isSuspect() && nowNanos - peer.lastSampleNanos > minSlowNanos)
-              || (isMonitored(peer)
+              || (isProbed(peer)
                   && (!peer.hasSample() || nowNanos - peer.lastSampleNanos > maxSampleAgeNanos));
       if (needsSample && !peer.isProbePending) {
         sendProbe(peer, nowNanos);
@@ -412,8 +421,12 @@ public final class PeerHealth {
     return replicationPeers.contains(peer.getId()) || peer.getId().equals(context.selfId());
   }
 
+  private boolean isProbed(Peer peer) {
+    return isMonitored(peer) || probedMembers.contains(peer.getId());
+  }
+
   private boolean isObsolete(Peer peer, long nowNanos) {
-    return !isMonitored(peer)
+    return !isProbed(peer)
         && peer.getPendingCount() == 0
         && nowNanos - peer.lastUsedNanos > RETENTION_NANOS;
   }
