@@ -2,6 +2,7 @@ package dev.weir.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.resp.SimulatedClientPort;
@@ -17,7 +18,6 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of five nodes are frozen, so some keys have a quorum and others do not. */
 class UnavailableKeyTest {
@@ -134,18 +134,37 @@ class UnavailableKeyTest {
   }
 
   @Test
-  @ExpectedToFail("CL-32: each serial read without a quorum waits for the hedge delay")
   void serialReadsWithoutAQuorumFailWithinOneDeadline() throws IOException {
     SimulatedCluster cluster = freezeTwoReplicas(SimulatedCluster.builder());
     assertSerialFailuresWithinOneDeadline(cluster, "KV.GET key0");
   }
 
   @Test
-  @ExpectedToFail("CL-32: each serial sequence check without a quorum waits for the hedge delay")
   void serialSequenceChecksWithoutAQuorumFailWithinOneDeadline() throws IOException {
     SimulatedCluster cluster = freezeTwoReplicas(SimulatedCluster.builder());
     assertSerialFailuresWithinOneDeadline(
         cluster, "KV.PUT key0 v WRITER w SEQ 2 CONTEXT " + unavailableContext);
+  }
+
+  @Test
+  void serialRangeReadsWithoutAQuorumFailWithinOneDeadline() throws IOException {
+    SimulatedCluster cluster = freezeTwoReplicas(SimulatedCluster.builder());
+    assertSerialFailuresWithinOneDeadline(cluster, "KV.RANGE key0");
+  }
+
+  @Test
+  void firstMessageOfASkippedReplicaEndsTheSkipping() throws IOException {
+    SimulatedCluster cluster = freezeTwoReplicas(SimulatedCluster.builder());
+    assertThat(client.call("KV.GET", "key0")).asString().startsWith("-UNAVAILABLE");
+    var frozenId = new NodeId(frozenNames.get(0).toString());
+    Peer peer = cluster.getHost(0).getNode().getHealth().getPeer(frozenId);
+    EventLoop loop = cluster.getHost(0).getLoop();
+    assertThat(peer.isSkipped(loop.getNanos())).isTrue();
+
+    cluster.getHost(frozenId).getLoop().resume();
+    cluster.runFor(Duration.ofMillis(10));
+
+    assertThat(peer.isSkipped(loop.getNanos())).isFalse();
   }
 
   private void assertSerialFailuresWithinOneDeadline(SimulatedCluster cluster, String command)

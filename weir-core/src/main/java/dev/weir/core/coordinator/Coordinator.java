@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.health.Peer;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -250,9 +251,9 @@ public final class Coordinator {
     return writeAdmission.getActiveCount() + readResources.getInFlightCount();
   }
 
-  /** Returns whether reads have stopped waiting for {@code node}. */
-  public boolean isPeerSilent(NodeId node) {
-    return dispatcher.health.getPeer(node).isSilent(dispatcher.context.loop().getNanos());
+  /** Returns what this node's requests have observed of {@code node}. */
+  public Peer getPeer(NodeId node) {
+    return dispatcher.health.getPeer(node);
   }
 
   /** Returns the latencies by operation name. */

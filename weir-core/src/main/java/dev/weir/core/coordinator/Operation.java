@@ -223,9 +223,13 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
 
   /** A replica whose peers are silent neither catches up nor renews its lease. */
   final boolean isQuorumReachable(long nowNanos) {
+    return hasQuorumWithout(peer -> peer.isSilent(nowNanos));
+  }
+
+  final boolean hasQuorumWithout(Predicate<Peer> isExcluded) {
     return placement.isQuorum(
         placement.listQuorumMembers().stream()
-            .filter(owner -> !dispatcher.health.getPeer(owner).isSilent(nowNanos))
+            .filter(owner -> !isExcluded.test(dispatcher.health.getPeer(owner)))
             .mapToInt(placement::getOwnerBit)
             .sum());
   }

@@ -279,12 +279,15 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   /** A silent peer is still asked, but the read waits for it no longer than the hedge delay. */
+  private boolean isAwaited(Attempt attempt, long nowNanos) {
+    return !attempt.peer.isSilent(nowNanos)
+        || nowNanos - attempt.getSentNanos() < dispatcher.getHedgeDelayNanos();
+  }
+
   private boolean expectsReply(long nowNanos) {
     for (int i = 0; i < attempts.size(); i++) {
       Attempt attempt = attempts.get(i);
-      if (attempt.isPending()
-          && (!attempt.peer.isSilent(nowNanos)
-              || nowNanos - attempt.getSentNanos() < dispatcher.getHedgeDelayNanos())) {
+      if (attempt.isPending() && isAwaited(attempt, nowNanos)) {
         return true;
       }
     }
@@ -324,6 +327,11 @@ final class ReadOperation extends Operation<ReadResult> {
     boolean isStaleDue = staleState != null && nowNanos - startNanos >= STALE_DELAY_NANOS;
     boolean needsRetry = isRetryUseful || (hasUncountedOwner && isQuorumReachable(nowNanos));
     if (isStaleDue || (!needsRetry && !expectsReply(nowNanos))) {
+      for (Attempt attempt : attempts) {
+        if (attempt.isPending() && !isAwaited(attempt, nowNanos)) {
+          attempt.peer.recordUnansweredRequest(nowNanos);
+        }
+      }
       if (staleState != null && omittedBytes > 0) {
         waitForBudget(nowNanos);
       } else {
@@ -502,7 +510,8 @@ final class ReadOperation extends Operation<ReadResult> {
     long bestCost = Long.MAX_VALUE;
     for (NodeId node : placement.replicas()) {
       Peer peer = findAvailablePeer(node);
-      long cost = peer == null ? Long.MAX_VALUE : estimateCost(peer, nowNanos);
+      long cost =
+          peer == null || peer.isSkipped(nowNanos) ? Long.MAX_VALUE : estimateCost(peer, nowNanos);
       if (cost < bestCost) {
         best = peer;
         bestCost = cost;

@@ -71,6 +71,10 @@ final class SequenceCheck {
    * time, which leaves the rest to this write and to those that wait behind it.
    */
   CompletableFuture<Void> runRounds() {
+    if (!operation.hasQuorumWithout(peer -> peer.isSkipped(context.loop().getNanos()))) {
+      context.loop().execute(this::failWithTimeout);
+      return completion;
+    }
     Cancellable timer =
         context.loop().schedule(operation.getTimeoutNanos() / 2, this::failWithTimeout);
     if (!operation.isQuorumReachable(context.loop().getNanos())) {
@@ -127,6 +131,7 @@ final class SequenceCheck {
 
   /** Returns false if {@code owner} must be asked again. */
   private boolean tryCountReply(NodeId owner, ContextReply reply) {
+    dispatcher.health.getPeer(owner).recordReply(context.loop().getNanos());
     // Until it has heard from a peer, this node may run on an old disk.
     if (owner.equals(context.selfId()) && !context.stamps().hasHeardFromPeer()) {
       return false;
@@ -170,6 +175,9 @@ final class SequenceCheck {
         .schedule(
             Math.max(MIN_RETRY_DELAY_NANOS, getElapsedNanos() / 2),
             () -> {
+              if (getElapsedNanos() >= dispatcher.getHedgeDelayNanos()) {
+                failIfQuorumIsUnreachable();
+              }
               if (isCurrentRound(scheduledRoundIndex)) {
                 retryRequest(owner);
               }
@@ -202,7 +210,11 @@ final class SequenceCheck {
 
   /** As for a read, silent replicas are asked but not awaited, which would delay a pipeline. */
   private void failIfQuorumIsUnreachable() {
-    if (!completion.isDone() && !operation.isQuorumReachable(context.loop().getNanos())) {
+    long nowNanos = context.loop().getNanos();
+    if (!completion.isDone() && !operation.isQuorumReachable(nowNanos)) {
+      for (NodeId owner : operation.placement.listQuorumMembers()) {
+        dispatcher.health.getPeer(owner).recordUnansweredRequest(nowNanos);
+      }
       failWithTimeout();
     }
   }

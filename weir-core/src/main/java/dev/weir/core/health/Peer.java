@@ -22,6 +22,9 @@ public final class Peer {
   /** A peer that fails again within this time is cooled for twice as long as before. */
   private static final long RECURRENCE_WINDOW_NANOS = MILLISECONDS.toNanos(10_000);
 
+  /** Several hedge delays, so that serial requests spend little of their time on silent peers. */
+  private static final long SKIP_NANOS = MILLISECONDS.toNanos(100);
+
   private static final long NO_SAMPLE = Long.MAX_VALUE;
 
   private final NodeId id;
@@ -42,6 +45,7 @@ public final class Peer {
   private long latencyNanos;
   private long meanLatencyNanos;
   private long lastReadProgressNanos;
+  private long skipEndNanos;
   long lastSampleNanos;
   long lastHeardNanos;
   long lastUsedNanos;
@@ -54,6 +58,7 @@ public final class Peer {
     this.window = window;
     this.readWindow = readWindow;
     lastReadProgressNanos = nowNanos;
+    skipEndNanos = nowNanos;
     stateChangeNanos = nowNanos;
     lastSampleNanos = nowNanos;
     lastHeardNanos = nowNanos;
@@ -86,6 +91,20 @@ public final class Peer {
   /** Returns whether this peer is unreachable, and has sent nothing for a second. */
   public boolean isSilent(long nowNanos) {
     return !isReachable() && nowNanos - lastHeardNanos > PeerHealth.SILENCE_NANOS;
+  }
+
+  /**
+   * Records that a request has found no quorum after waiting at least a hedge delay for this peer.
+   */
+  public void recordUnansweredRequest(long nowNanos) {
+    if (isSilent(nowNanos)) {
+      skipEndNanos = nowNanos + SKIP_NANOS;
+    }
+  }
+
+  /** Returns whether a request that needs a quorum leaves this peer out. Any reply ends that. */
+  public boolean isSkipped(long nowNanos) {
+    return isSilent(nowNanos) && skipEndNanos - nowNanos > 0;
   }
 
   /** Call after the read, which was sent at {@code sentNanos}, has left the window. */

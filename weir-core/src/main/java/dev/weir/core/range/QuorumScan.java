@@ -1,6 +1,7 @@
 package dev.weir.core.range;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeProtocol.Request;
 import dev.weir.core.range.RangeProtocol.Response;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,7 @@ final class QuorumScan {
       NodeContext context,
       Topology topology,
       Predicate<NodeId> isUsable,
-      Predicate<NodeId> isSilent) {}
+      Function<NodeId, Peer> peers) {}
 
   /**
    * The merged page.
@@ -77,6 +79,10 @@ final class QuorumScan {
   }
 
   CompletableFuture<Result> start() {
+    if (!hasQuorumWithout(peer -> peer.isSkipped(loop.getNanos()))) {
+      loop.execute(this::failWithoutQuorum);
+      return result;
+    }
     askOwners(false);
     scheduleHedge(HEDGE_DELAY_NANOS);
     return result;
@@ -100,12 +106,17 @@ final class QuorumScan {
     Placement latest = getView().getPlacement(placement.partitionIndex());
     // The first hedge has asked every owner, also a silent one.
     boolean hasAskedAll = delayNanos > HEDGE_DELAY_NANOS && latest.epoch() == placement.epoch();
-    if (getRemainingNanos() == 0 || (hasAskedAll && !isQuorumPossible())) {
-      result.completeExceptionally(
-          new RangeException(
-              ErrorCode.UNAVAILABLE,
-              "%d of the replicas %s answered and are caught up, which is no quorum: %s"
-                  .formatted(responses.size(), placement.replicas(), failures.values())));
+    boolean isUnreachable =
+        hasAskedAll && !hasQuorumWithout(peer -> peer.isSilent(loop.getNanos()));
+    if (isUnreachable) {
+      for (NodeId owner : placement.listQuorumMembers()) {
+        if (!responses.containsKey(owner)) {
+          dependencies.peers().apply(owner).recordUnansweredRequest(loop.getNanos());
+        }
+      }
+    }
+    if (getRemainingNanos() == 0 || isUnreachable) {
+      failWithoutQuorum();
       return;
     }
     if (latest.epoch() != placement.epoch()) {
@@ -119,11 +130,19 @@ final class QuorumScan {
     scheduleHedge(2 * delayNanos);
   }
 
+  private void failWithoutQuorum() {
+    result.completeExceptionally(
+        new RangeException(
+            ErrorCode.UNAVAILABLE,
+            "%d of the replicas %s answered and are caught up, which is no quorum: %s"
+                .formatted(responses.size(), placement.replicas(), failures.values())));
+  }
+
   /** An early failure leaves the client time to ask a node beyond a network partition. */
-  private boolean isQuorumPossible() {
+  private boolean hasQuorumWithout(Predicate<Peer> isExcluded) {
     int possibleMask = answeredMask;
     for (NodeId owner : placement.listQuorumMembers()) {
-      if (!dependencies.isSilent().test(owner)) {
+      if (!isExcluded.test(dependencies.peers().apply(owner))) {
         possibleMask |= placement.getOwnerBit(owner);
       }
     }

@@ -39,7 +39,7 @@ public final class RangeCoordinator {
   public RangeCoordinator(
       NodeContext context, Topology topology, Predicate<NodeId> isUsable, Coordinator coordinator) {
     this.dependencies =
-        new QuorumScan.Dependencies(context, topology, isUsable, coordinator::isPeerSilent);
+        new QuorumScan.Dependencies(context, topology, isUsable, coordinator::getPeer);
     this.context = context;
     this.coordinator = coordinator;
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS));
