@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +122,50 @@ class HttpConnectionTest {
     }
 
     assertThat(channels).filteredOn(EmbeddedChannel::isOpen).isEqualTo(channels.subList(24, 40));
+  }
+
+  /**
+   * The pipeline's arrival time is older than the timeout. Both delays are lower bounds: a longer
+   * one can only remove the charge, and fails no assertion.
+   */
+  @Test
+  void expiredPipelineGetsAnAttemptWhoseSuccessEndsTheCharge() throws InterruptedException {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(1).buildUninitialized();
+    List<Duration> charges = new ArrayList<>();
+    List<CompletableFuture<HttpReply>> replies = new ArrayList<>();
+    EmbeddedChannel channel =
+        openChannel(
+            cluster,
+            call -> {
+              charges.add(Duration.ofNanos(call.receivedNanos() - call.deadlineStartNanos()));
+              replies.add(new CompletableFuture<>());
+              return replies.get(replies.size() - 1);
+            });
+    IntConsumer waitForCallCount =
+        callCount ->
+            cluster.runUntil(
+                () -> {
+                  channel.runPendingTasks();
+                  return replies.size() == callCount;
+                },
+                SimulatedCluster.REQUEST_TIMEOUT);
+    String write = "DELETE /key HTTP/1.1\r\n\r\n";
+    HttpReply success = HttpReply.ofBytes(200, "text/plain", new byte[0]);
+
+    channel.writeInbound(
+        Unpooled.copiedBuffer(write + "GET /key HTTP/1.1\r\n\r\n" + write.repeat(400), US_ASCII));
+    waitForCallCount.accept(1);
+    Thread.sleep(1_200);
+    replies.get(0).complete(HttpError.of(ErrorCode.UNAVAILABLE, "no quorum").toReply());
+    waitForCallCount.accept(2);
+    Thread.sleep(70);
+    replies.get(1).complete(success);
+    waitForCallCount.accept(3);
+    replies.get(2).complete(success);
+    waitForCallCount.accept(4);
+
+    assertThat(charges.get(2)).isLessThan(Duration.ofSeconds(1));
+    assertThat(charges.get(3)).isZero();
   }
 
   /** The delay is a lower bound of the failure's duration, so a slow host changes no result. */
