@@ -31,6 +31,7 @@ final class AddressGuard {
   private static final int WRITE_REPLY_MESSAGE_ID = 2;
 
   private static final int READ_REPLY_MESSAGE_ID = 4;
+  private static final int LIVE_READ_REPLY_MESSAGE_ID = 14;
 
   /** The messages of repair, catch-up, the watermark and handoff. */
   private static final int FIRST_REPAIR_MESSAGE_ID = 50;
@@ -87,7 +88,8 @@ final class AddressGuard {
     }
     return !isRepairMessage(requestId)
         && messageId != WRITE_REPLY_MESSAGE_ID
-        && messageId != READ_REPLY_MESSAGE_ID;
+        && messageId != READ_REPLY_MESSAGE_ID
+        && messageId != LIVE_READ_REPLY_MESSAGE_ID;
   }
 
   private void classifyPeer(NodeDescriptor peer) {

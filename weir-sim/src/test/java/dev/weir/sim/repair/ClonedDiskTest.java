@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
@@ -111,6 +114,34 @@ class ClonedDiskTest {
     cluster.runUntil(() -> fixture.isCaughtUp(original, KEY), TIMEOUT);
     assertThat(cluster.getDurableValues(original, KEY)).containsExactly("clone");
     assertConvergesWithoutDataLoss();
+  }
+
+  /** Such a reply would count in the quorum of a large key's second round. */
+  @Test
+  void replyOfCloneToLiveReadIsDropped() {
+    SimulatedHost clone = startClone();
+    partitionNetwork(clone, third);
+    fixture.runSeconds(5);
+    Peer peer = third.getNode().getHealth().getPeer(original.getId());
+    int messageId = ReplicaProtocol.LIVE_READ_REPLY.id();
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id == messageId);
+    fixture.runSeconds(2);
+    var reply =
+        new ReplicaProtocol.ReadReply(
+            0, 0, ReplicaProtocol.ReadStatus.CAUGHT_UP, 0, KeyState.EMPTY, 0);
+
+    clone
+        .getLoop()
+        .execute(
+            () ->
+                clone
+                    .getNode()
+                    .getContext()
+                    .messenger()
+                    .send(third.getId(), ReplicaProtocol.LIVE_READ_REPLY, reply));
+    fixture.runSeconds(0.1);
+
+    assertThat(peer.isSilent(third.getLoop().getNanos())).isTrue();
   }
 
   /** The added node is no seed of its peers, so only it can open a connection to them. */
