@@ -10,7 +10,7 @@ The invariant is now: whoever holds values reserves their bytes in `ValueBudget`
 | Frames of a peer's, direct, local or range read | `CLIENT_LOAD`, until the reply is encoded |
 | Frames for repair, handoff, backup and the sweep | `BACKGROUND_LOAD`, and 2 MiB for each step. A peer of 0.2.0 gets a whole key if it fits. |
 | Replies to a read's first round | 8 KiB to 1 MiB each, falling with the number of reads |
-| Replies to its second round | `RESULT`, twice the size: one copy is held while the next is decoded. A reply after the deadline is decoded and dropped outside the budget, one at a time. |
+| Replies to its second round | `RESULT`, the size plus one reply: one copy is held while a reply is decoded. A reply has 2 MiB at first, or the whole key from a peer of 0.2.0 ([ST-26](bugs/ST-26.md)). A reply after the deadline is decoded and dropped outside the budget, one at a time. |
 | RESP results that wait for their turn, and HTTP replies | `RESULT` |
 | RESP requests and HTTP bodies | `REQUEST` |
 | Writes from coordinators | 32 MiB that await a lookup, and 16 MiB that await a save of the clock. They are outside the budget. |

@@ -20,3 +20,6 @@ The next independent tester (a model) saw up to 736 writes of such a pipeline re
 A failing pipeline now gets an attempt of 50 ms after each 100 ms without one, and a stored write ends the charge.
 `PipelineDeadlineTest.endlessPipelineGetsAttemptsUntilOneSucceeds` guards the attempts. The script is `http_pipeline_after_recovery.py`.
 Advancing the arrival time after a short read was tried too, and undone. The 200 HTTP writes of `ordered_pipeline_delays_errors.py` then took 3.56 s, because part of them got a new timeout.
+
+That test calls a method that the fix added, so it could not be seen to fail. `HttpConnectionTest.expiredPipelineGetsAnAttemptWhoseSuccessEndsTheCharge` sends a pipeline of over 8 KiB through a connection.
+With the fix reverted it failed: the write was charged 1.27 s of its timeout of 1 s.

@@ -25,13 +25,28 @@ That reopened [TI-5](TI-5.md), as another independent tester (a model) showed. W
 A 503 of such a write is charged again, since a failed check gives 429. The HTTP test's second case now fails with the check's real code, and its third case failed without this fix.
 The script is `context_write_pipeline_delays_errors.py`.
 
+## Serial requests behind silent replicas
+
+The cost above broke the promise that all commands without a quorum fail within one deadline, as an independent review of the promises (a model) found.
+Each request that ran alone waited the hedge delay for its silent replicas. 300 HTTP reads took 6.3 s, as on 0.2.0. 100 HTTP writes with a writer and a context took 2.5 to 4.2 s, against 1.7 s before the fix above.
+
+**Fix.** The wait now belongs to the peer instead of the connection, so it affects no key with a quorum. Once a request has waited for a silent peer and found no quorum, reads, range reads and sequence checks
+skip that peer for 100 ms, or until it sends anything. A sequence check that began before its replicas became silent also ends when they do.
+
+| `UnavailableKeyTest`, 300 serial requests | Simulated time without the fix |
+|---|---|
+| `serialReadsWithoutAQuorumFailWithinOneDeadline` | 5.2 s |
+| `serialSequenceChecksWithoutAQuorumFailWithinOneDeadline` | 3.9 s |
+| `serialRangeReadsWithoutAQuorumFailWithinOneDeadline` | 15.0 s |
+
+All three now take under 2 s. `pipeline_fails_keys_with_quorum.py --deadline` passes, and the 100 HTTP writes of `context_write_pipeline_delays_errors.py pause --deep` take 0.08 s.
+
+**Cost.** A request can be refused for up to 100 ms after a replica has become reachable, if nothing has arrived from it yet.
+
 ## What remains
 
-The cost above breaks the promise that all commands without a quorum fail within one deadline, as an independent review of the promises (a model) found.
-Each read or sequence check that runs alone still waits the hedge delay for its silent replicas. Charging that time to later requests was this bug.
-Failing without asking them would refuse requests just after they return. That was not built.
+Replicas that answer but give no quorum, such as two with stalled disks, are not silent. Each serial read waits a whole timeout for them.
+`UnavailableKeyTest.serialReadsOfStalledDisksFailWithinOneDeadline` is an expected failure. The attempt to charge that wait to later requests was this bug.
 
-`UnavailableKeyTest.serialReadsWithoutAQuorumFailWithinOneDeadline` (5.2 s of simulated time for 300) and `serialSequenceChecksWithoutAQuorumFailWithinOneDeadline` (3.9 s) are expected to fail.
-So is `pipeline_fails_keys_with_quorum.py --deadline`: 300 HTTP reads took 6.3 s, as on 0.2.0. Its control passes.
-
-For writes with a writer and a context, that remainder is a regression of the fix above. With two nodes paused, 100 such HTTP writes took 2.5 to 4.2 s, against 1.7 s before it (`context_write_pipeline_delays_errors.py pause --deep`).
+No fix keeps both promises. After the first read has used the deadline, the disks stay stalled in one history, and serve the second read after a second in the other. Until then the coordinator receives the same in both.
+It must fail that read at once in the first. In the second, the read has a quorum within its timeout and must succeed, as `ReadQuorumTest.retryAtFailingReplicaKeepsSlowRepliesOfOtherTwo` requires of such disks.

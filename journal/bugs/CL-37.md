@@ -1,6 +1,6 @@
 # CL-37: A removed node that still runs lists a dead node as primary
 
-Status: open (not reached)
+Status: fixed
 
 **Found by** the independent tester of the fix of [CL-33](CL-33.md) (a model). 0.2.0 has it too.
 
@@ -9,4 +9,10 @@ redis-py and the Java client, both seeded with the removed node, failed no reque
 
 **Cause.** A removed node monitors no peer, and is outside the overlay along which cool-downs spread.
 
-**Test.** `CoolDownGossipTest.removedNodeAvoidsADeadMember` is an expected failure. Stopping the removed node ends the effect.
+**Fix.** A removed node probes every member itself, which also works with members of 0.2.0. Asking members for their cool-downs was rejected on paper:
+it needs a new message and two reporters, which three members with two failures do not have.
+
+**Tests.** `CoolDownGossipTest.removedNodeAvoidsADeadMember` was an expected failure. It now also covers a power loss and the member's return.
+`removed_node_lists_dead_node_first.py` failed before the fix and passes, also with `--pause`.
+
+**Cost.** Until it is stopped, a removed node keeps a connection to each member, and causes one disk sync there every 2 s.

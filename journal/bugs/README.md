@@ -30,7 +30,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-23](ST-23.md) | The metadata of keys with many writers exhausts the heap | fixed |
 | [ST-24](ST-24.md) | The first reads of a key over 8 MiB fail on a healthy cluster | fixed |
 | [ST-25](ST-25.md) | A node with a full disk cannot start after the upgrade, and is not restarted | fixed |
-| [ST-26](ST-26.md) | One read of a key over 32 MiB fails other clients' reads | partly fixed |
+| [ST-26](ST-26.md) | One read of a key over 32 MiB fails other clients' reads | fixed |
 | [ST-27](ST-27.md) | States over 256 KiB can exceed the state cache | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
@@ -131,6 +131,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-32](ME-32.md) | A removed voter at an unrecorded address cannot be appointed | fixed |
 | [ME-33](ME-33.md) | A replica that stays one step behind a peer repeats its backfill for ever | fixed |
 | [ME-34](ME-34.md) | A candidate with a failed disk blocks all voter changes | fixed |
+| [ME-35](ME-35.md) | A large read's second round accepts the reply of an unrecorded process | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -167,7 +168,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-34](CL-34.md) | The Java client read arrays after their future had completed | fixed |
 | [CL-35](CL-35.md) | A large `multiGet` failed keys beside an isolated node | fixed |
 | [CL-36](CL-36.md) | A comment in a config file became a password | fixed |
-| [CL-37](CL-37.md) | A removed node that still runs lists a dead node as primary | open (not reached) |
+| [CL-37](CL-37.md) | A removed node that still runs lists a dead node as primary | fixed |
 | [CL-38](CL-38.md) | Invisible characters in a secret file became guessable secrets | fixed |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |

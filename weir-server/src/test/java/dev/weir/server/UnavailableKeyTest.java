@@ -7,6 +7,8 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.resp.SimulatedClientPort;
 import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of five nodes are frozen, so some keys have a quorum and others do not. */
 class UnavailableKeyTest {
@@ -153,6 +156,18 @@ class UnavailableKeyTest {
   }
 
   @Test
+  @ExpectedToFail("CL-32: each serial read waits a whole timeout for replicas that are not silent")
+  void serialReadsOfStalledDisksFailWithinOneDeadline() throws IOException {
+    SimulatedCluster cluster = freezeTwoReplicas(SimulatedCluster.builder());
+    for (Object name : frozenNames) {
+      SimulatedHost host = cluster.getHost(new NodeId(name.toString()));
+      host.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+      host.getLoop().resume();
+    }
+    assertSerialFailuresWithinOneDeadline(cluster, "KV.GET key0");
+  }
+
+  @Test
   void firstMessageOfASkippedReplicaEndsTheSkipping() throws IOException {
     SimulatedCluster cluster = freezeTwoReplicas(SimulatedCluster.builder());
     assertThat(client.call("KV.GET", "key0")).asString().startsWith("-UNAVAILABLE");
@@ -177,10 +192,10 @@ class UnavailableKeyTest {
     for (int index = 0; index < commandCount; index++) {
       assertThat(client.readReply()).asString().startsWith("-");
       client.readReply();
+      assertThat(Duration.ofNanos(loop.getNanos() - startNanos))
+          .as("simulated time")
+          .isLessThan(SimulatedCluster.REQUEST_TIMEOUT);
     }
-    assertThat(Duration.ofNanos(loop.getNanos() - startNanos))
-        .as("simulated time")
-        .isLessThan(SimulatedCluster.REQUEST_TIMEOUT);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.weir.core.Fuzzer;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.codec.Codec;
+import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.range.RangeQuery;
@@ -146,7 +147,17 @@ class FrameFuzzTest {
     threeNodes.getHost(1).getStore().pauseCollection();
     threeNodes.runFor(Duration.ofMillis(1500));
     threeNodes.getNetwork().setFrameListener(this::recordFrame);
-    threeNodes.readValues(first, "large");
+    ReadResult result =
+        threeNodes.waitForResponse(threeNodes.submitRead(first, "large", false)).getResult();
+    var valueRead =
+        new ReplicaProtocol.ValueRead(Key.of("large"), List.of(result.siblings().get(0).dot()));
+    threeNodes.callNode(
+        first,
+        node ->
+            node.getContext()
+                .rpc()
+                .call(
+                    threeNodes.getHost(1).getId(), ReplicaProtocol.READ_VALUES, valueRead, 1_000));
     threeNodes.runFor(Duration.ofSeconds(5));
     var partRequest = new PartRequest(Key.of("large"), KeyState.EMPTY, KeyState.EMPTY);
     threeNodes.callNode(
