@@ -58,6 +58,8 @@ final class Checkpointer {
   private Manifest durableManifest;
 
   /** {@link CommitLog#getAppendedBytes} at the last snapshot; negative for replayed bytes. */
+  private boolean isRequested;
+
   private long snapshotLogBytes;
 
   private long snapshotNanos = System.nanoTime();
@@ -140,11 +142,16 @@ final class Checkpointer {
     return diskSpace.isLow() && garbageBytes >= diskSpace.getReclamationBatchBytes();
   }
 
+  void requestCheckpoint() {
+    isRequested = true;
+    startIfDue();
+  }
+
   void startIfDue() {
     boolean isDue =
         System.nanoTime() - snapshotNanos >= intervalNanos
             || (diskSpace.isLow() && !listFreeSegments(clientWrites.getReplayStart()).isEmpty());
-    if (running == null && isDue && hasChanges()) {
+    if (running == null && (isRequested || (isDue && hasChanges()))) {
       startIfRoomIsReleased();
     }
     startIfLarge();
@@ -195,6 +202,7 @@ final class Checkpointer {
     snapshotLogBytes = log.getAppendedBytes();
     snapshotNanos = System.nanoTime();
     isUrgent = false;
+    isRequested = false;
 
     var partitions = new ArrayList<PartitionSummary.Snapshot>();
     for (int partitionIndex : index.listPartitionIndexes()) {

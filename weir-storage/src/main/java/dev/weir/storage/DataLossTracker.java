@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class DataLossTracker {
   private static final Logger LOG = LoggerFactory.getLogger(DataLossTracker.class);
 
-  /** Checkpoints carry a loss for this long, while the listeners make their own state durable. */
+  /** Checkpoints carry an unrepaired loss for this long, while the listeners save their state. */
   private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final KeyIndex index;
@@ -31,6 +31,7 @@ final class DataLossTracker {
 
   private long corruptionCount;
   private long lastLossNanos;
+  private boolean hasUnrepairedLoss;
   private ExpiryTime expiryTime = ExpiryTime.NONE;
 
   DataLossTracker(KeyIndex index) {
@@ -44,6 +45,7 @@ final class DataLossTracker {
   /** Counts a loss. The caller sets the watermarks of the affected partitions to 0. */
   void recordLoss() {
     corruptionCount++;
+    hasUnrepairedLoss = true;
     lastLossNanos = System.nanoTime();
   }
 
@@ -80,8 +82,15 @@ final class DataLossTracker {
     listeners.forEach(listener -> listener.accept(key.partitionIndex()));
   }
 
+  /** Returns whether there was a loss since the last call. */
+  boolean endReport() {
+    boolean hadLoss = hasUnrepairedLoss;
+    hasUnrepairedLoss = false;
+    return hadLoss;
+  }
+
   boolean isLossRecent() {
-    return corruptionCount > 0 && System.nanoTime() - lastLossNanos < REPORT_NANOS;
+    return hasUnrepairedLoss && System.nanoTime() - lastLossNanos < REPORT_NANOS;
   }
 
   long getCorruptionCount() {

@@ -532,6 +532,14 @@ public final class LogStore implements Store, AutoCloseable {
     dataLoss.addListener(listener);
   }
 
+  @Override
+  public void confirmRepair() {
+    if (dataLoss.endReport()) {
+      // The replay of a damaged log would also find the loss again.
+      checkpointer.requestCheckpoint();
+    }
+  }
+
   /** Returns the disk space that catch-up may still use, which can be negative. */
   public long getCatchUpQuotaBytes() {
     return diskSpace.getQuotaBytes(SpaceUse.CATCH_UP_VALUE);

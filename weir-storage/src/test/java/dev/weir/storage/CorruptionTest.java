@@ -101,6 +101,20 @@ class CorruptionTest extends StoreTestBase {
   }
 
   @Test
+  void repairedLossIsNotReportedAgain() throws IOException {
+    writeSeparateCommits(5);
+    corruptValue(2);
+    fixture.restart();
+    fixture.writeKeys(2, 3, StoreTestBase::createFirstPut);
+    fixture.loop.execute(fixture.store::confirmRepair);
+    StoreFixture.waitUntil(() -> !fixture.loop.get(fixture.store.checkpointer::isRunning));
+    fixture.restart();
+
+    assertThat(fixture.store.getRecoveredPosition()).isNotEqualTo(LogPosition.EMPTY);
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
+  @Test
   void reportsDeletedLogSegment() throws IOException {
     writeSeparateCommits(100);
     Files.delete(fixture.listSegments(".log").get(1));

@@ -28,7 +28,8 @@ public record NodeContext(
     BlobStore blobs,
     OrphanArchive orphanArchive,
     DiskLineage lineage,
-    KeyLimits keyLimits) {
+    KeyLimits keyLimits,
+    PendingBlobs pendingBlobs) {
 
   public static NodeContext create(
       NodeDescriptor self,
@@ -56,7 +57,8 @@ public record NodeContext(
         blobs,
         orphanArchive,
         lineage,
-        keyLimits);
+        keyLimits,
+        new PendingBlobs());
   }
 
   public NodeId selfId() {

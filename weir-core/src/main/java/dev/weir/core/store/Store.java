@@ -264,6 +264,12 @@ public interface Store {
    */
   void addDataLossListener(IntConsumer listener);
 
+  /**
+   * Stops reporting the losses so far to later processes. The caller has repaired them, and all
+   * state that records them is durable.
+   */
+  void confirmRepair();
+
   /** Returns a snapshot. It is cheap enough to call every few milliseconds. */
   StoreStatus getStatus();
 

@@ -437,6 +437,11 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public void confirmRepair() {
+    image.isCorrupt = false;
+  }
+
+  @Override
   public StoreStatus getStatus() {
     long keyCount = 0;
     for (MemoryPartition partition : partitions.values()) {

@@ -10,6 +10,7 @@ import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.LogPosition;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
@@ -297,6 +298,23 @@ class CatchUpTest {
     returning.getStore().corruptKey(fixture.getPartitionIndex(KEY), Key.of(KEY));
 
     assertStaysBehindUntilHolderReturns();
+  }
+
+  @ParameterizedTest
+  @CsvSource({", false", "disk-loss-time, true", "repair-caught-up, true"})
+  void restartRepeatsARepairedCorruptionOnlyUntilItsRecordsAreDurable(
+      String stalledBlobPrefix, boolean isLossExpected) {
+    storeAcknowledgedWrite();
+    returning.getStore().pauseMaintenance();
+    returning.getDisk().setStalledBlobPrefix(stalledBlobPrefix);
+    returning.getStore().corruptKey(fixture.getPartitionIndex(KEY), Key.of(KEY));
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(15));
+    fixture.runSeconds(1);
+    returning.crash();
+    returning.start();
+
+    assertThat(returning.getStore().getRecoveredPosition().equals(LogPosition.EMPTY))
+        .isEqualTo(isLossExpected);
   }
 
   @Test

@@ -230,6 +230,9 @@ public final class CatchUp {
         && context.getOwnedPartitions().stream().allMatch(synced::get)) {
       lossDetector.recordRecovery();
       lateRollbacks.recordRecovery();
+      if (context.node().pendingBlobs().isEmpty()) {
+        context.store().confirmRepair();
+      }
     }
   }
 

@@ -34,6 +34,7 @@ public final class BlobWriter<T> {
   /** Writes the then current content soon. */
   public void requestWrite() {
     isDirty = true;
+    context.pendingBlobs().addBlob(name);
     if (!isWriting) {
       isWriting = true;
       context.loop().execute(this::writeIfDirty);
@@ -48,6 +49,7 @@ public final class BlobWriter<T> {
   private void writeIfDirty() {
     isWriting = isDirty;
     if (!isDirty) {
+      context.pendingBlobs().removeBlob(name);
       return;
     }
     isDirty = false;
