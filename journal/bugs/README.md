@@ -171,6 +171,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-36](CL-36.md) | A comment in a config file became a password | fixed |
 | [CL-37](CL-37.md) | A removed node that still runs lists a dead node as primary | fixed |
 | [CL-38](CL-38.md) | Invisible characters in a secret file became guessable secrets | fixed |
+| [CL-39](CL-39.md) | Open connections stay refused after their password is put back | fixed |
+| [CL-40](CL-40.md) | A secret that starts with `#` cannot be rotated without failed requests | open (shown impossible) |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |

@@ -128,6 +128,15 @@ class SecurityTest {
             () -> reader.callForText("GET", "{t}k").startsWith("-NOAUTH"));
         assertThat(http.get("/v1/range/t", header).status()).isEqualTo(401);
         assertThat(writer.call("GET", "{t}k")).isEqualTo("stored");
+
+        Files.writeString(file, "new\nold\n");
+        TestSupport.waitUntil(
+            "the open connection is accepted again",
+            () -> reader.callForText("GET", "{t}k").equals("stored"));
+        Files.writeString(file, "new\n");
+        TestSupport.waitUntil(
+            "the open connection is refused again",
+            () -> reader.callForText("GET", "{t}k").startsWith("-NOAUTH"));
         assertThat(reader.call("AUTH", "new")).isEqualTo("+OK");
         assertThat(reader.call("GET", "{t}k")).isEqualTo("stored");
       }

@@ -344,8 +344,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   void runTick(long nowNanos, long outputTimeoutNanos) {
     if (session.isAuthenticated()) {
       authenticationStartNanos = nowNanos;
-      dispatcher.sessions().refreshPermission(session);
     }
+    dispatcher.sessions().refreshPermission(session);
     if (!replies.hasPendingOutput() || replies.getSentBytes() != lastSentBytes) {
       lastSentBytes = replies.getSentBytes();
       lastOutputProgressNanos = nowNanos;

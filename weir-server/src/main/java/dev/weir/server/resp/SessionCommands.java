@@ -27,10 +27,14 @@ record SessionCommands(Authenticator authenticator) {
     return authenticator.getCredentials().clientPassword().isSet();
   }
 
-  /** Withdraws the permission of an authenticated session whose password was removed. */
+  /** Gives the session the permission that its last accepted password has now. */
   void refreshPermission(Session session) {
+    if (session.password.length == 0) {
+      return;
+    }
+    boolean wasAuthenticated = session.isAuthenticated();
     session.permission = authenticator.getCredentials().getPermission(session.password);
-    if (!session.isAuthenticated()) {
+    if (wasAuthenticated && !session.isAuthenticated()) {
       authenticator.recordRejection(
           Protocol.RESP, session.remoteAddress, "an open connection's password was removed");
     }
