@@ -57,6 +57,7 @@ import org.jspecify.annotations.Nullable;
  * behind a write-back cache. weir-storage/README.md describes the design and the file formats.
  */
 public final class LogStore implements Store, AutoCloseable {
+  private static final int READ_STALL_SECONDS = 20;
   private static final long TICK_INTERVAL_MS = 1_000;
   private static final int MAX_PENDING_READ_COUNT = 32_768;
   private static final CompletableFuture<Void> COMPLETED = CompletableFuture.completedFuture(null);
@@ -533,6 +534,11 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> probeDevice() {
+    return runQuery(() -> resources.clientValueReaders.run(resources.files::readFirstBlocks));
+  }
+
+  @Override
   public void confirmRepair() {
     if (dataLoss.endReport()) {
       // The replay of a damaged log would also find the loss again.
@@ -564,10 +570,13 @@ public final class LogStore implements Store, AutoCloseable {
         resources.files.getReadErrors().getErrorCount(),
         resources.files.getReadErrors().getRecentError(),
         diskSpace.isLow(),
-        describeFault());
+        describeFault(System.nanoTime()));
   }
 
-  private @Nullable String describeFault() {
+  @Nullable String describeFault(long nowNanos) {
+    if (resources.hasReadOlderThan(nowNanos - TimeUnit.SECONDS.toNanos(READ_STALL_SECONDS))) {
+      return "has waited over " + READ_STALL_SECONDS + " s for a disk read";
+    }
     if (!dataLoss.damagedSegmentIds.isEmpty()) {
       return "is checking the values of damagedSegmentCount=" + dataLoss.damagedSegmentIds.size();
     }

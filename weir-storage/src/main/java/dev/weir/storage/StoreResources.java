@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The files, threads and buffers of one store. Each kind of I/O has threads of its own, so that no
@@ -177,6 +178,18 @@ final class StoreResources implements AutoCloseable {
         new IoExecutor("weir-" + name, threadCount, threadClass, completions, bugHandler);
     executors.add(executor);
     return executor;
+  }
+
+  /** Each task of these executors reads a bounded amount. */
+  boolean hasReadOlderThan(long timeNanos) {
+    return Stream.of(
+            lookupThread,
+            clientReaders,
+            clientValueReaders,
+            rangeReaders,
+            backgroundReaders,
+            repairReaders)
+        .anyMatch(executor -> executor.hasTaskOlderThan(timeNanos));
   }
 
   /** Converts a disk error for the caller. Stops the node on a bug or a corrupt index. */

@@ -21,13 +21,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorruptionTest extends StoreTestBase {
   private record ValuePosition(Path file, int offset) {}
@@ -538,5 +541,48 @@ class CorruptionTest extends StoreTestBase {
     StoreFixture.waitUntil(fixture.loop.failure::isDone);
 
     assertThat(fixture.loop.failure.join()).hasMessageContaining(".sst was deleted");
+  }
+
+  /** With {@code period} 0, random reads fail. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3})
+  void intermittentReadErrorsDropNoValue(int period) throws IOException {
+    writeSeparateCommits(200);
+    emptyCaches();
+    var random = new Random(1);
+    var readCount = new AtomicInteger();
+    fixture.disk.readFault =
+        () -> period == 0 ? random.nextInt(10) < 7 : readCount.incrementAndGet() % period == 0;
+    for (int number = 0; number < 200; number++) {
+      fixture.read(0, getKey(number));
+    }
+    fixture.disk.readFault = () -> false;
+
+    assertThat(fixture.getStatus().readErrorCount()).isPositive();
+    fixture.verifyKeys(0, 200, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void cachedControlBlockProvesNoBadSector() throws IOException {
+    readUnreadableValueWithBufferedIo();
+    fixture.disk.badSectorOffsets.clear();
+
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  @ExpectedToFail("ST-30: without direct I/O, a bad sector looks like a failing device")
+  void badSectorStartsARepairWithBufferedIo() throws IOException {
+    readUnreadableValueWithBufferedIo();
+
+    assertThat(fixture.getStatus().corruptionCount()).isPositive();
+  }
+
+  private void readUnreadableValueWithBufferedIo() throws IOException {
+    writeSeparateCommits(5);
+    emptyCaches();
+    fixture.disk.isBuffered = true;
+    makeValueUnreadable(2);
+    fixture.read(0, getKey(2));
   }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,5 +145,38 @@ class DiskErrorTest extends StoreTestBase {
     fixture.restartAfterPowerLoss();
     fixture.verifyKeys(0, 400, StoreTestBase::createFirstPut);
     fixture.verifySummary(0);
+  }
+
+  @Test
+  void reportsAReadThatDoesNotReturn() throws IOException {
+    fixture.writeKeys(0, 1, StoreTestBase::createFirstPut);
+    emptyCaches();
+    var readStart = new CompletableFuture<Void>();
+    var isReadFailing = new CompletableFuture<Boolean>();
+    fixture.disk.readFault =
+        () -> {
+          readStart.complete(null);
+          return isReadFailing.join();
+        };
+    fixture.loop.execute(() -> fixture.store.read(0, KEY, state -> {}));
+    readStart.join();
+    long laterNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    String fault = fixture.loop.get(() -> fixture.store.describeFault(laterNanos));
+    isReadFailing.complete(false);
+
+    assertThat(fault).contains("disk read");
+    StoreFixture.waitUntil(
+        () -> fixture.loop.get(() -> fixture.store.describeFault(laterNanos)) == null);
+  }
+
+  @Test
+  void probeReadsTheDeviceAlthoughEveryValueIsCached() {
+    fixture.writeKeys(0, 1, StoreTestBase::createFirstPut);
+    fixture.loop.call(fixture.store::probeDevice);
+    fixture.disk.isReadFailing = true;
+    fixture.verifyKeys(0, 1, StoreTestBase::createFirstPut);
+
+    assertThatThrownBy(() -> fixture.loop.call(fixture.store::probeDevice))
+        .hasStackTraceContaining("Input/output error");
   }
 }

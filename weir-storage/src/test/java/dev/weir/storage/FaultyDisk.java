@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Segment files on a disk that can fail. A power loss or a failed sync restores the old content of
@@ -38,6 +39,11 @@ final class FaultyDisk implements ChannelOpener {
   volatile boolean isFull;
   volatile boolean isSyncFailing;
   volatile boolean isReadFailing;
+
+  /** Runs before each read, and returns whether it fails. */
+  volatile BooleanSupplier readFault = () -> false;
+
+  volatile boolean isBuffered;
   final AtomicLong readBytes = new AtomicLong();
   volatile boolean isDirectorySyncFailing;
   final AtomicLong failedDirectorySyncCount = new AtomicLong();
@@ -141,6 +147,11 @@ final class FaultyDisk implements ChannelOpener {
   }
 
   @Override
+  public boolean isBuffered() {
+    return isBuffered;
+  }
+
+  @Override
   public long getFreeBytes(Path directory) {
     return volume == null ? ChannelOpener.super.getFreeBytes(directory) : volume.getFreeBytes();
   }
@@ -181,7 +192,9 @@ final class FaultyDisk implements ChannelOpener {
     @Override
     public int read(ByteBuffer target, long readPosition) throws IOException {
       long distance = badSectorOffsets.getOrDefault(file, -1) - readPosition;
-      if (isReadFailing || (distance >= 0 && distance < target.remaining())) {
+      if (isReadFailing
+          || readFault.getAsBoolean()
+          || (distance >= 0 && distance < target.remaining())) {
         throw new IOException("Input/output error");
       }
       int byteCount = delegate.read(target, readPosition);

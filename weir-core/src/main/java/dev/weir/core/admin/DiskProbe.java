@@ -20,6 +20,7 @@ final class DiskProbe {
    */
   static CompletableFuture<Boolean> probeDisk(EventLoop loop, Store store) {
     List<CompletableFuture<?>> operations = new ArrayList<>();
+    operations.add(store.probeDevice());
     if (!store.getStatus().hasFullDisk()) {
       operations.add(store.sync());
     }

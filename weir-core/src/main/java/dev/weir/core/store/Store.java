@@ -257,6 +257,9 @@ public interface Store {
 
   LogPosition getDurablePosition();
 
+  /** Reads stored bytes from the device, past the store's caches. */
+  CompletableFuture<Void> probeDevice();
+
   /**
    * Registers a listener for corruption. The store has then dropped the damaged keys of that
    * partition and set its watermark to 0. The listener runs before any read shows the loss. A

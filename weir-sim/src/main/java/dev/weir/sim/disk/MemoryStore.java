@@ -437,6 +437,11 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public CompletableFuture<Void> probeDevice() {
+    return CompletableFuture.completedFuture(null); // It has no cache, so any query shows a fault.
+  }
+
+  @Override
   public void confirmRepair() {
     image.isCorrupt = false;
   }

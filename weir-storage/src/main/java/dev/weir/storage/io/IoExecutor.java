@@ -1,7 +1,9 @@
 package dev.weir.storage.io;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,7 @@ public final class IoExecutor implements AutoCloseable {
   private final ThreadPoolExecutor threads;
   private final Mailbox mailbox;
   private final Consumer<Throwable> bugHandler;
+  private final Map<Thread, Long> taskStartTimesNanos = new ConcurrentHashMap<>();
   private @Nullable DiskReadQueue readQueue;
   private volatile boolean isClosed;
 
@@ -72,14 +75,22 @@ public final class IoExecutor implements AutoCloseable {
   public void execute(Runnable task) {
     threads.execute(
         () -> {
+          taskStartTimesNanos.put(Thread.currentThread(), System.nanoTime());
           try {
             if (!isClosed) {
               task.run();
             }
           } catch (RuntimeException | Error e) {
             mailbox.post(() -> bugHandler.accept(e));
+          } finally {
+            taskStartTimesNanos.remove(Thread.currentThread());
           }
         });
+  }
+
+  /** Returns whether a task that started before {@code timeNanos} is still running. */
+  public boolean hasTaskOlderThan(long timeNanos) {
+    return taskStartTimesNanos.values().stream().anyMatch(startNanos -> startNanos - timeNanos < 0);
   }
 
   /** Runs {@code task}; the result completes on the mailbox's owner. */

@@ -5,40 +5,48 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reports failed reads, and tells a bad sector from a failing device. The data in a bad sector is
- * lost. A device that fails all reads may come back, so nothing on it is given up. Thread-safe.
+ * lost. A device that fails other reads too may come back, so nothing on it is given up.
+ *
+ * <p>Invariant: a sector is bad only if failures depend on the address alone. Thread-safe.
  */
 public final class ReadErrors {
   private static final Logger LOG = LoggerFactory.getLogger(ReadErrors.class);
-  private static final int ATTEMPT_COUNT = 4;
+
+  /** At any rate of random failures, an attempt points to a bad sector in at most 1 of 4 cases. */
+  private static final int ATTEMPT_COUNT = 16;
+
   private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private record Failure(String message, long timeNanos) {}
 
-  private final BooleanSupplier controlRead;
+  private final Supplier<List<BooleanSupplier>> controlReads;
   private final AtomicLong errorCount = new AtomicLong();
   private volatile @Nullable Failure lastFailure;
 
-  /** {@code controlRead} reads other data from the device, and returns whether that succeeded. */
-  public ReadErrors(BooleanSupplier controlRead) {
-    this.controlRead = controlRead;
+  /** Each of {@code controlReads} reads one block from the device, and returns whether it could. */
+  public ReadErrors(Supplier<List<BooleanSupplier>> controlReads) {
+    this.controlReads = controlReads;
   }
 
   /**
    * Runs {@code read} on an open {@code file}, and repeats it after an error. Blocks.
    *
-   * @return false for a bad sector: every attempt failed, and a control read succeeded after each
+   * @return false for a bad sector: every attempt failed, and one other block never did
    * @throws IOException if a control read fails too, or the file has ended or is closed
    */
   public boolean tryRead(Path file, long offset, IoAction read) throws IOException {
+    BooleanSupplier controlRead = null;
     for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
       try {
         read.run();
@@ -47,7 +55,15 @@ public final class ReadErrors {
         throw e;
       } catch (IOException e) {
         recordFailure(file, offset, e);
-        if (!controlRead.getAsBoolean()) {
+        if (controlRead == null) { // Some of the blocks may be bad too.
+          controlRead =
+              controlReads.get().stream()
+                  .filter(BooleanSupplier::getAsBoolean)
+                  .findFirst()
+                  .orElse(() -> false);
+        }
+        // The number of control reads varies, so no periodic failure hits only the attempts.
+        if (!controlRead.getAsBoolean() || (attempt % 2 == 1 && !controlRead.getAsBoolean())) {
           throw new IOException(describeFailure(file, offset, e), e);
         }
       }

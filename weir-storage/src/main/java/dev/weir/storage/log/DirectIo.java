@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +26,17 @@ public final class DirectIo {
   public static ChannelOpener createOpener(Path directory) throws IOException {
     if (!isSupported(directory)) {
       LOG.info("{} has no direct I/O with 4096-byte blocks; using buffered I/O", directory);
-      return (file, options) -> FileChannel.open(file, options);
+      return new ChannelOpener() {
+        @Override
+        public FileChannel open(Path file, Set<OpenOption> options) throws IOException {
+          return FileChannel.open(file, options);
+        }
+
+        @Override
+        public boolean isBuffered() {
+          return true;
+        }
+      };
     }
     return (file, options) -> {
       var directOptions = new HashSet<OpenOption>(options);

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,11 @@ public final class SegmentFiles implements AutoCloseable {
   /** Opens files. Tests substitute a disk that fails, fills up or loses unsynced writes. */
   public interface ChannelOpener {
     FileChannel open(Path file, Set<OpenOption> options) throws IOException;
+
+    /** Returns whether a read can succeed without reaching the device. */
+    default boolean isBuffered() {
+      return false;
+    }
 
     default void syncDirectory(Path directory) throws IOException {
       DurableFiles.syncDirectory(directory);
@@ -70,7 +77,7 @@ public final class SegmentFiles implements AutoCloseable {
   private final Queue<Path> spareFiles = new ConcurrentLinkedQueue<>();
   private final Queue<ByteBuffer> readBuffers = new ConcurrentLinkedQueue<>();
   private final IntList initialSegmentIds = new IntArrayList();
-  private final ReadErrors readErrors = new ReadErrors(this::runControlRead);
+  private final ReadErrors readErrors = new ReadErrors(this::listControlReads);
   private final Set<Integer> badSectorSegmentIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> expiredSegmentIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, FileIdentity> createdFiles = new ConcurrentHashMap<>();
@@ -282,13 +289,40 @@ public final class SegmentFiles implements AutoCloseable {
         });
   }
 
-  /** Returns whether the first or last block of one of a few open segments can be read. */
-  private boolean runControlRead() {
+  /**
+   * Returns reads of the first and last blocks of a few open segments, if they reach the device.
+   */
+  private List<BooleanSupplier> listControlReads() {
+    if (opener.isBuffered()) {
+      return List.of();
+    }
+    return listControlSegmentIds().stream()
+        .flatMap(
+            segmentId ->
+                Stream.<BooleanSupplier>of(
+                    () -> isBlockReadable(segmentId, false),
+                    () -> isBlockReadable(segmentId, true)))
+        .toList();
+  }
+
+  private List<Integer> listControlSegmentIds() {
     return channels.keySet().stream()
         .sorted(Comparator.reverseOrder())
         .limit(CONTROL_SEGMENT_COUNT)
-        .anyMatch(
-            segmentId -> isBlockReadable(segmentId, false) || isBlockReadable(segmentId, true));
+        .toList();
+  }
+
+  /** Reads the first block of a few open segments, and discards it. */
+  public void readFirstBlocks() throws IOException {
+    for (int segmentId : listControlSegmentIds()) {
+      try {
+        getChannel(segmentId).read(controlBuffer.duplicate(), 0);
+      } catch (IOException e) {
+        if (channels.containsKey(segmentId)) { // Otherwise it was removed meanwhile.
+          throw e;
+        }
+      }
+    }
   }
 
   private boolean isBlockReadable(int segmentId, boolean isLastBlock) {

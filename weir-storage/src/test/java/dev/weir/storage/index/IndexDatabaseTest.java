@@ -112,6 +112,6 @@ class IndexDatabaseTest {
   }
 
   private IndexDatabase openDatabase() throws IOException {
-    return new IndexDatabase(directory, CACHE_BYTES, new ReadErrors(() -> true));
+    return new IndexDatabase(directory, CACHE_BYTES, new ReadErrors(() -> List.of(() -> true)));
   }
 }

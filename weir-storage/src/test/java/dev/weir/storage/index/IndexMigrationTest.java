@@ -63,7 +63,8 @@ class IndexMigrationTest {
    */
   private static boolean tryMigrate(Path directory, int batchCount) throws IOException {
     var remainingCount = new AtomicInteger(batchCount);
-    try (var database = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true))) {
+    try (var database =
+        new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> List.of(() -> true)))) {
       new IndexMigration(
               database,
               Bounds.DEFAULT_GRACE_MS,
@@ -83,7 +84,8 @@ class IndexMigrationTest {
   private static void verifyIndex(Path directory) throws IOException {
     var expectedTree = new HashTree();
     createStates().forEach((key, state) -> expectedTree.updateKey(key, KeyState.EMPTY, state));
-    try (var database = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true))) {
+    try (var database =
+        new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> List.of(() -> true)))) {
       for (int partitionIndex = 0; partitionIndex < PARTITION_COUNT; partitionIndex++) {
         var keys = new ArrayList<Key>();
         database.scanStates(
@@ -106,7 +108,8 @@ class IndexMigrationTest {
     int batchCount = 0;
     for (boolean isFinished = false; !isFinished; batchCount++) {
       Path directory = root.resolve(batchCount + "/index");
-      try (var database = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true))) {
+      try (var database =
+          new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> List.of(() -> true)))) {
         writeFormat1Index(database);
       }
       isFinished = tryMigrate(directory, batchCount);
@@ -121,9 +124,11 @@ class IndexMigrationTest {
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void completesIfTheIndexWasFirstOpenedReadOnly(@TempDir Path root) throws IOException {
     Path directory = root.resolve("index");
-    var lockOwner = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true));
+    var lockOwner =
+        new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> List.of(() -> true)));
     writeFormat1Index(lockOwner);
-    try (var database = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true))) {
+    try (var database =
+        new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> List.of(() -> true)))) {
       lockOwner.close();
       new IndexMigration(database, Bounds.DEFAULT_GRACE_MS, 1500, () -> {}).migrateIfDue();
     }

@@ -40,7 +40,8 @@ class StoredPageReaderTest {
             Key.of(keyFormat.replace("%d", Long.toString(1_800_000_000_000L + 137L * number)));
     byte[] state = KeyStateCodec.WITH_LOCATIONS.toBytes(Writes.createPut("writer", 1));
     try (var database =
-        new IndexDatabase(directory.resolve("index"), 1 << 20, new ReadErrors(() -> true))) {
+        new IndexDatabase(
+            directory.resolve("index"), 1 << 20, new ReadErrors(() -> List.of(() -> true)))) {
       for (boolean deletes : List.of(false, true)) {
         database.ingestRows(
             writer -> {

@@ -1,0 +1,20 @@
+# ST-30: Intermittent read errors destroy intact values
+
+Status: partly fixed
+
+**Found by** the independent history tester (a model).
+
+**How it showed.** For 15 s, 70% of the segment reads of two nodes failed at random while the third was down. No byte was damaged, yet 22 and 17 of 3,000 `OK` writes were lost. With errors on one node and another erased, 145 were.
+
+**Cause.** A block counted as a [bad sector](../bad-sectors.md) after 4 failures, if any of 6 other blocks could be read after each. Failed control reads were thus ignored.
+Without direct I/O, a control read could also come from the page cache while the device failed every read.
+
+**Fix.** Invariant: a sector is bad only if failures depend on the address alone. The block must fail 16 times, between 24 reads of one other block that all succeed.
+At any rate of independent failures, that happens for under 1 in 10^11 reads. The number of control reads varies, against periodic failures. Without direct I/O, no sector counts as bad.
+
+**What remains.** Without direct I/O, the node cannot tell a bad sector from a failed device whose control blocks are cached, so it keeps the value and reports `DISK_ERROR`. `CorruptionTest.badSectorStartsARepairWithBufferedIo` is the expected failure.
+A region that fails every read for a while, beside a readable one, still equals a bad sector, and counts as a damaged disk.
+
+**Tests.** `CorruptionTest.intermittentReadErrorsDropNoValue` (random failures, and every second read) and `cachedControlBlockProvesNoBadSector` failed without the fix. The script is `intermittent_read_errors_drop_values.py`.
+
+**Cost.** A real bad sector is read four times as often before its repair. Without direct I/O, one in the log's tail or the index needs a new disk.
