@@ -59,6 +59,15 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
     return limits[limits.length - 1];
   }
 
+  /** Ignores origin dots and pins, which no write has. Returns -1 if there are only such counters. */
+  long getLastWriteCounter() {
+    int index = limits.length - 2;
+    while (index >= 0 && limits[index] >= SourceEntries.MIN_ORIGIN_COUNTER) {
+      index -= 2;
+    }
+    return index < 0 ? -1 : limits[index + 1];
+  }
+
   /** Removes each range that {@code other} contains whole. Returns null if none remains. */
   @Nullable RangeCoverage removeRanges(RangeCoverage other) {
     var remaining = new LongArrayList();

@@ -189,7 +189,7 @@ public final class RestoredState {
     long stampMs =
         isSameCluster ? sourceStampMs : observation.wallMs() + time.stampMs() - time.wallMs();
     return lossPeriods.stream()
-        .filter(it -> !isSameCluster || version.timestampMs() >= it.syncedMs())
+        .filter(it -> !isSameCluster || !it.presumesSurvival(version, current))
         .anyMatch(it -> it.includesWrite(observation.floorTimeMs(), stampMs));
   }
 

@@ -148,7 +148,8 @@ public final class VersionVector {
     for (Coverage coverage : coverages) {
       if (!(coverage instanceof RangeCoverage ranges)
           || (known.findCoverage(ranges.actor()) instanceof RangeCoverage knownRanges
-              && ranges.getLastCounter() <= knownRanges.getLastCounter())) {
+              && ranges.getLastCounter() <= knownRanges.getLastCounter()
+ && ranges.getLastWriteCounter() <= knownRanges.getLastWriteCounter())) {
         verified.add(coverage);
       } else if (!known.floors.covers(coverage) && coverage.getBoundMs() >= horizonFloorMs) {
         return null;

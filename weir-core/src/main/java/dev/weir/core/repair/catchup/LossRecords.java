@@ -48,10 +48,7 @@ public final class LossRecords {
           ? this
           : new Entry(
               loss,
-              new LossPeriod(
-                  Math.max(period.fromMs(), minimum.fromMs()),
-                  Math.max(period.untilMs(), minimum.untilMs()),
-                  Math.max(period.syncedMs(), minimum.syncedMs())),
+              period.merge(minimum),
               acknowledged);
     }
   }
@@ -137,6 +134,17 @@ public final class LossRecords {
     List<DataLoss> losses = listLosses();
     listUnacknowledged().forEach(it -> mergeEntry(new Entry(it.loss(), it.period(), true)));
     return losses;
+  }
+
+  /** Marks those of {@code periods} as pinned that are unchanged, also on the other replicas. */
+  public CompletableFuture<Void> markPinned(int partitionIndex, List<LossPeriod> periods) {
+    getEntries(partitionIndex).stream()
+        .filter(it -> it.period() != null && periods.contains(it.period()))
+        .forEach(it -> mergeEntry(it.raisePeriod(new LossPeriod(0, 0, 0, true))));
+    return Futures.awaitAll(
+        context.getOtherReplicas(partitionIndex).stream()
+            .map(replica -> exchangeRecords(partitionIndex, replica))
+            .toList());
   }
 
   /** Records a loss that this node has just found. */

@@ -89,7 +89,7 @@ final class EntryFetcher {
   }
 
   /** Completes when all the deltas are durable. */
-  private CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas) {
+  CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas) {
     var durable = new CompletableFuture<Void>();
     store.applyRepairs(
         target.partitionIndex(),

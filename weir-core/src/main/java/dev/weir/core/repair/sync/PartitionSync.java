@@ -211,6 +211,15 @@ public final class PartitionSync {
         .thenCompose(description -> session.scanLocalLeaves(description, session::offerEntries));
   }
 
+  /** See {@link PinRun}. The partition must have another replica. */
+  public CompletableFuture<Void> pinRanges(int partitionIndex, long fromMs) {
+    List<SyncSession> sessions =
+        context.getOtherReplicas(partitionIndex).stream()
+            .map(replica -> createRoutineSession(partitionIndex, replica))
+            .toList();
+    return new PinRun(sessions, routinePuller.fetcher, fromMs).pinRanges();
+  }
+
   private SyncSession createRoutineSession(int partitionIndex, NodeId peer) {
     return new SyncSession(
         context,

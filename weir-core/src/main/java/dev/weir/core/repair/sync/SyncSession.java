@@ -187,15 +187,22 @@ final class SyncSession {
 
   /** Lists the local keys in the leaves that differ from the source's. */
   CompletableFuture<Void> scanLocalLeaves(Description description, PageHandler handler) {
-    PageReader reader =
-        (range, cursor) ->
-            submitStep(
-                range.computePageCostBytes(cursor),
-                () -> range.scanPage(context.store(), partitionIndex, cursor));
     return readLocalTree(HashTree::copyLeaves)
         .thenApply(
             leaves -> ScanRange.coverLeaves(leaves, description.leaves(), description.keyCount()))
-        .thenCompose(ranges -> scanRanges(ranges, reader, handler));
+        .thenCompose(ranges -> scanRanges(ranges, this::readLocalPage, handler));
+  }
+
+  /** Lists all local keys. */
+  CompletableFuture<Void> scanLocalKeys(PageHandler handler) {
+    long keyCount = context.store().getKeyCount(partitionIndex);
+    return scanRange(new ScanRange(ScanRange.Dimension.KEY_HASH, 0, -1, keyCount), this::readLocalPage, handler);
+  }
+
+  private CompletableFuture<ScanPage> readLocalPage(ScanRange range, byte @Nullable [] cursor) {
+    return submitStep(
+        range.computePageCostBytes(cursor),
+        () -> range.scanPage(context.store(), partitionIndex, cursor));
   }
 
   /** Completes when the source durably holds, or has replaced, {@code entries}. */

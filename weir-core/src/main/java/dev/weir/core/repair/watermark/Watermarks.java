@@ -1,5 +1,8 @@
 package dev.weir.core.repair.watermark;
 
+import dev.weir.core.version.LossPeriod;
+import dev.weir.core.repair.catchup.LossRecords;
+import java.util.List;
 import dev.weir.core.context.StampClock;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
@@ -148,6 +151,7 @@ public final class Watermarks {
       Futures.detachFuture(
           context.loop(),
           syncFromReplicas(ownership)
+              .thenCompose(synced -> pinSurvivingRanges(ownership, targetMs))
               .thenRun(
                   () -> {
                     if (isCurrent(ownership) && !partitions.isHeld(targetMs)) {
@@ -156,6 +160,27 @@ public final class Watermarks {
                   })
               .whenComplete((result, failure) -> syncingPartitions.remove(partitionIndex)));
     }
+  }
+
+  /**
+   * Precedes the first complete time after a data loss, and so every floor above its period. A copy
+   * that is synced to {@code targetMs} has all surviving writes only if the period ends before.
+   */
+  private CompletableFuture<Void> pinSurvivingRanges(Ownership ownership, long targetMs) {
+    int partitionIndex = ownership.placement().partitionIndex();
+    LossRecords records = catchUp.getLossRecords();
+    List<LossPeriod> periods =
+        records.listLossPeriods(partitionIndex).stream().filter(it -> !it.pinned()).toList();
+    if (periods.isEmpty() || !isCurrent(ownership)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (periods.stream().anyMatch(it -> it.untilMs() == 0 || it.untilMs() > targetMs)) {
+      throw new OperationException(
+          "a loss period of partitionIndex=%d ends after targetMs=%d".formatted(partitionIndex, targetMs));
+    }
+    long fromMs = periods.stream().mapToLong(LossPeriod::fromMs).min().orElseThrow();
+    return sync.pinRanges(partitionIndex, fromMs)
+        .thenCompose(pinned -> records.markPinned(partitionIndex, periods));
   }
 
   /** Returns 0 unless the cluster's floors were computed under the current placement. */
