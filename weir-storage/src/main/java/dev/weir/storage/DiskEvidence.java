@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.LogPosition;
@@ -34,6 +35,11 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
   private static final int SLOT_BYTES = 16;
   private static final long NO_DIGEST = 0;
 
+  /** These fields follow the slots, and are 0 in a record of release 0.2.0. */
+  private static final int STORE_SALT_OFFSET = EvidenceFile.RECORD_BYTES - 2 * SLOT_BYTES;
+
+  private static final int LOST_POSITION_OFFSET = STORE_SALT_OFFSET + Long.BYTES;
+
   private final Map<String, Integer> slotOffsets = new HashMap<>();
   private final ByteBuffer record;
 
@@ -57,7 +63,16 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
       } else {
         LOG.warn("the data directory lacks what the previous process wrote to it; catching up");
       }
+      LogPosition lostPosition = previous == null ? null : findLostPosition(previous, store);
       ByteBuffer record = file.createRecord();
+      record.putLong(STORE_SALT_OFFSET, store.resources.identity.salt());
+      if (lostPosition != null) {
+        lineage = new DiskLineage(lineage.id(), lineage.isContinued(), lostPosition);
+        // This process may exit before the directory has recorded the loss.
+        record
+            .putLong(LOST_POSITION_OFFSET + Long.BYTES, lostPosition.offset())
+            .putLong(LOST_POSITION_OFFSET, lostPosition.incarnation());
+      }
       var evidence = new DiskEvidence(record);
       blobs.getContents().forEach(evidence::beforeWrite);
       blobs.getContents().keySet().forEach(evidence::afterWrite);
@@ -78,6 +93,23 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
           e.toString());
     }
     return lineage;
+  }
+
+  /** Another store at the same path may belong to a new member or another cluster. */
+  private static @Nullable LogPosition findLostPosition(ByteBuffer record, LogStore store) {
+    LogPosition recovered = store.getRecoveredPosition();
+    if (recovered.equals(LogPosition.EMPTY)
+        || record.getLong(STORE_SALT_OFFSET) != store.resources.identity.salt()) {
+      return null;
+    }
+    LogPosition durable = readPosition(record, INCARNATION_OFFSET);
+    LogPosition lost =
+        durable.compareTo(recovered) > 0 ? durable : readPosition(record, LOST_POSITION_OFFSET);
+    return lost.incarnation() == 0 ? null : lost;
+  }
+
+  private static LogPosition readPosition(ByteBuffer record, int offset) {
+    return new LogPosition(record.getLong(offset), record.getLong(offset + Long.BYTES));
   }
 
   private static boolean hasCommits(ByteBuffer record, LogPosition recovered) {

@@ -1,5 +1,8 @@
 package dev.weir.storage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.weir.core.store.LogPosition;
+import org.junit.jupiter.api.io.TempDir;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +88,28 @@ class DiskEvidenceTest extends StoreTestBase {
     Files.write(fixture.directory.resolve("identity"), oldIdentity);
 
     assertNewLineage();
+  }
+
+  @Test
+  void reportsTheLostPositionAtEveryStartAfterARollback() throws IOException {
+    byte[] oldIdentity = Files.readAllBytes(fixture.directory.resolve("identity"));
+    restartProcess();
+    LogPosition expected = fixture.loop.call(() -> completedFuture(fixture.store.getDurablePosition()));
+    Files.write(fixture.directory.resolve("identity"), oldIdentity);
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(restartProcess().lostPosition()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void reportsNoLostPositionOfAnotherStore(@TempDir Path otherDirectory) throws Exception {
+    try (var other = new StoreFixture(otherDirectory);
+        var otherBlobs = FileBlobStore.open(otherDirectory.resolve("blobs"), other.loop, other.faults)) {
+      assertThat(DiskEvidence.startRecording(file, other.store, otherBlobs).lostPosition()).isNull();
+    }
+
+    assertThat(restartProcess().lostPosition()).isNull();
   }
 
   @Test

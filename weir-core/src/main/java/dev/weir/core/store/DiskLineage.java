@@ -1,5 +1,7 @@
 package dev.weir.core.store;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A series of processes, each of which provably found on its disk everything that the one before
  * had made durable: every log commit and every blob. The proof lies outside the data directory, in
@@ -7,5 +9,10 @@ package dev.weir.core.store;
  *
  * @param id random, and new whenever a process starts without that proof
  * @param isContinued whether an earlier process had the same {@code id}
+ * @param lostPosition the last durable position that this directory lost in a rollback since the host started, or null. An earlier process may have recorded that loss.
  */
-public record DiskLineage(long id, boolean isContinued) {}
+public record DiskLineage(long id, boolean isContinued, @Nullable LogPosition lostPosition) {
+  public DiskLineage(long id, boolean isContinued) {
+    this(id, isContinued, null);
+  }
+}

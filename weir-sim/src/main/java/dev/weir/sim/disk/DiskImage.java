@@ -19,6 +19,9 @@ public final class DiskImage {
   final List<KeyEntry> archivedEntries = new ArrayList<>();
   LogPosition position = LogPosition.EMPTY;
 
+  /** Shared by the copies of a directory, like the salt of a real store. */
+  Object storeIdentity = new Object();
+
   /** Whether the next recovery finds damage. */
   boolean isCorrupt;
 
@@ -29,6 +32,7 @@ public final class DiskImage {
     copy.blobs.putAll(blobs);
     copy.archivedEntries.addAll(archivedEntries);
     copy.position = position;
+    copy.storeIdentity = storeIdentity;
     copy.isCorrupt = isCorrupt;
     return copy;
   }

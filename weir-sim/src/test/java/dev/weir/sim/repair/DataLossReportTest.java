@@ -93,15 +93,69 @@ class DataLossReportTest extends SingleKeyScenario {
     assertThat(listLostPartitions(third)).hasSize(cluster.getView().getPartitionCount());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void lossIsReportedAfterALocallyDetectedRollbackAndAnEmptyDisk(
+      boolean restartsAfterCopy, boolean rebootsInIsolation) {
+    third.crash();
+    fixture.runSeconds(3);
+    DiskImage image = first.getDisk().getImage().copy();
+    if (restartsAfterCopy) {
+      first.crash();
+      first.start();
+      fixture.runSeconds(3);
+    }
+    putSequence(first, 1, 0).getResult();
+
+    first.replaceDisk(image);
+    second.replaceDisk(new DiskImage());
+    if (rebootsInIsolation) {
+      first.start();
+      fixture.runSeconds(1);
+      first.cutPower();
+    }
+    replicas.forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+
+    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
+  }
+
+  @Test
+  void restartDoesNotRevealARepairedRollbackAgain() {
+    DiskImage image = first.getDisk().getImage().copy();
+    putSequence(first, 1, 0).getResult();
+    first.replaceDisk(image);
+    first.start();
+    fixture.runSeconds(20);
+
+    first.crash();
+    first.start();
+    fixture.runSeconds(0.001);
+
+    assertThat(first.getNode().getRepair().getCatchUp().hasOpenLoss()).isFalse();
+  }
+
+  @Test
+  void lossIsReportedAfterTwoLocallyDetectedRollbacks() {
+    assertTwoRollbacksAreReported(/* rebootsHosts= */ false);
+  }
+
   @Test
   @ExpectedToFail("ME-29: two rollbacks that no directory has recorded look like reboots")
   void lossIsReportedAfterTwoUnobservedRollbacks() {
+    assertTwoRollbacksAreReported(/* rebootsHosts= */ true);
+  }
+
+  private void assertTwoRollbacksAreReported(boolean rebootsHosts) {
     third.crash();
     fixture.runSeconds(3);
     DiskImage firstImage = first.getDisk().getImage().copy();
     DiskImage secondImage = second.getDisk().getImage().copy();
     putSequence(first, 1, 0).getResult();
 
+    if (rebootsHosts) {
+      List.of(first, second).forEach(SimulatedHost::cutPower);
+    }
     first.replaceDisk(firstImage);
     second.replaceDisk(secondImage);
     replicas.forEach(SimulatedHost::start);

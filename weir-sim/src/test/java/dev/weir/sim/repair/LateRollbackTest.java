@@ -30,6 +30,7 @@ class LateRollbackTest extends SingleKeyScenario {
         KEY, RepairFixture.createWrite("writer", 1, fixture.getNowMs()), first, second);
     fixture.runSeconds(10);
     fallbacks.forEach(SimulatedHost::crash);
+    holders.forEach(SimulatedHost::cutPower); // Otherwise they detect their rollbacks themselves.
   }
 
   @ParameterizedTest

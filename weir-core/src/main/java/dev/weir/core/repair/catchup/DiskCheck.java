@@ -91,6 +91,7 @@ final class DiskCheck {
 
   void start() {
     blob.requestWrite();
+    context.loop().execute(this::checkLocalEvidence); // After all listeners have been added.
     context.loop().scheduleRepeating(REPORT_INTERVAL_MS, this::reportToAllPeers);
     // No connection survives the restore of a memory snapshot.
     context
@@ -102,6 +103,21 @@ final class DiskCheck {
                 reportPosition(peer.id());
               }
             });
+  }
+
+  private void checkLocalEvidence() {
+    LogPosition lostPosition = lineage.lostPosition();
+    if (lostPosition != null && !positions.hasRecordedLoss(lostPosition)) {
+      newRollbackListener.run();
+      recordLostPositions(List.of(lostPosition));
+    }
+  }
+
+  private void recordLostPositions(List<LogPosition> lostPositions) {
+    isRolledBack = true;
+    rollbackListeners.forEach(Runnable::run);
+    positions = positions.withLostPositions(lostPositions);
+    blob.requestWrite();
   }
 
   /** Reports to the peers that have not answered this process recently. */
@@ -169,9 +185,9 @@ final class DiskCheck {
     return reply == null ? null : reply.rollbacks();
   }
 
-  /** Returns whether a peer had a newer view already when it first answered this process. */
+  /** Returns whether no peer has answered this process, or one had a newer view in its first answer. */
   boolean isViewOutdated() {
-    return Objects.requireNonNull(context.topology().getView()).getEpoch() < maxFirstReplyViewEpoch;
+    return replies.isEmpty() || Objects.requireNonNull(context.topology().getView()).getEpoch() < maxFirstReplyViewEpoch;
   }
 
   RecoveredPositions getPositions() {
@@ -236,13 +252,10 @@ final class DiskCheck {
             && !reply.lineagePosition().equals(previous.lineagePosition())
             && reply.lineagePosition().compareTo(context.store().getDurablePosition()) > 0;
     if (isProcessRolledBack || !lostPositions.isEmpty()) {
-      isRolledBack = true;
       if (isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
         newRollbackListener.run();
       }
-      rollbackListeners.forEach(Runnable::run);
-      positions = positions.withLostPositions(lostPositions);
-      blob.requestWrite();
+      recordLostPositions(lostPositions);
     }
     // A snapshot of a running machine restores the evidence, and the process, with the disk.
     boolean isEvidenceWrong =

@@ -49,15 +49,16 @@ public record RecoveredPositions(
    */
   public boolean lacksPosition(LogPosition reported) {
     if (reported.incarnation() == starts.get(starts.size() - 1).incarnation()
-        || lostPositions.stream()
-            .anyMatch(
-                it ->
-                    it.incarnation() == reported.incarnation()
-                        && it.offset() >= reported.offset())) {
+        || hasRecordedLoss(reported)) {
       return false;
     }
     return reported.compareTo(getLatest()) > 0
         || starts.stream().anyMatch(it -> it.skipsPosition(reported));
+  }
+
+  boolean hasRecordedLoss(LogPosition position) {
+    return lostPositions.stream()
+        .anyMatch(it -> it.incarnation() == position.incarnation() && it.offset() >= position.offset());
   }
 
   /** Returns the processes that started without one of the lost positions before them. */
