@@ -108,6 +108,7 @@ public final class Node {
             scheduler,
             handoff,
             repair.getCatchUp()::countsForQuorum,
+            repair::countsWithAllReplicas,
             repair::getCompleteTimeMs,
             health::isUsable);
     coordinator = new Coordinator(context, topology, health);

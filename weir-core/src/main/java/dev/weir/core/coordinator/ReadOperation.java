@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one key from a quorum of caught-up replicas, hedged to the others. A round that meets a
  * ring change or a replica that is catching up is repeated with the latest view.
  *
- * <p>Invariant: a {@code QUORUM} result merges counted replies only. Any other replica may hold a
+ * <p>Invariant: a {@code QUORUM} result merges only counted replies, and those with {@link ReadStatus#NEEDS_ALL_REPLICAS}. Any other replica may hold a
  * value whose tombstone has been collected. No result merges a reply whose values were omitted: the
  * round is repeated once {@link ReadBudget} has room for them. Values that exceed one reply follow
  * in a {@link ValueFetch}.
@@ -160,8 +160,9 @@ final class ReadOperation extends Operation<ReadResult> {
     }
     KeyState state = values == null ? reply.state() : values.detachValues(node, reply.state());
     boolean isCurrent = checkEpoch(attempt, reply.epoch());
-    if (isCurrent && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
-      attempt.result = Attempt.Result.COUNTED;
+    boolean needsAllReplicas = reply.status() == ReadStatus.NEEDS_ALL_REPLICAS && !placement.isFenced();
+    if (isCurrent && isOwner && (reply.status() == ReadStatus.CAUGHT_UP || needsAllReplicas)) {
+      attempt.result = needsAllReplicas ? Attempt.Result.UNCOUNTED : Attempt.Result.COUNTED;
       countedCopies.add(new ReplicaCopy(node, state, reply.watermarkMs()));
       omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
     } else {
@@ -191,6 +192,11 @@ final class ReadOperation extends Operation<ReadResult> {
     return values == null ? state : values.attachValues(state);
   }
 
+  /** See {@link ReadStatus#NEEDS_ALL_REPLICAS}. */
+  private boolean hasEnoughCopies() {
+    return hasQuorum() || (!placement.isFenced() && countedCopies.size() == placement.replicas().size());
+  }
+
   private void advanceRound(long nowNanos) {
     if (fetch != null) {
       return;
@@ -201,11 +207,11 @@ final class ReadOperation extends Operation<ReadResult> {
       }
       return;
     }
-    if (omittedBytes > 0 && hasQuorum()) {
+    if (omittedBytes > 0 && hasEnoughCopies()) {
       waitForBudget(nowNanos);
       return;
     }
-    if (hasQuorum()) {
+    if (hasEnoughCopies()) {
       finishWithQuorum(nowNanos);
       return;
     }
@@ -387,7 +393,7 @@ final class ReadOperation extends Operation<ReadResult> {
     }
     if (placement.epoch() == epoch) {
       attempts.removeIf(
-          attempt -> attempt.result != Attempt.Result.COUNTED && !attempt.isPending());
+          attempt -> attempt.result == Attempt.Result.NONE && !attempt.isPending());
     } else {
       attempts.clear();
       countedCopies.clear();
@@ -411,7 +417,7 @@ final class ReadOperation extends Operation<ReadResult> {
     } else {
       fail(
           ErrorCode.UNAVAILABLE,
-          countedCopies.size()
+          attempts.stream().filter(it -> it.result == Attempt.Result.COUNTED).count()
               + " of the replicas "
               + placement.replicas()
               + " answered and are caught up; a quorum needs 2");

@@ -1,5 +1,6 @@
 package dev.weir.core.repair;
 
+import dev.weir.core.store.StoreStatus;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
 import dev.weir.core.hint.Handoff;
@@ -110,6 +111,18 @@ public final class Repair {
   /** Returns false for a peer that is unreachable or cooling down. */
   public boolean isPeerUsable(NodeId peer) {
     return context.isPeerUsable().test(peer);
+  }
+
+  /**
+   * Returns whether a copy that may have no space to catch up can serve a read of all replicas. It
+   * must hold no value whose replacement another replica has collected.
+   */
+  public boolean countsWithAllReplicas(int partitionIndex) {
+    if (!exchange.hasReachedPeerWatermarks(partitionIndex) || !catchUp.lacksOnlySyncs(partitionIndex)) {
+      return false;
+    }
+    StoreStatus status = context.store().getStatus();
+    return status.diskLow() || status.hasFullDisk();
   }
 
   public long getCompleteTimeMs(int partitionIndex) {

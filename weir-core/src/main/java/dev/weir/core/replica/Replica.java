@@ -61,6 +61,7 @@ public final class Replica {
   private final Scheduler scheduler;
   private final Handoff handoff;
   private final IntPredicate isCaughtUp;
+  private final IntPredicate countsWithAllReplicas;
   private final IntToLongFunction completeTimesMs;
   private final RestartCheck restartCheck;
   private final ReadProgressReporter readProgress;
@@ -78,6 +79,7 @@ public final class Replica {
       Scheduler scheduler,
       Handoff handoff,
       IntPredicate isCaughtUp,
+      IntPredicate countsWithAllReplicas,
       IntToLongFunction completeTimesMs,
       Predicate<NodeId> isUsable) {
     this.context = context;
@@ -85,6 +87,7 @@ public final class Replica {
     this.scheduler = scheduler;
     this.handoff = handoff;
     this.isCaughtUp = isCaughtUp;
+    this.countsWithAllReplicas = countsWithAllReplicas;
     this.completeTimesMs = completeTimesMs;
     this.restartCheck = new RestartCheck(context, isUsable);
     this.readProgress = new ReadProgressReporter(context);
@@ -304,7 +307,7 @@ public final class Replica {
     readProgress.recordStart(coordinator);
     if (findPlacement(coordinator, read.partitionIndex()) == null) {
       sendReadFailure(coordinator, read, ReplicaProtocol.NO_EPOCH);
-    } else if (!read.allowsStale() && !isCaughtUp.test(read.partitionIndex())) {
+    } else if (!read.allowsStale() && getReadStatus(coordinator, read.partitionIndex()) == ReadStatus.NOT_CAUGHT_UP) {
       // The coordinator would discard the values, and it asks several times for each read.
       long epoch = getReplyEpoch(read.partitionIndex());
       sendReadReply(coordinator, read, epoch, ReadStatus.NOT_CAUGHT_UP, 0, KeyState.EMPTY);
@@ -312,6 +315,16 @@ public final class Replica {
       countRead();
       runReadStep(coordinator, read, () -> startRead(coordinator, read));
     }
+  }
+
+  private ReadStatus getReadStatus(NodeId coordinator, int partitionIndex) {
+    if (isCaughtUp.test(partitionIndex)) {
+      return ReadStatus.CAUGHT_UP;
+    }
+    return countsWithAllReplicas.test(partitionIndex)
+            && context.messenger().getProtocolVersion(coordinator) >= ReplicaProtocol.ALL_REPLICAS_READ_VERSION
+        ? ReadStatus.NEEDS_ALL_REPLICAS
+        : ReadStatus.NOT_CAUGHT_UP;
   }
 
   /** A read changes no replicated state, so an exception in {@code step} fails that read alone. */
@@ -328,7 +341,7 @@ public final class Replica {
     int partitionIndex = read.partitionIndex();
     // Both conditions must hold throughout the read, or its state could predate them.
     long startEpoch = getReplyEpoch(partitionIndex);
-    boolean wasCaughtUp = isCaughtUp.test(partitionIndex);
+    ReadStatus startStatus = getReadStatus(coordinator, partitionIndex);
     long startWatermarkMs = getCompleteTimeMs(partitionIndex);
     Consumer<@Nullable KeyState> finishRead =
         state -> {
@@ -340,8 +353,7 @@ public final class Replica {
           }
           long watermarkMs = getReadWatermarkMs(partitionIndex, startWatermarkMs);
           ReadStatus status =
-              wasCaughtUp && isCaughtUp.test(partitionIndex)
-                  ? ReadStatus.CAUGHT_UP
+              getReadStatus(coordinator, partitionIndex) == startStatus ? startStatus
                   : ReadStatus.NOT_CAUGHT_UP;
           sendReadReply(coordinator, read, epoch, status, watermarkMs, state);
         };

@@ -202,8 +202,16 @@ public final class ReplicaProtocol {
     CAUGHT_UP,
     /** The state may lack acknowledged writes, so it serves only a stale read. */
     NOT_CAUGHT_UP,
-    FAILED
+    FAILED,
+    /**
+     * The copy has no disk space to catch up. It counts only together with all other replicas, whose
+     * merge is the state that its catch-up would produce.
+     */
+    NEEDS_ALL_REPLICAS
   }
+
+  /** The first protocol version with {@link ReadStatus#NEEDS_ALL_REPLICAS}. */
+  static final int ALL_REPLICAS_READ_VERSION = 5;
 
   /**
    * The answer to a {@link Read}.

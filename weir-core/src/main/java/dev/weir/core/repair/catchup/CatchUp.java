@@ -151,6 +151,16 @@ public final class CatchUp {
     return false;
   }
 
+  /**
+   * Returns whether syncs that start now would make the copy count, and it is not known to be lost.
+   */
+  public boolean lacksOnlySyncs(int partitionIndex) {
+    return !isCopyLost(partitionIndex)
+        && !hasAddressConflict()
+        && context.getOtherReplicas(partitionIndex).stream().allMatch(diskCheck::hasLeaseFrom)
+        && followsEarlierWrites(partitionIndex, loop.getNanos());
+  }
+
   /** Returns whether the copy holds every write that was acknowledged in this node's name. */
   public boolean isCaughtUp(int partitionIndex) {
     return caughtUp.get(partitionIndex);

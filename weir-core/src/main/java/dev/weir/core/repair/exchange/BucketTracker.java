@@ -67,6 +67,9 @@ final class BucketTracker {
 
   final SyncLag lag = new SyncLag();
 
+  /** That of the latest summary, or {@link Long#MAX_VALUE} before the first. */
+  long peerWatermarkMs = Long.MAX_VALUE;
+
   private Cursor cursor;
   private @Nullable Cursor skippedCursor;
 

@@ -104,6 +104,16 @@ public final class Exchange {
     return lagsMs;
   }
 
+  /** Returns whether this replica is complete to the last reported watermarks of both others. */
+  public boolean hasReachedPeerWatermarks(int partitionIndex) {
+    Map<NodeId, BucketTracker> byPeer = trackers.getOrDefault(partitionIndex, Map.of());
+    long completeMs = context.partitions().getCompleteTimeMs(partitionIndex);
+    return source.isOwned(partitionIndex)
+        && context.getOtherReplicas(partitionIndex).stream()
+            .map(byPeer::get)
+            .allMatch(tracker -> tracker != null && tracker.peerWatermarkMs <= completeMs);
+  }
+
   /** Estimates the keys that this node lacks. It ignores partitions with only writes in flight. */
   public long estimateMissingKeys() {
     return context.getOwnedPartitions().stream()
@@ -195,6 +205,7 @@ public final class Exchange {
       if (tracker == null || !source.isOwned(partitionIndex)) {
         continue;
       }
+      tracker.peerWatermarkMs = summary.watermarkMs();
       context.partitions().raiseWatermark(partitionIndex, summary.watermarkMs());
       watermarks.recordCompleteTime(
           partitionIndex, peer, summary.placementEpoch(), summary.completeTimeMs());
