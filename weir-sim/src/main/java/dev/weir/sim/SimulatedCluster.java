@@ -39,13 +39,14 @@ import org.jspecify.annotations.Nullable;
  * timeout, on an exception in any node, and when two views disagree about ownership.
  */
 public final class SimulatedCluster {
-  /** Node {@code i} is named {@code n<i>} and has a host of its own. */
+  /** Node {@code i} is named {@code n<i>} and by default has a host of its own. */
   public static final class Builder {
     private final Map<String, String> settings = new HashMap<>();
     private long seed = 1;
     private int nodeCount = 5;
     private int partitionCount = 8;
     private int zoneCount;
+    private int nodesPerHost = 1;
     private KeyLimits keyLimits = KeyLimits.DEFAULT;
     private @Nullable Consumer<String> traceOutput;
 
@@ -70,6 +71,12 @@ public final class SimulatedCluster {
       return this;
     }
 
+    /** Gives consecutive nodes one advertised host. They still fail independently. */
+    public Builder nodesPerHost(int value) {
+      nodesPerHost = value;
+      return this;
+    }
+
     public Builder keyLimits(KeyLimits value) {
       keyLimits = value;
       return this;
@@ -89,6 +96,7 @@ public final class SimulatedCluster {
     public SimulatedCluster buildUninitialized() {
       var cluster = new SimulatedCluster(seed, new Settings(settings), keyLimits);
       cluster.zoneCount = zoneCount;
+      cluster.nodesPerHost = nodesPerHost;
       if (traceOutput != null) {
         cluster.simulator.setTraceOutput(traceOutput);
       }
@@ -126,6 +134,7 @@ public final class SimulatedCluster {
   private @Nullable ClusterView latestView;
   private long nextSequence;
   private int zoneCount;
+  private int nodesPerHost;
 
   private SimulatedCluster(long seed, Settings settings, KeyLimits keyLimits) {
     this.keyLimits = keyLimits;
@@ -197,7 +206,8 @@ public final class SimulatedCluster {
   private SimulatedHost createHost() {
     String zone = zoneCount == 0 ? "" : "z" + hosts.size() % zoneCount;
     var descriptor =
-        new NodeDescriptor(new NodeId("n" + hosts.size()), "h" + hosts.size(), 7400, zone);
+        new NodeDescriptor(
+            new NodeId("n" + hosts.size()), "h" + hosts.size() / nodesPerHost, 7400, zone);
     var host = new SimulatedHost(this, descriptor, settings);
     hosts.add(host);
     return host;

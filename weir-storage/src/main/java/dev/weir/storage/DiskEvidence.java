@@ -1,6 +1,5 @@
 package dev.weir.storage;
 
-import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.LogPosition;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

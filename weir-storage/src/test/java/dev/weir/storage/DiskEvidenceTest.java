@@ -1,14 +1,13 @@
 package dev.weir.storage;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import dev.weir.core.store.LogPosition;
-import org.junit.jupiter.api.io.TempDir;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
 class DiskEvidenceTest extends StoreTestBase {
@@ -94,7 +94,8 @@ class DiskEvidenceTest extends StoreTestBase {
   void reportsTheLostPositionAtEveryStartAfterARollback() throws IOException {
     byte[] oldIdentity = Files.readAllBytes(fixture.directory.resolve("identity"));
     restartProcess();
-    LogPosition expected = fixture.loop.call(() -> completedFuture(fixture.store.getDurablePosition()));
+    LogPosition expected =
+        fixture.loop.call(() -> completedFuture(fixture.store.getDurablePosition()));
     Files.write(fixture.directory.resolve("identity"), oldIdentity);
 
     for (int i = 0; i < 2; i++) {
@@ -105,8 +106,10 @@ class DiskEvidenceTest extends StoreTestBase {
   @Test
   void reportsNoLostPositionOfAnotherStore(@TempDir Path otherDirectory) throws Exception {
     try (var other = new StoreFixture(otherDirectory);
-        var otherBlobs = FileBlobStore.open(otherDirectory.resolve("blobs"), other.loop, other.faults)) {
-      assertThat(DiskEvidence.startRecording(file, other.store, otherBlobs).lostPosition()).isNull();
+        var otherBlobs =
+            FileBlobStore.open(otherDirectory.resolve("blobs"), other.loop, other.faults)) {
+      assertThat(DiskEvidence.startRecording(file, other.store, otherBlobs).lostPosition())
+          .isNull();
     }
 
     assertThat(restartProcess().lostPosition()).isNull();

@@ -8,7 +8,6 @@ import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
-import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -121,7 +120,7 @@ final class FallbackSelector {
   }
 
   private static boolean acceptsWrite(WriteOperation write, NodeId node) {
-    return write.view.getMemberList().hasState(node, MemberState.ACTIVE)
+    return write.view.acceptsHints(node)
         || (write.placement.isOwner(node) && !write.view.isBanned(node));
   }
 
@@ -156,9 +155,9 @@ final class FallbackSelector {
         && nowNanos - nextUntrackedBatchNanos >= 0) {
       nextUntrackedBatchNanos = nowNanos + UNTRACKED_BATCH_INTERVAL_NANOS;
       Set<NodeId> trackedIds = tracked.stream().map(Peer::getId).collect(Collectors.toSet());
-      view.getMemberList().getMembers(MemberState.ACTIVE).stream()
+      view.getMembers().stream()
           .map(Member::id)
-          .filter(node -> !trackedIds.contains(node))
+          .filter(node -> view.acceptsHints(node) && !trackedIds.contains(node))
           .limit(UNTRACKED_BATCH_SIZE)
           .forEach(node -> health.requestProbe(health.getPeer(node)));
     }

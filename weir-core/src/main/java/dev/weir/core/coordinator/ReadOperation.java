@@ -160,7 +160,8 @@ final class ReadOperation extends Operation<ReadResult> {
     }
     KeyState state = values == null ? reply.state() : values.detachValues(node, reply.state());
     boolean isCurrent = checkEpoch(attempt, reply.epoch());
-    boolean needsAllReplicas = reply.status() == ReadStatus.NEEDS_ALL_REPLICAS && !placement.isFenced();
+    boolean needsAllReplicas =
+        reply.status() == ReadStatus.NEEDS_ALL_REPLICAS && !placement.isFenced();
     if (isCurrent && isOwner && (reply.status() == ReadStatus.CAUGHT_UP || needsAllReplicas)) {
       attempt.result = needsAllReplicas ? Attempt.Result.UNCOUNTED : Attempt.Result.COUNTED;
       countedCopies.add(new ReplicaCopy(node, state, reply.watermarkMs()));
@@ -194,7 +195,8 @@ final class ReadOperation extends Operation<ReadResult> {
 
   /** See {@link ReadStatus#NEEDS_ALL_REPLICAS}. */
   private boolean hasEnoughCopies() {
-    return hasQuorum() || (!placement.isFenced() && countedCopies.size() == placement.replicas().size());
+    return hasQuorum()
+        || (!placement.isFenced() && countedCopies.size() == placement.replicas().size());
   }
 
   private void advanceRound(long nowNanos) {
@@ -392,8 +394,7 @@ final class ReadOperation extends Operation<ReadResult> {
       placement = latest.getPlacement(placement.partitionIndex());
     }
     if (placement.epoch() == epoch) {
-      attempts.removeIf(
-          attempt -> attempt.result == Attempt.Result.NONE && !attempt.isPending());
+      attempts.removeIf(attempt -> attempt.result == Attempt.Result.NONE && !attempt.isPending());
     } else {
       attempts.clear();
       countedCopies.clear();

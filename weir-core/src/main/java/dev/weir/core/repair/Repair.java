@@ -1,6 +1,5 @@
 package dev.weir.core.repair;
 
-import dev.weir.core.store.StoreStatus;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
 import dev.weir.core.hint.Handoff;
@@ -20,6 +19,7 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
+import dev.weir.core.store.StoreStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -118,7 +118,8 @@ public final class Repair {
    * must hold no value whose replacement another replica has collected.
    */
   public boolean countsWithAllReplicas(int partitionIndex) {
-    if (!exchange.hasReachedPeerWatermarks(partitionIndex) || !catchUp.lacksOnlySyncs(partitionIndex)) {
+    if (!exchange.hasReachedPeerWatermarks(partitionIndex)
+        || !catchUp.lacksOnlySyncs(partitionIndex)) {
       return false;
     }
     StoreStatus status = context.store().getStatus();

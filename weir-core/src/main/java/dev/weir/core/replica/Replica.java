@@ -12,7 +12,6 @@ import dev.weir.core.replica.ReplicaProtocol.ValueRead;
 import dev.weir.core.replica.ReplicaProtocol.Write;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
@@ -152,7 +151,7 @@ public final class Replica {
     boolean isUnchecked =
         coordinator.equals(context.selfId())
             && !context.stamps().tryAcceptOwnStamp(version.timestampMs());
-    if (isUnchecked || hasAddressConflict() || (!isOwner && !isActiveMember())) {
+    if (isUnchecked || hasAddressConflict() || (!isOwner && !isEligibleFallback())) {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED);
       return;
     }
@@ -280,7 +279,7 @@ public final class Replica {
 
   /** Returns whether this node stores a write as a fallback. */
   public boolean acceptsHint(boolean isSpare) {
-    return isActiveMember() && !hasAddressConflict() && !(isSpare && isDiskSpaceLow());
+    return isEligibleFallback() && !hasAddressConflict() && !(isSpare && isDiskSpaceLow());
   }
 
   /** No member knows of such a disk, so none would notice that it has been discarded. */
@@ -289,10 +288,9 @@ public final class Replica {
     return view != null && view.hasAddressConflict(context.self());
   }
 
-  /** A leaving node takes no hints: once it has reported itself empty, it may already be banned. */
-  private boolean isActiveMember() {
+  private boolean isEligibleFallback() {
     ClusterView view = topology.getView();
-    return view != null && view.getMemberList().hasState(context.selfId(), MemberState.ACTIVE);
+    return view != null && view.acceptsHints(context.selfId());
   }
 
   private void sendWriteReply(
@@ -307,7 +305,8 @@ public final class Replica {
     readProgress.recordStart(coordinator);
     if (findPlacement(coordinator, read.partitionIndex()) == null) {
       sendReadFailure(coordinator, read, ReplicaProtocol.NO_EPOCH);
-    } else if (!read.allowsStale() && getReadStatus(coordinator, read.partitionIndex()) == ReadStatus.NOT_CAUGHT_UP) {
+    } else if (!read.allowsStale()
+        && getReadStatus(coordinator, read.partitionIndex()) == ReadStatus.NOT_CAUGHT_UP) {
       // The coordinator would discard the values, and it asks several times for each read.
       long epoch = getReplyEpoch(read.partitionIndex());
       sendReadReply(coordinator, read, epoch, ReadStatus.NOT_CAUGHT_UP, 0, KeyState.EMPTY);
@@ -322,7 +321,8 @@ public final class Replica {
       return ReadStatus.CAUGHT_UP;
     }
     return countsWithAllReplicas.test(partitionIndex)
-            && context.messenger().getProtocolVersion(coordinator) >= ReplicaProtocol.ALL_REPLICAS_READ_VERSION
+            && context.messenger().getProtocolVersion(coordinator)
+                >= ReplicaProtocol.ALL_REPLICAS_READ_VERSION
         ? ReadStatus.NEEDS_ALL_REPLICAS
         : ReadStatus.NOT_CAUGHT_UP;
   }
@@ -353,7 +353,8 @@ public final class Replica {
           }
           long watermarkMs = getReadWatermarkMs(partitionIndex, startWatermarkMs);
           ReadStatus status =
-              getReadStatus(coordinator, partitionIndex) == startStatus ? startStatus
+              getReadStatus(coordinator, partitionIndex) == startStatus
+                  ? startStatus
                   : ReadStatus.NOT_CAUGHT_UP;
           sendReadReply(coordinator, read, epoch, status, watermarkMs, state);
         };

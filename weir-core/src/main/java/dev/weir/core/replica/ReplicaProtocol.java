@@ -204,8 +204,8 @@ public final class ReplicaProtocol {
     NOT_CAUGHT_UP,
     FAILED,
     /**
-     * The copy has no disk space to catch up. It counts only together with all other replicas, whose
-     * merge is the state that its catch-up would produce.
+     * The copy has no disk space to catch up. It counts only together with all other replicas,
+     * whose merge is the state that its catch-up would produce.
      */
     NEEDS_ALL_REPLICAS
   }

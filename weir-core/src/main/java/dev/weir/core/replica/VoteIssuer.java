@@ -9,7 +9,6 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
-import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.protocol.direct.Vote;
@@ -102,11 +101,12 @@ public final class VoteIssuer {
         hostMasks[index] = computeHostMask(view, view.getPlacement(index));
       }
       fallbackHashes.clear();
-      view.getMemberList().getMembers(MemberState.ACTIVE).stream()
+      view.getMembers().stream()
           .map(Member::descriptor)
           .filter(
               node ->
                   !node.id().equals(selfId)
+                      && view.acceptsHints(node.id())
                       && !view.isBanned(node.id())
                       && !view.sharesHost(node.id(), selfId))
           .forEach(node -> fallbackHashes.add(hashNode(node)));

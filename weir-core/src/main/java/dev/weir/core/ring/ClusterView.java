@@ -30,6 +30,7 @@ public final class ClusterView {
   private final int slotShift;
   private final Map<NodeId, NodeShare> shareCache = new ConcurrentHashMap<>();
   private volatile @Nullable List<Placement> transferringPlacements;
+  private volatile @Nullable List<Member> leavingFallbacks;
 
   private record NodeShare(List<Integer> partitionIndexes, List<NodeId> peers) {}
 
@@ -195,7 +196,40 @@ public final class ClusterView {
 
   /** Returns whether the two acknowledged copies of a write must be on distinct hosts. */
   public boolean spansThreeHosts() {
-    return memberList.spansThreeHosts();
+    return memberList.spansThreeHosts() || !getLeavingFallbacks().isEmpty();
+  }
+
+  /**
+   * Invariant: each host that counts for {@link #spansThreeHosts} has a node that accepts hints.
+   */
+  public boolean acceptsHints(NodeId node) {
+    Member member = getMember(node);
+    return member != null
+        && (member.state() == MemberState.ACTIVE || getLeavingFallbacks().contains(member));
+  }
+
+  /**
+   * Returns the leaving replicas, if the cluster spans three hosts only with them. A leaving node
+   * without a partition takes no hints: once it has reported itself empty, it may already be
+   * banned.
+   */
+  private List<Member> getLeavingFallbacks() {
+    List<Member> cached = leavingFallbacks;
+    if (cached == null) {
+      List<Member> leaving =
+          memberList.getMembers(MemberState.LEAVING).stream()
+              .filter(member -> !getOwnedPartitions(member.id()).isEmpty())
+              .toList();
+      List<Member> members =
+          Stream.concat(memberList.getMembers(MemberState.ACTIVE).stream(), leaving.stream())
+              .toList();
+      cached =
+          !memberList.spansThreeHosts() && MemberList.spansThreeHosts(members)
+              ? leaving
+              : List.of();
+      leavingFallbacks = cached;
+    }
+    return cached;
   }
 
   /** Returns whether copies on the two nodes count as one. Below three hosts, none do. */

@@ -26,14 +26,7 @@ public final class MemberList {
     members.forEach(member -> indexesById.put(member.id(), indexesById.size()));
     this.sortedUnbannedIds =
         members.stream().map(Member::id).filter(id -> !bannedSet.contains(id)).sorted().toList();
-    // A leaving member takes no hints, so its host cannot stand in for one that is down.
-    this.spansThreeHosts =
-        members.stream()
-                .filter(member -> member.state() == MemberState.ACTIVE)
-                .map(member -> member.descriptor().host())
-                .distinct()
-                .count()
-            >= Placement.REPLICA_COUNT;
+    this.spansThreeHosts = spansThreeHosts(getMembers(MemberState.ACTIVE));
   }
 
   public List<Member> getMembers() {
@@ -90,7 +83,13 @@ public final class MemberList {
     return Stream.concat(bannedIds.stream(), Stream.of(node)).distinct().toList();
   }
 
+  /** Counts only active members. */
   boolean spansThreeHosts() {
     return spansThreeHosts;
+  }
+
+  static boolean spansThreeHosts(List<Member> members) {
+    return members.stream().map(member -> member.descriptor().host()).distinct().count()
+        >= Placement.REPLICA_COUNT;
   }
 }

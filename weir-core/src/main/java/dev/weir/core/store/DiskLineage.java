@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id random, and new whenever a process starts without that proof
  * @param isContinued whether an earlier process had the same {@code id}
- * @param lostPosition the last durable position that this directory lost in a rollback since the host started, or null. An earlier process may have recorded that loss.
+ * @param lostPosition the last durable position that this directory lost in a rollback since the
+ *     host started, or null. An earlier process may have recorded that loss.
  */
 public record DiskLineage(long id, boolean isContinued, @Nullable LogPosition lostPosition) {
   public DiskLineage(long id, boolean isContinued) {

@@ -7,7 +7,8 @@ package dev.weir.core.version;
  * @param fromMs the highest complete time of a surviving copy, or 0
  * @param untilMs when the loss was detected
  * @param syncedMs a surviving copy had pulled the writes with a lower timestamp from a lost one, or
- *     0. Unlike horizons and complete times, it advances while a member is down. A write that only the other lost copy and a fallback held is an exception.
+ *     0. Unlike horizons and complete times, it advances while a member is down. A write that only
+ *     the other lost copy and a fallback held is an exception.
  * @param pinned whether all replicas have the {@link RangePins} of the surviving writes
  */
 public record LossPeriod(long fromMs, long untilMs, long syncedMs, boolean pinned) {
@@ -28,7 +29,9 @@ public record LossPeriod(long fromMs, long untilMs, long syncedMs, boolean pinne
         pinned || other.pinned);
   }
 
-  /** Decides by {@code syncedMs}, but only if {@code current} may lack a surviving write's range. */
+  /**
+   * Decides by {@code syncedMs}, but only if {@code current} may lack a surviving write's range.
+   */
   boolean presumesSurvival(Version version, KeyState current) {
     return version.timestampMs() < syncedMs && (!pinned || RangePins.hasOverflowed(current));
   }

@@ -59,7 +59,9 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
     return limits[limits.length - 1];
   }
 
-  /** Ignores origin dots and pins, which no write has. Returns -1 if there are only such counters. */
+  /**
+   * Ignores origin dots and pins, which no write has. Returns -1 if there are only such counters.
+   */
   long getLastWriteCounter() {
     int index = limits.length - 2;
     while (index >= 0 && limits[index] >= SourceEntries.MIN_ORIGIN_COUNTER) {

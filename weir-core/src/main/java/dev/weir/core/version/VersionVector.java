@@ -149,7 +149,7 @@ public final class VersionVector {
       if (!(coverage instanceof RangeCoverage ranges)
           || (known.findCoverage(ranges.actor()) instanceof RangeCoverage knownRanges
               && ranges.getLastCounter() <= knownRanges.getLastCounter()
- && ranges.getLastWriteCounter() <= knownRanges.getLastWriteCounter())) {
+              && ranges.getLastWriteCounter() <= knownRanges.getLastWriteCounter())) {
         verified.add(coverage);
       } else if (!known.floors.covers(coverage) && coverage.getBoundMs() >= horizonFloorMs) {
         return null;

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** A host's record in shared memory of what its last process left on the disk. */
 public final class SimulatedEvidence {
   /** Blobs compare by identity, which copies of a {@link DiskImage} preserve. */
-  private record Content(DiskLineage lineage, Object storeIdentity, LogPosition position, Map<String, byte[]> blobs) {}
+  private record Content(
+      DiskLineage lineage, Object storeIdentity, LogPosition position, Map<String, byte[]> blobs) {}
 
   private @Nullable Content content;
 
@@ -24,15 +25,21 @@ public final class SimulatedEvidence {
   }
 
   private @Nullable LogPosition findLostPosition(DiskImage image, LogPosition recovered) {
-    if (content == null || recovered.equals(LogPosition.EMPTY) || !content.storeIdentity().equals(image.storeIdentity)) {
+    if (content == null
+        || recovered.equals(LogPosition.EMPTY)
+        || !content.storeIdentity().equals(image.storeIdentity)) {
       return null;
     }
-    return content.position().compareTo(recovered) > 0 ? content.position() : content.lineage().lostPosition();
+    return content.position().compareTo(recovered) > 0
+        ? content.position()
+        : content.lineage().lostPosition();
   }
 
   /** Records the end of a process. A power loss erases the memory. */
   public void recordExit(DiskLineage lineage, DiskImage image, boolean isPowerLoss) {
     content =
-        isPowerLoss ? null : new Content(lineage, image.storeIdentity, image.position, Map.copyOf(image.blobs));
+        isPowerLoss
+            ? null
+            : new Content(lineage, image.storeIdentity, image.position, Map.copyOf(image.blobs));
   }
 }

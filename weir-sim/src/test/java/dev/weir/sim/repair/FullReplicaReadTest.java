@@ -25,7 +25,8 @@ class FullReplicaReadTest extends SingleKeyScenario {
     missWriteAndReboot();
 
     for (SimulatedHost coordinator : cluster.getHosts()) {
-      assertThat(cluster.readValues(coordinator, KEY)).containsExactlyInAnyOrder("writer:1", "missed");
+      assertThat(cluster.readValues(coordinator, KEY))
+          .containsExactlyInAnyOrder("writer:1", "missed");
     }
   }
 

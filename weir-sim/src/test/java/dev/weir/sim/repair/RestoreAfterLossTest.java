@@ -8,7 +8,6 @@ import dev.weir.core.version.BackupSource;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore must tell a lost value from a replaced one, also below a later floor. */
 class RestoreAfterLossTest extends SingleKeyScenario {
@@ -97,7 +97,8 @@ class RestoreAfterLossTest extends SingleKeyScenario {
     var random = new SplittableRandom(seed);
     RestorePage backup = loseHintedValue();
     SimulatedHost rolledBackHost = replicas.get(random.nextInt(replicas.size()));
-    DiskImage image = random.nextBoolean() ? rolledBackHost.getDisk().getImage().copy() : new DiskImage();
+    DiskImage image =
+        random.nextBoolean() ? rolledBackHost.getDisk().getImage().copy() : new DiskImage();
     acknowledgeLosses();
     int rollbackStep = random.nextInt(20);
     for (int step = 0; step < 10; step++) {
@@ -194,13 +195,16 @@ class RestoreAfterLossTest extends SingleKeyScenario {
     BackupPage page =
         cluster.callNode(
             second,
-            node -> node.getBackup().readPage(cluster.getView(), fixture.getPartitionIndex(KEY), null));
+            node ->
+                node.getBackup().readPage(cluster.getView(), fixture.getPartitionIndex(KEY), null));
     return new RestorePage(BackupPage.fromBytes(page.toBytes()), source);
   }
 
   private void restoreBackup(RestorePage backup) {
     cluster.callNode(
         first,
-        node -> node.getBackup().restoreEntries(cluster.getView(), fixture.getPartitionIndex(KEY), backup));
+        node ->
+            node.getBackup()
+                .restoreEntries(cluster.getView(), fixture.getPartitionIndex(KEY), backup));
   }
 }

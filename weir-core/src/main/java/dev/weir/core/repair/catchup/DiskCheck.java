@@ -185,9 +185,12 @@ final class DiskCheck {
     return reply == null ? null : reply.rollbacks();
   }
 
-  /** Returns whether no peer has answered this process, or one had a newer view in its first answer. */
+  /**
+   * Returns whether no peer has answered this process, or one had a newer view in its first answer.
+   */
   boolean isViewOutdated() {
-    return replies.isEmpty() || Objects.requireNonNull(context.topology().getView()).getEpoch() < maxFirstReplyViewEpoch;
+    return replies.isEmpty()
+        || Objects.requireNonNull(context.topology().getView()).getEpoch() < maxFirstReplyViewEpoch;
   }
 
   RecoveredPositions getPositions() {

@@ -46,10 +46,7 @@ public final class LossRecords {
     Entry raisePeriod(@Nullable LossPeriod minimum) {
       return period == null || minimum == null
           ? this
-          : new Entry(
-              loss,
-              period.merge(minimum),
-              acknowledged);
+          : new Entry(loss, period.merge(minimum), acknowledged);
     }
   }
 

@@ -58,7 +58,8 @@ public record RecoveredPositions(
 
   boolean hasRecordedLoss(LogPosition position) {
     return lostPositions.stream()
-        .anyMatch(it -> it.incarnation() == position.incarnation() && it.offset() >= position.offset());
+        .anyMatch(
+            it -> it.incarnation() == position.incarnation() && it.offset() >= position.offset());
   }
 
   /** Returns the processes that started without one of the lost positions before them. */

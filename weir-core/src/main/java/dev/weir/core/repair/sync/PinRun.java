@@ -29,6 +29,7 @@ record PinRun(List<SyncSession> sessions, EntryFetcher fetcher, long fromMs) {
             .storeDeltas(sessions.get(0).target, deltas)
             .thenCompose(
                 stored ->
-                    Futures.awaitAll(sessions.stream().map(it -> it.offerEntries(deltas)).toList()));
+                    Futures.awaitAll(
+                        sessions.stream().map(it -> it.offerEntries(deltas)).toList()));
   }
 }

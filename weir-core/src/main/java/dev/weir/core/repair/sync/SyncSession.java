@@ -196,7 +196,8 @@ final class SyncSession {
   /** Lists all local keys. */
   CompletableFuture<Void> scanLocalKeys(PageHandler handler) {
     long keyCount = context.store().getKeyCount(partitionIndex);
-    return scanRange(new ScanRange(ScanRange.Dimension.KEY_HASH, 0, -1, keyCount), this::readLocalPage, handler);
+    return scanRange(
+        new ScanRange(ScanRange.Dimension.KEY_HASH, 0, -1, keyCount), this::readLocalPage, handler);
   }
 
   private CompletableFuture<ScanPage> readLocalPage(ScanRange range, byte @Nullable [] cursor) {

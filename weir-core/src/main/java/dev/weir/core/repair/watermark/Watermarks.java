@@ -1,12 +1,10 @@
 package dev.weir.core.repair.watermark;
 
-import dev.weir.core.version.LossPeriod;
-import dev.weir.core.repair.catchup.LossRecords;
-import java.util.List;
 import dev.weir.core.context.StampClock;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
+import dev.weir.core.repair.catchup.LossRecords;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
@@ -18,8 +16,10 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.LossPeriod;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -176,7 +176,8 @@ public final class Watermarks {
     }
     if (periods.stream().anyMatch(it -> it.untilMs() == 0 || it.untilMs() > targetMs)) {
       throw new OperationException(
-          "a loss period of partitionIndex=%d ends after targetMs=%d".formatted(partitionIndex, targetMs));
+          "a loss period of partitionIndex=%d ends after targetMs=%d"
+              .formatted(partitionIndex, targetMs));
     }
     long fromMs = periods.stream().mapToLong(LossPeriod::fromMs).min().orElseThrow();
     return sync.pinRanges(partitionIndex, fromMs)
