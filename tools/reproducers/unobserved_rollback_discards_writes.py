@@ -25,6 +25,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
+from lib.membership_cluster import delete_evidence
 
 LARGE_VALUES = [bytes([index]) * 1_000_000 for index in range(5)]
 
@@ -63,6 +64,7 @@ def run_scenario():
         if "--control" not in sys.argv:
             shutil.rmtree(directory / "n1")
             (directory / "n1-snapshot").rename(directory / "n1")
+            delete_evidence(directory / "n1")  # Otherwise n1 detects the rollback itself.
         cluster.start_nodes(names)
         require_precondition(
             wait_until(lambda: get_oldest_watermark_ms(cluster) > write_time_ms, 90, 5), "the watermark stalls"

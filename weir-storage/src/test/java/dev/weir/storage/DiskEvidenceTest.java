@@ -105,11 +105,13 @@ class DiskEvidenceTest extends StoreTestBase {
 
   @Test
   void reportsNoLostPositionOfAnotherStore(@TempDir Path otherDirectory) throws Exception {
-    try (var other = new StoreFixture(otherDirectory);
-        var otherBlobs =
-            FileBlobStore.open(otherDirectory.resolve("blobs"), other.loop, other.faults)) {
-      assertThat(DiskEvidence.startRecording(file, other.store, otherBlobs).lostPosition())
-          .isNull();
+    try (var other = new StoreFixture(otherDirectory, 1)) {
+      other.restart();
+      try (var otherBlobs =
+          FileBlobStore.open(otherDirectory.resolve("blobs"), other.loop, other.faults)) {
+        assertThat(DiskEvidence.startRecording(file, other.store, otherBlobs).lostPosition())
+            .isNull();
+      }
     }
 
     assertThat(restartProcess().lostPosition()).isNull();

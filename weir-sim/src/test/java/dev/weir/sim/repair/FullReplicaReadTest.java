@@ -8,6 +8,7 @@ import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas have no space for the writes that they missed, and reboot. */
 class FullReplicaReadTest extends SingleKeyScenario {
@@ -61,6 +62,21 @@ class FullReplicaReadTest extends SingleKeyScenario {
     missWriteAndReboot();
 
     assertReadIsUnavailable();
+  }
+
+  @Test
+  @ExpectedToFail("ME-31: only reads of single keys merge all three replicas")
+  void backupReadsThePartition() {
+    missWriteAndReboot();
+
+    var page =
+        cluster.submitCall(
+            third,
+            node ->
+                node.getBackup().readPage(cluster.getView(), fixture.getPartitionIndex(KEY), null));
+    fixture.runSeconds(30);
+
+    assertThat(page).isCompleted();
   }
 
   private void missWriteAndReboot() {

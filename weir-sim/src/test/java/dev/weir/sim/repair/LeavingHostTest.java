@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two hosts have two nodes each, and the only node of the third has one partition left. */
 class LeavingHostTest {
@@ -28,17 +29,32 @@ class LeavingHostTest {
   private final SimulatedHost leaving = cluster.getHost(4);
 
   @BeforeEach
-  void startRemovalAndStopSecondHost() {
+  void startRemoval() {
     cluster.callNode(fixture.first, node -> node.getOperations().hangTransfers(leaving.getId(), 1));
     cluster.callNode(
         fixture.first, node -> node.getOperations().removeNode(leaving.getId(), false, false));
     fixture.runSeconds(30);
     assertThat(cluster.getView().getOwnedPartitions(leaving.getId())).hasSize(1);
-    cluster.getHosts().subList(2, 4).forEach(SimulatedHost::crash);
   }
 
   @Test
   void oneHostAcknowledgesNoWrite() {
+    assertOneHostAcknowledgesNoWrite();
+  }
+
+  @Test
+  @ExpectedToFail("ME-16: a leaving node without a partition is no third host")
+  void oneHostAcknowledgesNoWriteAfterTheLastTransfer() {
+    cluster.callNode(fixture.first, node -> node.getOperations().healTransfers());
+    fixture.waitUntil(
+        () -> fixture.first.getView().getOwnedPartitions(leaving.getId()).isEmpty(),
+        Duration.ofSeconds(60));
+
+    assertOneHostAcknowledgesNoWrite();
+  }
+
+  private void assertOneHostAcknowledgesNoWrite() {
+    stopSecondHost();
     leaving.crash();
 
     for (String key : KEYS) {
@@ -48,6 +64,7 @@ class LeavingHostTest {
 
   @Test
   void leavingNodeStoresTheSecondCopyAndStillDeparts() {
+    stopSecondHost();
     for (String key : KEYS) {
       writeKey(key).getResult();
       assertThat(cluster.getDurableValues(leaving, key)).containsExactly("value");
@@ -62,6 +79,10 @@ class LeavingHostTest {
         assertThat(cluster.getDurableValues(replica, key)).containsExactly("value");
       }
     }
+  }
+
+  private void stopSecondHost() {
+    cluster.getHosts().subList(2, 4).forEach(SimulatedHost::crash);
   }
 
   private Response<WriteOutcome> writeKey(String key) {
