@@ -121,7 +121,7 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
   private static boolean hasBlobs(ByteBuffer record, Map<String, byte[]> contents) {
     Set<Long> unmatchedDigests = new HashSet<>();
     contents.forEach((name, content) -> unmatchedDigests.add(computeDigest(name, content)));
-    for (int offset = FIRST_SLOT_OFFSET; offset < EvidenceFile.RECORD_BYTES; offset += SLOT_BYTES) {
+    for (int offset = FIRST_SLOT_OFFSET; offset < STORE_SALT_OFFSET; offset += SLOT_BYTES) {
       long durableDigest = record.getLong(offset);
       boolean isFound =
           unmatchedDigests.remove(durableDigest)

@@ -153,6 +153,7 @@ class RemountedVolumeTest extends SingleKeyScenario {
   private void unmountFirstVolumeAndRestore(DiskImage secondSnapshot) {
     volumes.put(first, first.getDisk().getImage().copy());
     first.replaceDisk(new DiskImage());
+    second.cutPower(); // Otherwise it detects the rollback itself.
     second.replaceDisk(secondSnapshot);
     cluster.getNetwork().heal();
     replicas.forEach(SimulatedHost::start);
