@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class BlobWriter<T> {
   private static final long RETRY_DELAY_MS = 1_000;
 
+  /**
+   * A blob with an entry for each partition changes once for each partition. Without a limit, its
+   * encoding would occupy the event loop throughout a catch-up.
+   */
+  private static final int MAX_BYTES_PER_MS = 1_024;
+
   private final NodeContext context;
   private final String name;
   private final Codec<T> codec;
@@ -56,15 +62,18 @@ public final class BlobWriter<T> {
     CompletableFuture<Void> write = nextWrite;
     lastWrite = write;
     nextWrite = new CompletableFuture<>();
+    byte[] bytes = codec.toBytes(content.get());
     context
         .blobs()
-        .put(name, codec.toBytes(content.get()))
+        .put(name, bytes)
         .whenComplete(
             (result, failure) -> {
               isDirty |= failure != null;
               context
                   .loop()
-                  .scheduleMillis(failure == null ? 0 : RETRY_DELAY_MS, this::writeIfDirty);
+                  .scheduleMillis(
+                      failure == null ? bytes.length / MAX_BYTES_PER_MS : RETRY_DELAY_MS,
+                      this::writeIfDirty);
               if (failure == null) {
                 write.complete(null);
               } else {
