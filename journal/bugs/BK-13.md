@@ -45,7 +45,7 @@ A floor with a lower limit was designed and not built: it changes every context,
 `ownBackupFromAfterTheLossSparesValueThatAStandbySupplied` and `lostRestartReturnsFromStandbyAfterItsEarlierBackup`, failed without their fixes. `RestoreModelTest` has two new properties with a loss.
 The one with a standby checks only that no value is dropped: about 4% of its histories revive one. The three that were traced all had a delete from before the loss that reached a cluster through a backup.
 The scripts are `restore_drops_value_under_generated_floor.py --data-loss --acknowledge`, `floor_after_loss_drops_restored_value.py` and `two_disk_loss_revives_replaced_values.py --delay`. That option is new, and leaves out the remaining window.
-The tester's own form still fails, and is a `fail` case. After the last repair `--delay` failed twice too: its partitions were empty until the first failure, and a partition's first write looks like a restart. It now writes earlier keys, and passed once.
+The tester's own form failed until the pins below. After the last repair `--delay` failed twice too: its partitions were empty until the first failure, and a partition's first write looks like a restart. It now writes earlier keys, and passed once.
 Two runs of `--stagger` were inconclusive, because the paused node shut down, probably on a hang-up signal of a background shell. Both passed in the foreground.
 
 **Cost.** A partition with `DATA_LOSS` collects no metadata until `acknowledge-loss`. After a loss, each of its keys takes up to six more markers in a backup, and an earlier backup leaves the same entries as another cluster's.
@@ -53,7 +53,7 @@ Two runs of `--stagger` were inconclusive, because the paused node shut down, pr
 | What remains | Expected failure |
 |---|---|
 | A loss without a period drops the value: an undetected one, one that 0.2.0 found, or a forced removal that raises no `DATA_LOSS`. | `floorOfItsOwnClusterSparesLostValue` |
-| A surviving value returns if it was written in the last seconds before the loss, or anywhere in the period if the replicas had restarted or the partition was empty just before the first failure, or since. This is new. | `floorCoversValueThatSurvivedWithinLossPeriod` |
+| In a key with over 16 ranges in the period, a surviving value returns if it was written in the last seconds before the loss, or anywhere in the period if the replicas had restarted or the partition was empty just before the first failure, or since. This is new. | `floorCoversValueThatSurvivedWithinLossPeriod` |
 | A delete from before the loss that a standby supplied is forgotten under a later floor. Joining the source's ids would fix it; that was not built. | `deleteThatAStandbySuppliesAfterTheLossOutlastsAFloor` |
 | A value that 0.2.0 restored returns if only a floor had replaced it. This is new. | `valueThatWasRestoredWithoutImportEntryStaysBelowFloor` |
 
@@ -61,7 +61,7 @@ Two runs of `--stagger` were inconclusive, because the paused node shut down, pr
 
 **An undetected loss.** In one history, a context replaces a value after its backup, and a floor drops its range. In the other, the key is rolled back to before that value, and the same writes follow.
 Both leave the same key and backup, but need different answers. Only a record of every actor, which is unbounded, tells them apart.
-Within a recorded period the two histories are the same again. There a scan that pins the surviving ranges before the acknowledgement would do; it was not built.
+Within a recorded period the two histories are the same again. There the pins of the last section tell them apart.
 
 **A restore by 0.2.0.** It left nothing in the key but the value and its range. In one history it restored the value, and a floor then replaced it. In the other it restored nothing of that key, and the same writes followed.
 The keys are equal, but the value must stay replaced in the first, and be restored in the second. 0.2.0 loses it in the second. This release shows a sibling in the first.
@@ -70,4 +70,21 @@ The keys are equal, but the value must stay replaced in the first, and be restor
 
 The independent tester of the last fixes (a model) split four nodes in half, and later destroyed three disks. After `acknowledge-loss` and contexts through three nodes, a restore dropped 193 of 193 lost values that had got `HINTED`, in 2 of 2 runs and on 0.2.0.
 By reading, the synced time follows either peer, which covers only `OK` writes. The lesser time of both would widen the revival after two successive disk failures, and was not built.
-`restore_drops_lost_hinted_values.py` is the expected failure.
+
+**Fix.** Invariant: no floor drops a range that survived a loss period, so a restore needs no estimate of what survived.
+After the acknowledgement, a replica raises its complete time only beyond the whole period. Before that, it scans the partition, and stores `RangePins` on all three replicas for each range since the period's start.
+The period is then `pinned`, and a restore ignores its synced time. That also ends the revival of a value from the last seconds before the loss.
+
+**Tried.** These were rejected by reasoning.
+
+- No single time works, not even the lesser of both peers. In the new test, a lost and a surviving value of one key are written within milliseconds, on the two sides of the split.
+- Trusting the synced time only if no third disk was lost would trade the drop for a revival after three failures.
+- A summary of the surviving actors is unbounded, because each key has its own.
+- Unlimited pins would stay in every context. A key can get a new actor with each write, so a day's outage could leave thousands.
+
+**Tests.** Twelve cases of `RestoreAfterLossTest` failed before. Its seeded test adds restarts, lost offers, a rolled-back or empty disk and writes after the acknowledgement, and passed 300 seeds.
+`restore_drops_lost_hinted_values.py` and `two_disk_loss_revives_replaced_values.py` now pass.
+
+**Cost.** Up to three scans of the partition's metadata, at the rate of an operator repair, during which its watermark waits. Each pinned actor keeps at least two entries in its key and contexts.
+
+**What remains.** A key with over 16 such ranges, including those of earlier losses, gets one overflow entry instead, and the synced time decides as before. `lostHintedValueReturnsToKeyWithTooManyRanges` is the expected failure.

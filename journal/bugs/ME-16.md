@@ -8,12 +8,13 @@ Status: partly fixed
 
 **Cause.** Copies had to be on distinct hosts, but a leaving node takes no hints.
 
-**Fix.** Only active members count towards three hosts.
+**Fix.** Invariant: each host that counts towards three has a node that takes hints. If the cluster spans three hosts only with its leaving replicas, those count and take hints.
 
-**Tests.** `MemberListTest` fails without the fix. `leaving_node_refuses_writes_with_two_hosts_up.py` passes.
+**Tried.** The first fix counted only active members. An independent review of the promises (a model) found that one host then acknowledged 600 of 600 writes from the start of the removal, and none on 0.2.0.
 
-**Cost.** Both copies of a write can be on one host from the start of that removal, instead of from its end.
+**Tests.** Two tests of `LeavingHostTest` failed on the first fix. `leaving_node_refuses_writes_with_two_hosts_up.py` passes, also with `--one-host`.
 
-**What remains.** That cost breaks the promise of distinct hosts, as an independent review of the promises (a model) found. The script's `--one-host` is the expected failure: one host acknowledged 600 of 600 writes, and none on 0.2.0.
-The fix stays, because the finished removal allows the same copies, and undoing it would stop writes when one host fails.
-Keeping both promises needs a leaving node that takes hints, but it may be banned once it has reported itself empty. Taking hints while it still owns a partition would shorten the gap. That was not built.
+**Cost.** Such a node departs only after it has delivered those hints, so its removal waits for the failed host.
+
+**What remains.** A node stops counting with its last partition, at least 3 s before its ban, and longer while it cannot hand off its data. It may be banned once it has reported itself empty, so it cannot take hints then.
+Counting it without hints would bring back the refused writes. `LeavingHostTest.oneHostAcknowledgesNoWriteAfterTheLastTransfer` is the expected failure.

@@ -20,4 +20,15 @@ On real processes, a loss that 0.2.0 had found stayed reported through a rolling
 
 **Cost.** One more round trip for each sync of a catch-up or transfer, in a new message of protocol version 5. A new blob keeps about 200 bytes for each partition that lost two copies.
 A node of 0.2.0 neither sends nor takes records, so one that leaves before its upgrade still takes its own along. Its records have no period.
-Two erased nodes of three, with 4,096 partitions on a busy host, recovered in 51 to 56 s, against 24 to 27 s on 0.2.0. The share of this change was not isolated; 30 stack samples showed mostly other work.
+Two erased nodes of three, with 4,096 partitions on a busy host, recovered in 51 to 56 s, against 24 to 27 s on 0.2.0. 30 stack samples showed mostly other work, which was misleading.
+
+The simulator isolated two causes. The counts of sync messages are equal in all three builds.
+
+| Build | Simulated time | CPU time, 2 runs |
+|---|---|---|
+| 0.2.0 | 3.2 s | 5.6 and 5.6 s |
+| With loss records | 6.2 s | 19.2 s, and 23.3 s under the profiler |
+| With a rate limit for each blob | 6.2 s | 8.1 and 8.7 s |
+
+The 3 s are the wait of [ME-13](ME-13.md). Half of the profile was the encoding of blobs, which were rewritten without a pause while any partition changed.
+`BlobWriter` now waits 1 ms for each KiB of its last write. `BlobWriterTest` counted 955 writes before, and allows 11. A change of a large blob becomes durable up to that much later.

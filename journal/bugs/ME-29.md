@@ -19,11 +19,20 @@ Status: partly fixed
 
 ## Why no fix is possible
 
-This concerns rollbacks that no directory has recorded. While the third replica is down, two acknowledge a write, and are restored to snapshots from just before it. All disks then equal those of two nodes that rebooted at that moment and lost nothing.
+This concerns rollbacks that no directory has recorded. While the third replica is down, two acknowledge a write, and reboot on snapshots from just before it. All disks then equal those of two nodes that rebooted at that moment and lost nothing.
 `DataLossReportTest.lossIsReportedAfterTwoUnobservedRollbacks` is the expected failure.
 
 ## A rollback that the node itself notices
 
 The independent tester of the last fixes (a model) rolled one replica back without a reboot and erased another, while the third was stopped. 400 of 400 `OK` writes were lost without `DATA_LOSS`, in 2 of 2 runs and on 0.2.0.
-The proof above does not cover this: `DiskEvidence` logs the rollback, but only the positions that peers remember count as one. A fix would report that evidence to the peers durably. It was not tried.
-`rollback_and_empty_disk_report_no_loss.py` is the expected failure.
+The proof above does not cover this: `DiskEvidence` logs the rollback, but only the positions that peers remember counted as one.
+
+**Fix.** Invariant: a position that the node's own evidence proves lost counts like one that a peer remembers. The evidence keeps that position until the next reboot, since a start can fail before the directory has recorded it.
+It also has the store's salt. Otherwise a new cluster or another volume at the same path would look like a rollback.
+
+**Tried.** The first version read its new fields as a blob's digests, so no restart continued its lineage. `DiskEvidenceTest.continuesLineageAcrossRestarts` showed that.
+
+**Tests.** Four new cases of `DataLossReportTest` failed before, and `rollback_and_empty_disk_report_no_loss.py` now passes. 3,000 general seeds had no false `DATA_LOSS`.
+The tests of unobserved and late rollbacks now reboot the host, which keeps their rollbacks unobserved.
+
+**Cost.** A deliberate return of two replicas to snapshots, without a reboot, now needs `acknowledge-loss`. The evidence of a process of 0.2.0 has no salt, and reveals nothing.

@@ -1,6 +1,6 @@
 # ME-31: Two full replicas that missed many writes serve no quorum read after a reboot
 
-Status: open (not reached)
+Status: partly fixed
 
 **Found by.** The membership fixer (a model), from a lead: after all nodes of a full cluster rebooted during a transfer, most quorum reads failed for 25 s.
 
@@ -9,6 +9,13 @@ In `full_replicas_unreadable_after_reboot.py`, 156 of 300 reads got `UNAVAILABLE
 
 **Cause.** This is the remainder of [ST-12](ST-12.md). A rebooted copy counts only after a complete sync. A full node misses the writes that other nodes still accept, and may have no room for them.
 
-**A possible fix.** A read could count the replies of all three replicas, caught up or not, if their epochs and complete times are equal. That was not built. It changes the quorum rule of reads, range reads and backups, and adds load to every catch-up after a power loss.
+**Fix.** Invariant: the merge of all three replicas is the state that a catch-up would produce. A copy on a nearly full disk answers `NEEDS_ALL_REPLICAS` if it meets the other conditions of catch-up: leases from both replicas, and the wait for writes in flight.
+It must also be complete to their watermarks, so that it holds no value whose replacement they have collected. A fenced transfer, a copy that is known to be lost and a coordinator of 0.2.0 get no such read.
 
-**Tests.** The script is the expected failure.
+**Tried.** Requiring equal complete times was rejected by reasoning, because the replica with space can be ahead for as long as the others are full. Applying the rule to every copy that is catching up would add load after each power loss.
+
+**Tests.** `FullReplicaReadTest.readMergesAllThreeReplicas` failed before, and the script now passes. A build that applied the rule to all copies, also lost ones and those with free space, passed 3,000 seeds, of which 1,800 were of the rollback and last-copy profiles.
+
+**Cost.** Those reads wait for the slowest replica. Protocol version 5 has one more read status.
+
+**What remains.** Range reads, backups and the sequence check of a write with a writer and a context have their own quorum rules, which were not changed. `FullReplicaReadTest.backupReadsThePartition` is the expected failure.
