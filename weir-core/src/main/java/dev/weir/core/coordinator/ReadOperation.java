@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Reads one key from a quorum of caught-up replicas, hedged to the others. A round that meets a
  * ring change or a replica that is catching up is repeated with the latest view.
  *
- * <p>Invariant: a {@code QUORUM} result merges only counted replies, and those with {@link ReadStatus#NEEDS_ALL_REPLICAS}. Any other replica may hold a
- * value whose tombstone has been collected. No result merges a reply whose values were omitted: the
- * round is repeated once {@link ReadBudget} has room for them. Values that exceed one reply follow
- * in a {@link ValueFetch}.
+ * <p>Invariant: a {@code QUORUM} result merges only counted replies, and those with {@link
+ * ReadStatus#NEEDS_ALL_REPLICAS}. Any other replica may hold a value whose tombstone has been
+ * collected. No result merges a reply whose values were omitted: the round is repeated once {@link
+ * ReadBudget} has room for them. Values that exceed one reply follow in a {@link ValueFetch}.
  *
  * <p>Invariant: a stalled read, which waits for unresponsive replicas, holds nothing that another
  * request needs.
