@@ -45,7 +45,7 @@ def add_replaced_value(record):
     histories = build_histories(record.writes[:2000], record.conditions)
     for read in record.final.reads:
         for later, replaced in histories[read.key].replaced_writes.items() if read.key in histories else ():
-            if later.outcome == "OK" and replaced and replaced[0].value:
+            if later.outcome == "OK" and replaced and replaced[0].value and replaced[0].outcome == "OK":
                 read.siblings.append((replaced[0].value, replaced[0].writer, replaced[0].sequence))
                 return
 
@@ -72,7 +72,7 @@ def revive_deleted_value(record):
 
 
 def forget_delete(record):
-    """Shows a low sequence that was sent 2 grace periods after a delete of HIGH_SEQUENCE."""
+    """Acknowledges and shows a low sequence that was sent 2 grace periods after a delete of HIGH_SEQUENCE."""
     deletes = (write for write in record.writes if write.value is None and write.sequence == HIGH_SEQUENCE)
     restarted_keys = {write.key for write in record.writes if write.epoch}
     end_times = {write.key: write.end + 2 * record.conditions.grace_seconds for write in deletes}
@@ -80,6 +80,8 @@ def forget_delete(record):
     def is_after_grace_period(write):
         return write.key not in restarted_keys and write.start > end_times.get(write.key, math.inf)
 
+    for write in filter(is_after_grace_period, record.writes):
+        write.outcome = "OK"
     edit_final_reads(record, is_after_grace_period, True)
 
 

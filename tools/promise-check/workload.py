@@ -341,8 +341,9 @@ class RestartingClient(Client):
             self.send_read(key)
 
     def restart_after_delete(self, key):
-        """The key has no value of this writer, so only the delete's marker can refuse a low sequence."""
-        return (yield from self.raise_epoch_after_retries(key, *self.write_sequence(key, HIGH_SEQUENCE, True)))
+        """Only the delete's marker refuses the low sequences. A retry would renew it, and hide that it can end."""
+        delete, _ = self.write_sequence(key, HIGH_SEQUENCE, True)
+        return (yield from self.raise_epoch_after_low_sequences(key, delete))
 
     def restart_with_epoch(self, key):
         """Deletes a value without a TTL, whose marker must refuse its retries and low sequences."""
@@ -351,15 +352,15 @@ class RestartingClient(Client):
             self.record_write(key, True, context)
         else:
             self.write_sequence(key, HIGH_SEQUENCE + 1, True)
-        return (yield from self.raise_epoch_after_retries(key, original, command))
+        return (yield from self.raise_epoch_after_low_sequences(key, original, command))
 
-    def raise_epoch_after_retries(self, key, original, command):
-        """Retries `command` and sends low sequences for up to 5 grace periods, and then raises the epoch."""
+    def raise_epoch_after_low_sequences(self, key, original, retry_command=None):
+        """Sends `retry_command` and low sequences for up to 5 grace periods, and then raises the epoch."""
         end, sequences = time.monotonic() + self.random.uniform(0, 5) * self.workload.grace_seconds, itertools.count(2)
         while original.outcome in ACKNOWLEDGED and time.monotonic() < end:
             yield from [True] * self.random.randrange(1, 12)
-            if self.random.random() < 0.5:
-                self.send_command(*command)
+            if retry_command and self.random.random() < 0.5:
+                self.send_command(*retry_command)
             else:
                 self.write_sequence(key, next(sequences))
             self.send_read(key)
