@@ -127,9 +127,10 @@ class BackupIT {
         runWeir("backup --password-file " + wrongPassword, backup), "refused the password");
 
     String lowerHalf = "backup --slots 0-8191 --parallel 1";
+    // --timeout also bounds each page before the kills, which can take 3 s on a busy host.
     CompletableFuture<Result> running =
-        CompletableFuture.supplyAsync(() -> runWeir(lowerHalf + " --timeout 3", backup));
-    waitUntil(() -> Files.exists(backup.resolve("slots-00000-08191/partition-00000.weir")));
+        CompletableFuture.supplyAsync(() -> runWeir(lowerHalf + " --timeout 15", backup));
+    waitForFirstPartition(backup.resolve("slots-00000-08191"), running);
     killNode("n1");
     killNode("n2");
     assertFailure(running.join(), "the backup is incomplete");
@@ -146,7 +147,7 @@ class BackupIT {
     running =
         CompletableFuture.supplyAsync(
             () -> runWeir("backup --slots 8192-16383 --parallel 1", backup));
-    waitUntil(() -> Files.exists(backup.resolve("slots-08192-16383/partition-00004.weir")));
+    waitForFirstPartition(backup.resolve("slots-08192-16383"), running);
     killNode("n1");
     assertThat(running).isNotDone();
     requireSuccess(running.join());
@@ -255,6 +256,16 @@ class BackupIT {
   private static void assertFailure(Result result, String expectedMessage) {
     assertThat(result.exitStatus()).as("%s", result).isEqualTo(1);
     assertThat(result.stderr()).contains(expectedMessage);
+  }
+
+  private static void waitForFirstPartition(Path shard, CompletableFuture<Result> backup) {
+    waitUntil(() -> hasPartitionFile(shard) || backup.isDone());
+    assertThat(backup).isNotDone();
+  }
+
+  private static boolean hasPartitionFile(Path shard) {
+    String[] names = shard.toFile().list((parent, name) -> name.matches("partition-\\d+\\.weir"));
+    return names != null && names.length > 0;
   }
 
   private static void waitUntil(BooleanSupplier condition) {

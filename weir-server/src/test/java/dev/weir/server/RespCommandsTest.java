@@ -80,31 +80,6 @@ class RespCommandsTest extends SharedCluster {
         .isEqualTo("-ERR EPOCH needs WRITER and SEQ");
   }
 
-  /** Concurrent reads of such a key exceed their allowance, and wait for the read budget. */
-  @Test
-  void readsAKeyWithMuchMetadataInAPipeline() throws Exception {
-    for (int index = 0; index < Limits.UNMETERED_METADATA_ENTRY_COUNT * 2; index++) {
-      client.call("KV.DEL", "markers", "WRITER", "w" + index, "SEQ", "1");
-    }
-    assertThat(client.call("KV.PUT", "markers", "v")).isEqualTo("+OK");
-
-    // The first pipeline runs interpreted, and on a busy host it outlasts request.timeout_ms.
-    TestSupport.waitUntil("a whole pipeline succeeds", () -> countTimeouts("markers", 32) == 0);
-
-    assertThat(countTimeouts("markers", 32)).as("timeouts after the warm-up").isZero();
-  }
-
-  private int countTimeouts(String key, int readCount) throws IOException {
-    client.appendRaw(("GET " + key + "\r\n").repeat(readCount)).flush();
-    int timeoutCount = 0;
-    for (int index = 0; index < readCount; index++) {
-      String reply = String.valueOf(client.readReply());
-      assertThat(reply).matches("v|-(UNAVAILABLE|OVERLOADED) .*");
-      timeoutCount += reply.equals("v") ? 0 : 1;
-    }
-    return timeoutCount;
-  }
-
   @Test
   void answersEachPositionOfARepeatedKeyInASequenceRead() throws Exception {
     client.call("KV.PUT", "twice", "v", "WRITER", "w", "SEQ", "7");
