@@ -58,3 +58,14 @@ the undeclared node, and excused the 61 of the other. The old rule excused every
 | The simulated network resets a half-open connection. | Looser, and the old rule was wrong. |
 | `CommandFuzzTest` allows more entries. | Looser, and the old bound needed the bug [VE-10](VE-10.md). |
 | A script waits 300 s instead of 120 s for a healthy status after an upgrade. | Looser, and the old wait was wrong: one step of the watermark takes 150 s. A plain upgrade took up to 169 s. |
+
+**A reading of the simulator's `Workload`, `KeyStateCodecTest` and `StalledPipelineTest`** (the developer of the checks, a model that had written none of those changes).
+
+| Change since 0.2.0 | Verdict |
+|---|---|
+| `SUPERSEDED` no longer covered the direct attempt before it. | Too loose: the Java client still extends a quorum's refusal to that attempt. Restored under the client's present rule. It applied 884 times in 1,500 seeds of `RESTARTED_WRITERS`, and failed none. A coordinator that called every refusal permanent and a quorum's also passed 1,000 such seeds, so no planted bug has shown its worth. |
+| A restarted writer begins with a delete only in the seeds with the deletes of 0.2.0, and its low sequences start 1 s later. | Correct. Other deletes are permanent, and the value has a TTL of 1 s. |
+| The sequence check needs no read quorum to be judged, the final read is sent once, and writer floors excuse nothing. | Stricter |
+| `KeyStateCodecTest` | It only gained tests and helper methods. |
+| `StalledPipelineTest` stopped reading at the expected reply. | Too loose. It passed with a planted extra reply, and with a connection that never closed. It reads to the end of the stream again, and fails with each. |
+| That test lost `peer.timeout_ms=60000`. | The simulated network has no such setting. The test now asserts its purpose: no peer connection closes. |

@@ -35,5 +35,13 @@ Choosing those bugs showed another gap: the check trusted a reply's source, so a
 
 The first run is not in the table. It started while the tool's files were being replaced, recorded no outage or failed read, and so reported 355 late answers.
 
+**Restarts after deletes.** When a writer's delete became permanent, the check lost its keys with only a delete's marker. They are back: low sequences follow for up to 5 grace periods, and no read may show one.
+Other keys delete a value with a TTL by its context, and then restart without an epoch. Release 0.2.0, which forgets deletes, served as the planted bug, in 80 s without faults.
+The first attempt also retried the delete, and found only 2 stale reads, probably because each retry renewed the marker. Without the retries it found 722.
+With each version, 12269974 passed every check in a run with 10 faults and a backup, at load averages of about 90 to 110.
+
+**Final range reads.** A new self-test interrupts one after its first page. It showed that `UNSUPPORTED`, which stands for a `LinkageError` in the Java client, excused the current client too. That now needs `--client-jars`.
+`--doctor` also reported one edit as undetected, because it chose a `SUPERSEDED` value, which the check reports under another name. It now chooses an `OK` one.
+
 **Lead.** In the first triple fault run, also in its baseline, 322 Java writes of a lower sequence got `UNAVAILABLE` and then `SUPERSEDED` on their retry, shortly before the key forgot the higher one.
 No RESP write did. That answer is safe, but a healthy cluster promises `SUPERSEDED`. It was not traced.

@@ -11,8 +11,8 @@ Status: partly fixed
 | The long fault tests | **Open.** 32 of 36 passed their first run, and 4 missed only the p99 limit. See below. |
 | jqwik properties without a seed | Fixed: every property has one. They now try the same inputs in each run. |
 | `DiskSpaceTest` | Two causes of its failures were bugs, and are fixed ([ST-15](ST-15.md)). It and `FullDiskModelTest` still use real threads. |
-| Fixed ports in `FormatCompatibilityTest`, `TestSupport` and the fault tests | Not reached |
-| Real timers or deadlines in `PipelineTest`, `BackpressureTest`, `RespCommandsTest`, `WritePathTest`, `BenchRunTest`, the client's tests, `RotationIT`, `BackupIT`, `TrainIT` and the default fault tests | Not reached as a group |
+| Fixed ports in `FormatCompatibilityTest`, `TestSupport` and the fault tests | No change needed. Each reserves its ports with a bound socket, below the default ephemeral range. No run below failed on a port. |
+| Real timers or deadlines in `PipelineTest`, `BackpressureTest`, `RespCommandsTest`, `WritePathTest`, `BenchRunTest`, the client's tests, `RotationIT`, `BackupIT`, `TrainIT` and the default fault tests | **Partly fixed.** See [the runs on two cores](#default-tests-on-two-cores). |
 | About 1 seed in 100,000 takes minutes in the oracle's search | Not reached |
 
 **Tests.** There is no expected failure for the suite itself. Its known misses have theirs under [TI-5](TI-5.md) and [TI-7](TI-7.md).
@@ -39,3 +39,15 @@ All 36 ran unchanged, one per Maven run; the soak did not. **None lost a write, 
 The random scenario is not marked as an expected failure, because that would also hide its safety checks.
 
 At a load average of over 100 on 32 cores, `UnavailableKeyTest` failed twice and `RangeCommandTest.seesTheEarlierWritesOfItsPipeline` once. The node answered `OVERLOADED`, because it was short of CPU time. Both now run their RESP connections on a simulated cluster, with the same requests and assertions, and each still fails when the mechanism that it guards is removed. `StalledPipelineTest` failed at a load average of 107, and now runs that way too.
+
+## Default tests on two cores
+
+The default tests of storage, the server, the client, the benchmark and the CLI ran once on 12269974, with two test JVMs and four busy loops on two cores that other work also used.
+`TrainIT`, `ExamplesIT` and `ReleaseIT` were skipped. Four tests failed.
+
+| Test | Cause | State |
+|---|---|---|
+| `readsAKeyWithMuchMetadataInAPipeline` | Its reads outlasted their real deadline. | Fixed. It is now `LargeMetadataPipelineTest`, in simulated time and without the retries of its warm-up. Both versions fail when the read budget grants nothing. |
+| `BackupIT.restoreIntoAnotherShapeKeepsEveryVersion`, in 2 of 4 runs | `--timeout 3` was meant to end the backup after two kills, and expired before them. Only the second failure shows that, since the test did not print the command's output. It also killed after partitions 0 and 4, each of which is the third of four. | It uses `--timeout 15`, and kills after the first file. No assertion is removed. |
+| `CausalityIT.writeThroughRolledBackOrEmptyNodeIsKeptAsSibling`, in 1 of 3 runs | Its write got `UNAVAILABLE` from a node that had just started, and whose peer handshake had exceeded 3 s. | **Open.** A wait or a retry would let the node catch up first, and the test is about a write before that. |
+| `NetworkPartitionIT.bothSidesOfPartitionAcceptWritesAndKeepThemAsSiblings` | 23 of the required 1,003 writes were accepted, and the client reported that it was short of CPU. Its checks of the load's history and of convergence passed. | **Open.** A throughput limit needs CPU time, and a lower one would be looser. |
