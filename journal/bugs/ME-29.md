@@ -36,3 +36,6 @@ It also has the store's salt. Otherwise a new cluster or another volume at the s
 The tests of unobserved and late rollbacks now reboot the host, which keeps their rollbacks unobserved.
 
 **Cost.** A deliberate return of two replicas to snapshots, without a reboot, now needs `acknowledge-loss`. The evidence of a process of 0.2.0 has no salt, and reveals nothing.
+
+**A gap in that fix.** Its script failed once, because another node started on the host while the directory was being replaced, and deleted the evidence of that absent directory.
+Evidence now stays until the parent directory is gone too, at 8 KiB of memory each. `DiskEvidenceTest.deletesTheRecordsOfDeletedDirectories` requires both, and failed before.

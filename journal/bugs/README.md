@@ -33,6 +33,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-26](ST-26.md) | One read of a key over 32 MiB fails other clients' reads | fixed |
 | [ST-27](ST-27.md) | States over 256 KiB can exceed the state cache | fixed |
 | [ST-28](ST-28.md) | A restart after a repaired corruption counts as a lost disk | fixed |
+| [ST-29](ST-29.md) | A signal during a start destroys the evidence of an intact directory | fixed |
 | [ST-30](ST-30.md) | Intermittent read errors destroy intact values | partly fixed |
 | [ST-31](ST-31.md) | A node whose disk reads block is `HEALTHY` | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |

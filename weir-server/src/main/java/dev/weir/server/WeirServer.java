@@ -95,12 +95,18 @@ public final class WeirServer implements AutoCloseable {
     var diskFaults = new DiskFaults();
     FileBlobStore blobs =
         addResource(FileBlobStore.open(directory.getBlobDirectory(), loop, diskFaults));
+    var evidenceFile = new EvidenceFile(options.dataDirectory, self);
     LogStore store =
-        addResource(LogStore.open(directory.getStoreDirectory(), settings, loop, diskFaults));
+        addResource(
+            LogStore.open(
+                directory.getStoreDirectory(),
+                settings,
+                loop,
+                diskFaults,
+                start -> DiskEvidence.announceStart(evidenceFile, start)));
     resources.push(loop); // Again, because the loop must stop before the stores close.
     resources.push(new DirectoryMonitor(options.dataDirectory, loop::fail));
-    DiskLineage lineage =
-        DiskEvidence.startRecording(new EvidenceFile(options.dataDirectory, self), store, blobs);
+    DiskLineage lineage = DiskEvidence.startRecording(evidenceFile, store, blobs);
     var archive =
         new FileOrphanArchive(
             directory.getDiscardedDirectory(),

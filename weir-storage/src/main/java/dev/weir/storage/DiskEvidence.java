@@ -40,11 +40,35 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
 
   private static final int LOST_POSITION_OFFSET = STORE_SALT_OFFSET + Long.BYTES;
 
+  /** The incarnation of a process that has not started its own record, and has written nothing. */
+  private static final int NEXT_INCARNATION_OFFSET = LOST_POSITION_OFFSET + 2 * Long.BYTES;
+
   private final Map<String, Integer> slotOffsets = new HashMap<>();
   private final ByteBuffer record;
 
   private DiskEvidence(ByteBuffer record) {
     this.record = record;
+  }
+
+  /** Keeps the record true if this process exits before {@link #startRecording} ends. */
+  public static void announceStart(EvidenceFile file, LogStore.Start start) {
+    try {
+      if (file.readRecord() == null) {
+        return;
+      }
+      ByteBuffer record = file.mapRecord();
+      LogPosition lostPosition = findLostPosition(record, start.salt(), start.recovered());
+      if (lostPosition != null) {
+        writeLostPosition(record, lostPosition);
+      }
+      if (hasCommits(record, start.recovered())) {
+        record
+            .putLong(INCARNATION_OFFSET, start.recovered().incarnation())
+            .putLong(NEXT_INCARNATION_OFFSET, start.incarnation());
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot update the evidence", e); // startRecording warns about an unusable file.
+    }
   }
 
   /**
@@ -63,28 +87,30 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
       } else {
         LOG.warn("the data directory lacks what the previous process wrote to it; catching up");
       }
-      LogPosition lostPosition = previous == null ? null : findLostPosition(previous, store);
+      LogPosition lostPosition =
+          previous == null
+              ? null
+              : findLostPosition(
+                  previous, store.resources.identity.salt(), store.getRecoveredPosition());
       ByteBuffer record = file.createRecord();
       record.putLong(STORE_SALT_OFFSET, store.resources.identity.salt());
       if (lostPosition != null) {
         lineage = new DiskLineage(lineage.id(), lineage.isContinued(), lostPosition);
         // This process may exit before the directory has recorded the loss.
-        record
-            .putLong(LOST_POSITION_OFFSET + Long.BYTES, lostPosition.offset())
-            .putLong(LOST_POSITION_OFFSET, lostPosition.incarnation());
+        writeLostPosition(record, lostPosition);
       }
       var evidence = new DiskEvidence(record);
       blobs.getContents().forEach(evidence::beforeWrite);
       blobs.getContents().keySet().forEach(evidence::afterWrite);
       LogPosition position = store.getDurablePosition();
       record.putLong(LINEAGE_OFFSET, lineage.id()).putLong(SEQUENCE_OFFSET, position.offset());
-      // Last, because it makes the record valid.
       record.putLong(INCARNATION_OFFSET, position.incarnation());
+      file.publishRecord();
       blobs.setWriteListener(evidence);
       store.resources.logWriter.setSyncListener(
           sequence -> record.putLong(SEQUENCE_OFFSET, sequence));
     } catch (IOException e) {
-      // A remaining record names an earlier incarnation. It would match a restored copy, which the
+      // A remaining record lacks this process's commits. It would match a restored copy, which the
       // peers then rule out, because this process claims the name with another lineage.
       lineage = new DiskLineage(new SecureRandom().nextLong(), false);
       LOG.warn(
@@ -96,10 +122,9 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
   }
 
   /** Another store at the same path may belong to a new member or another cluster. */
-  private static @Nullable LogPosition findLostPosition(ByteBuffer record, LogStore store) {
-    LogPosition recovered = store.getRecoveredPosition();
-    if (recovered.equals(LogPosition.EMPTY)
-        || record.getLong(STORE_SALT_OFFSET) != store.resources.identity.salt()) {
+  private static @Nullable LogPosition findLostPosition(
+      ByteBuffer record, long salt, LogPosition recovered) {
+    if (recovered.equals(LogPosition.EMPTY) || record.getLong(STORE_SALT_OFFSET) != salt) {
       return null;
     }
     LogPosition durable = readPosition(record, INCARNATION_OFFSET);
@@ -108,13 +133,20 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
     return lost.incarnation() == 0 ? null : lost;
   }
 
+  private static void writeLostPosition(ByteBuffer record, LogPosition position) {
+    record
+        .putLong(LOST_POSITION_OFFSET + Long.BYTES, position.offset())
+        .putLong(LOST_POSITION_OFFSET, position.incarnation());
+  }
+
   private static LogPosition readPosition(ByteBuffer record, int offset) {
     return new LogPosition(record.getLong(offset), record.getLong(offset + Long.BYTES));
   }
 
   private static boolean hasCommits(ByteBuffer record, LogPosition recovered) {
     return !recovered.equals(LogPosition.EMPTY)
-        && recovered.incarnation() == record.getLong(INCARNATION_OFFSET)
+        && (recovered.incarnation() == record.getLong(INCARNATION_OFFSET)
+            || recovered.incarnation() == record.getLong(NEXT_INCARNATION_OFFSET))
         && recovered.offset() >= record.getLong(SEQUENCE_OFFSET);
   }
 

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,8 @@ public final class EvidenceFile {
   }
 
   /**
-   * Replaces the record by a mapped, invalid one. Deletes the records of deleted directories, and
-   * of other directories of this node, which will lack what this one acknowledges.
+   * Returns a new mapped record for {@link #publishRecord}. Deletes the records of deleted
+   * directories, and of other directories of this node, which will lack what this one acknowledges.
    */
   ByteBuffer createRecord() throws IOException {
     Path networkNamespace = Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
@@ -61,12 +62,13 @@ public final class EvidenceFile {
       byte[] content = readContent(other);
       int pathBytes = content.length - RECORD_BYTES;
       if (pathBytes > 0
+          && !other.endsWith(fileName)
           && (ByteBuffer.wrap(content).getLong(ENDPOINT_HASH_OFFSET) == endpointHash
-              || !new File(new String(content, RECORD_BYTES, pathBytes, UTF_8)).exists())) {
+              || !hasParentDirectory(new String(content, RECORD_BYTES, pathBytes, UTF_8)))) {
         Files.deleteIfExists(other);
       }
     }
-    Path file = resolvePath();
+    Path file = resolveTemporaryPath();
     byte[] path = dataDirectory.toString().getBytes(UTF_8);
     // A new inode, which no other process has mapped. Writing allocates its pages, so a store to
     // the mapping cannot fail on a full file system.
@@ -77,6 +79,29 @@ public final class EvidenceFile {
             .putLong(ENDPOINT_HASH_OFFSET, endpointHash)
             .put(RECORD_BYTES, path)
             .array());
+    return mapFile(file);
+  }
+
+  /** A data directory itself is absent while it is rolled back, which its record must outlast. */
+  private static boolean hasParentDirectory(String path) {
+    File parent = new File(path).getParentFile();
+    return parent == null || parent.exists();
+  }
+
+  /** Atomically replaces the previous process's record by the one from {@link #createRecord}. */
+  void publishRecord() throws IOException {
+    Files.move(resolveTemporaryPath(), resolvePath(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  ByteBuffer mapRecord() throws IOException {
+    return mapFile(resolvePath());
+  }
+
+  private Path resolveTemporaryPath() throws IOException {
+    return openDirectory().resolve(fileName + ".tmp");
+  }
+
+  private static ByteBuffer mapFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, RECORD_BYTES);
     }

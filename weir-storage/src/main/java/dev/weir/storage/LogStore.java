@@ -57,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * behind a write-back cache. weir-storage/README.md describes the design and the file formats.
  */
 public final class LogStore implements Store, AutoCloseable {
+  /** What the store with {@code salt} has recovered, and the incarnation that follows. */
+  public record Start(long salt, LogPosition recovered, long incarnation) {}
+
   private static final int READ_STALL_SECONDS = 20;
   private static final long TICK_INTERVAL_MS = 1_000;
   private static final int MAX_PENDING_READ_COUNT = 32_768;
@@ -87,7 +90,7 @@ public final class LogStore implements Store, AutoCloseable {
   private int pendingReadCount;
   private volatile boolean isClosed;
 
-  private LogStore(StoreResources resources) throws IOException {
+  private LogStore(StoreResources resources, Consumer<Start> startListener) throws IOException {
     this.resources = resources;
     IndexMigration.migrateIndex(resources.database, resources.settings.get(StampClock.GRACE));
     var recovery = new Recovery(resources);
@@ -95,7 +98,15 @@ public final class LogStore implements Store, AutoCloseable {
     recoveredPosition = recovery.getRecoveredPosition();
     incarnation =
         resources.reserve.callWithSpace(
-            () -> resources.identity.startIncarnation(resources.directory));
+            () ->
+                resources.identity.startIncarnation(
+                    resources.directory,
+                    next ->
+                        startListener.accept(
+                            new Start(
+                                resources.identity.salt(),
+                                recovery.getRecoveredPosition(),
+                                next))));
     index = recovery.index;
     dataLoss = recovery.dataLoss;
     log =
@@ -143,16 +154,32 @@ public final class LogStore implements Store, AutoCloseable {
    */
   public static LogStore open(Path directory, Settings settings, EventLoop loop, DiskFaults faults)
       throws IOException {
+    return open(directory, settings, loop, faults, start -> {});
+  }
+
+  /** {@code startListener} runs before the new incarnation is saved. */
+  public static LogStore open(
+      Path directory,
+      Settings settings,
+      EventLoop loop,
+      DiskFaults faults,
+      Consumer<Start> startListener)
+      throws IOException {
     DurableFiles.createDirectories(directory);
-    return open(directory, settings, loop, faults, DirectIo.createOpener(directory));
+    return open(directory, settings, loop, faults, startListener, DirectIo.createOpener(directory));
   }
 
   static LogStore open(
-      Path directory, Settings settings, EventLoop loop, DiskFaults faults, ChannelOpener opener)
+      Path directory,
+      Settings settings,
+      EventLoop loop,
+      DiskFaults faults,
+      Consumer<Start> startListener,
+      ChannelOpener opener)
       throws IOException {
     var resources = new StoreResources(directory, settings, loop, faults, opener);
     try {
-      var store = new LogStore(resources);
+      var store = new LogStore(resources, startListener);
       store.log.setSealListener(store::handleSealedCommit);
       resources.mailbox.post(store::runTick);
       resources.mailbox.attach(loop);

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.function.LongConsumer;
 
 /**
  * The content of a store's {@code identity} file.
@@ -30,9 +31,10 @@ record StoreIdentity(long salt, long incarnation) {
   }
 
   /** Durably starts the next incarnation and returns its number. */
-  long startIncarnation(Path directory) throws IOException {
+  long startIncarnation(Path directory, LongConsumer beforeWrite) throws IOException {
     long next =
         LogPosition.createIncarnation(incarnation, System.currentTimeMillis(), new SecureRandom());
+    beforeWrite.accept(next);
     ChecksummedFile.replaceContent(
         directory.resolve(FILE_NAME),
         ByteBuffer.allocate(2 * Long.BYTES).putLong(salt).putLong(next).array());

@@ -32,6 +32,7 @@ class DiskEvidenceTest extends StoreTestBase {
   @BeforeEach
   void writeKeysAndBlob() throws IOException {
     file = new EvidenceFile(fixture.directory, NODE);
+    fixture.startListener = start -> DiskEvidence.announceStart(file, start);
     blobDirectory = fixture.directory.resolve("blobs");
     first = startRecording();
     fixture.writeKeys(0, 3, StoreTestBase::createFirstPut);
@@ -49,6 +50,30 @@ class DiskEvidenceTest extends StoreTestBase {
     for (int i = 0; i < 2; i++) {
       assertThat(restartProcess()).isEqualTo(new DiskLineage(first.id(), true));
     }
+  }
+
+  @Test
+  void continuesLineageAfterInterruptedStarts() throws IOException {
+    fixture.restart();
+    byte[] identity = Files.readAllBytes(fixture.directory.resolve("identity"));
+    fixture.restart();
+    Files.write(fixture.directory.resolve("identity"), identity); // It ended before this write.
+    fixture.restart();
+    file.createRecord();
+
+    assertThat(restartProcess()).isEqualTo(new DiskLineage(first.id(), true));
+  }
+
+  @Test
+  void interruptedStartHidesNoRollback() throws IOException {
+    byte[] oldIdentity = Files.readAllBytes(fixture.directory.resolve("identity"));
+    restartProcess();
+    Files.write(fixture.directory.resolve("identity"), oldIdentity);
+    fixture.restart();
+
+    DiskLineage next = restartProcess();
+    assertThat(next.isContinued()).isFalse();
+    assertThat(next.lostPosition()).isNotNull();
   }
 
   @Test
@@ -133,14 +158,19 @@ class DiskEvidenceTest extends StoreTestBase {
 
   @Test
   void deletesTheRecordsOfDeletedDirectories() throws IOException {
-    Path otherDirectory = Files.createDirectory(fixture.directory.resolve("other"));
+    Path otherDirectory = Files.createDirectories(fixture.directory.resolve("other/n1"));
     var other =
         new EvidenceFile(otherDirectory, new NodeDescriptor(new NodeId("n1"), "host", 7410, ""));
     other.createRecord();
+    other.publishRecord();
     restartProcess();
     assertThat(other.resolvePath()).exists();
 
-    Files.delete(otherDirectory);
+    Files.delete(otherDirectory); // An older copy may take its place.
+    restartProcess();
+    assertThat(other.resolvePath()).exists();
+
+    Files.delete(otherDirectory.getParent());
     restartProcess();
     assertThat(other.resolvePath()).doesNotExist();
   }

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -52,6 +53,7 @@ final class StoreFixture implements AutoCloseable {
   BoundedVolume volume;
   FaultyDisk disk;
   LogStore store;
+  Consumer<LogStore.Start> startListener = start -> {};
   private long seed;
 
   StoreFixture(Path directory, long seed) {
@@ -74,7 +76,7 @@ final class StoreFixture implements AutoCloseable {
     if (previousDisk != null) {
       disk.badSectorOffsets.putAll(previousDisk.badSectorOffsets);
     }
-    store = LogStore.open(directory, new Settings(settings), loop, faults, disk);
+    store = LogStore.open(directory, new Settings(settings), loop, faults, startListener, disk);
   }
 
   void restartAfterPowerLoss() throws IOException {
