@@ -273,6 +273,7 @@ public final class StampClock {
         lags.getLag(),
         downtimeByStamp.apply(stampMs),
         countsDowntime ? RestorePeriod.NONE : downtimes.getRestores(),
+        downtimes.getRestores(),
         detectBackwardStep());
   }
 

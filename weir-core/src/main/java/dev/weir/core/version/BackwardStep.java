@@ -11,7 +11,8 @@ public record BackwardStep(long wallMs, long stampMs) {
     return new BackwardStep(Math.max(wallMs, other.wallMs), Math.max(stampMs, other.stampMs));
   }
 
-  boolean hasPassed(Version version) {
-    return version.expiresAtMs() <= wallMs && version.getExpiryStampMs() <= stampMs;
+  /** The jump of {@code lagMs} does not count towards the TTL. */
+  boolean hasPassed(Version version, long lagMs) {
+    return version.expiresAtMs() <= wallMs && version.getExpiryStampMs() <= stampMs - lagMs;
   }
 }

@@ -38,11 +38,11 @@ public record Downtime(long endStampMs, long offsetMs, long importEndStampMs) {
    * never runs ahead of real time, so a wall time below the version's stamp plus its {@code lagMs}
    * was slow.
    */
-  boolean hasExpired(Version version, long lagMs, long stampMs) {
+  boolean hasExpired(Version version, long lagMs, long stampMs, RestorePeriod restores) {
     long wallMs = stampMs - offsetMs;
     long laggingExpiryMs =
         version.timestampMs() < importEndStampMs
-            ? version.expiresAtMs()
+            ? Math.min(version.expiresAtMs(), restores.computeWallExpiryMs(version, lagMs))
             : version.getExpiryStampMs();
     return version.timestampMs() < endStampMs
         && version.expiresAtMs() <= wallMs

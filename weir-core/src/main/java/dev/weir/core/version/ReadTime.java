@@ -6,6 +6,9 @@ import dev.weir.core.codec.Codec;
  * Decides which values a read shows. A value expires when the stamp clock proves that its TTL has
  * passed. Wall time can delay that a little, and shorten it only by the {@link Downtime} or a
  * restore.
+ *
+ * @param restores the restores whose values keep their absolute expiry time without a downtime
+ * @param allRestores the restores with either value of {@code ttl.count_downtime}
  */
 public record ReadTime(
     long wallMs,
@@ -13,10 +16,11 @@ public record ReadTime(
     StampLag lag,
     Downtime downtime,
     RestorePeriod restores,
+    RestorePeriod allRestores,
     BackwardStep backwardStep) {
   public static final ReadTime INITIAL = new ReadTime(0, 0, StampLag.NONE, Downtime.NONE);
 
-  /** Omits the last two components, so the receiver finds a superset of the values live. */
+  /** Omits the last three components, so the receiver finds a superset of the values live. */
   public static final Codec<ReadTime> CODEC =
       Codec.of(
           (time, output) -> {
@@ -35,13 +39,19 @@ public record ReadTime(
   private static final int TTL_PER_MAX_DELAY = 8;
 
   public ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtime) {
-    this(wallMs, stampMs, lag, downtime, RestorePeriod.NONE, BackwardStep.NONE);
+    this(wallMs, stampMs, lag, downtime, RestorePeriod.NONE, RestorePeriod.NONE, BackwardStep.NONE);
   }
 
   /** Returns the time of a read that runs when {@code write} is stamped. */
   public ReadTime withTimesOf(Version write) {
     return new ReadTime(
-        write.writtenAtMs(), write.timestampMs(), lag, downtime, restores, backwardStep);
+        write.writtenAtMs(),
+        write.timestampMs(),
+        lag,
+        downtime,
+        restores,
+        allRestores,
+        backwardStep);
   }
 
   public static ReadTime ofWallTime(long wallMs) {
@@ -53,12 +63,13 @@ public record ReadTime(
     if (version.kind() != Version.Kind.VALUE) {
       return false;
     }
-    long countedMs = stampMs - lag.getLagMs(version);
+    long lagMs = lag.getLagMs(version);
+    long countedMs = stampMs - lagMs;
     long overdueMs = countedMs - version.getExpiryStampMs();
-    return (version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version))
+    return (version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version, lagMs))
         ? overdueMs < version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS
         : overdueMs < 0
-            && !downtime.hasExpired(version, stampMs - countedMs, stampMs)
+            && !downtime.hasExpired(version, lagMs, stampMs, allRestores)
             && !restores.hasExpired(version, countedMs);
   }
 
