@@ -21,4 +21,5 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 **From the simulation**
 
-- A node marks its lagging writes only after it has once connected to every member. In a large cluster it may never do so, and that fix of [VE-12](bugs/VE-12.md) would not apply.
+- With 60 nodes, `LaggingStampTest.nodesWhoseClocksStepApartAcceptEachOthersWrites` fails its write if only the clock requests are lost. Untried members probably count as usable ([VE-42](bugs/VE-42.md)). One real connection carries both messages.
+- Every node of the random simulation is a seed, and so is connected to all others. Only `LargeClusterClockTest` runs the clock rules without that.

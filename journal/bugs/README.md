@@ -76,9 +76,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-38](VE-38.md) | Two slow clocks of five erase an outage of all hosts | open (tried) |
 | [VE-39](VE-39.md) | An outage of all hosts does not count if one was suspended | open (tried) |
 | [VE-40](VE-40.md) | A recorded lag delays expiry after an outage of all hosts | partly fixed |
-| [VE-41](VE-41.md) | A hidden pause of two hosts prolongs the values just before it | open (tried) |
+| [VE-41](VE-41.md) | A hidden pause of two hosts prolongs the values just before it | partly fixed |
 | [VE-42](VE-42.md) | One replica that refuses every stamp fails a write | fixed |
-| [VE-43](VE-43.md) | A backward step of two hosts revives expired values in `STALE` reads | open (not reached) |
+| [VE-43](VE-43.md) | A backward step of two hosts revives expired values in `STALE` reads | open (tried) |
+| [VE-44](VE-44.md) | Two paused nodes that exchange no frames free their values early | fixed |
+| [VE-45](VE-45.md) | Corrected clocks leave a lagging value hidden | fixed |
+| [VE-46](VE-46.md) | One lagging copy of a restamped write shortens its TTL | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |

@@ -20,7 +20,7 @@ The first measurement is now saved, and a rebooted node takes it from a peer who
 All hosts are down for an hour with correct clocks, or for a minute and start 59 minutes fast. Every disk and clock is equal, and a TTL of 30 minutes has ended in the first history only. A refusal would apply to both, so every ordinary outage would refuse such keys for its own length.
 
 For the second case, an hour's outage under correct clocks is followed by a write under clocks an hour slow, their correction and an immediate reboot. Or an immediate reboot under clocks an hour fast is followed by their correction, the write and an hour's outage.
-The disks and clocks are equal again.
+The disks and clocks are equal again. If the first history runs on after its correction, the second has fast clocks again for that time.
 
 **Tests.** `DowntimeTest.restartOfAllProcessesUnderFastClocksChangesNoExpiryTime` failed without the fix, and `rebootOfAllHostsUnderFastClocksHidesNoValue` and `secondOutageShortensNoTtlOfAWriteUnderSlowClocks` are expected to fail. The oracle no longer excuses anything for a plain crash;
 3,000 seeds then had no expiry failure. `fast_clocks_at_restart_hide_live_values.py` passes.

@@ -15,7 +15,10 @@ Offsets separate nothing if the pair's wall clocks are slow by just its lag, or 
 A range that has only such writes contains no other. Merges ignore that mark, so a retry gains nothing by it. A node sets it only once it has met every member with peer protocol 5, which it saves.
 At first it only checked its present peers. The independent versions reviewer (a model) showed that a cut-off pair then marked a retry, which revived 58 of 100 expired values on nodes of 0.2.0.
 
-**Remainder.** The pair's own values last longer if one node stops again before it is confirmed. The other nodes' values still do under such clocks if those nodes are unconfirmed too, as when a member has not returned from a reboot of all hosts, or if the pair has not met all members since the upgrade.
+In a large cluster a node meets few members, so the mark was not set. The simulator hid that, because each of its nodes was a seed. The horizon's reports now say whether all members are upgraded.
+A write can also be the first frame between the two nodes, so a coordinator that has heard no peer since its stop sets the mark too. `LargeClusterClockTest.lagUnderClocksThatAreSlowByTheStopProlongsNoValueOfTheOtherNodes` has 120 nodes and 3 seeds, and failed until both changes were made.
+
+**Remainder.** The pair's own values last longer if one node stops again before it is confirmed. The other nodes' values still do under such clocks if those nodes are unconfirmed too, as when a member has not returned from a reboot of all hosts, or if a member has been down since the upgrade.
 The mark was built and run for that case, and fails it. A mark from the timeline id was rejected by reasoning: the replicas of a direct write would store different versions whenever their ids differ.
 
 ## Why no fix is possible

@@ -8,8 +8,8 @@ Status: partly fixed
 
 **Fix.** Both clocks are read again after a pause of over 50 ms. For the hidden pause, a lagging write needs two nodes, and both clocks then jump with no start or step to explain it (`HiddenPauseTracker`).
 
-- A node remembers the writes that it has stored since it last sampled all its clock sources, and reports their stamps after such a jump.
-- One report delays freeing and the horizon until every member has heard of it. It changes no read, so one paused host still prolongs nothing.
+- A node remembers the writes that it has stored since it last sampled all its clock sources, and reports the stamps of that period after such a jump ([VE-46](VE-46.md)).
+- One report delays freeing and the horizon until every member has been asked for its own ([VE-44](VE-44.md)). It changes no read, so one paused host still prolongs nothing.
 - Two reports with common stamps make the jump a lag of those writes.
 - A fetch carries the stamp clock. Without that, replicas fetched a hint and freed it before either fallback had jumped.
 
@@ -29,9 +29,10 @@ Otherwise no quorum read misses the value: a replica that has jumped must catch 
 
 In one history two hosts pause for an hour, acknowledge a write, lose power and rejoin at once. In the other they acknowledge the write, lose power for an hour and rejoin. Every disk and clock is then equal, and a TTL of a minute has ended in the second only.
 A forward step in place of the power loss equals an ordinary suspension in the same way. Weir answers for the second history, which needs no clock fault.
+If only one of the two loses power, the second history has one hidden pause beside one ordinary power loss, both after the write.
 
 **Tests.** `LaggingStampTest.valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl`, both `valueOfTwoNodesWithHiddenPausesLastsForItsTtl…`, `hintOfTwoNodesWithHiddenPausesLastsForItsTtl` and `ClusterClockTest.pauseBetweenTheTwoClockReadsIsNoSuspension` failed without the fix.
 `hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag` guards the other direction. `valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss` and `…OutlastsTheirClockCorrection` are expected to fail.
 On real processes, `clock_stops_change_expiry.py hidden-pause` missed 100 of 100 values on 0.2.0, and passes. `hidden-pause-and-reboot` misses all of them, and is expected to fail.
 
-**Cost.** Two nodes cannot tell whether their last writes preceded the pause. The values of the 2 to 4 s before it, or since a clock source went down, therefore last longer by the pause ([VE-41](VE-41.md)). One hidden pause delays freeing until the next horizon.
+**Cost.** Two nodes cannot tell whether their last writes preceded the pause. The values of the 2 to 4 s before it can therefore last longer by the pause ([VE-41](VE-41.md)). One hidden pause delays freeing until the next horizon.

@@ -8,6 +8,13 @@ Status: open (tried)
 
 **Tried.** A measurement that needs most hosts to agree passed the test and the script. It was undone, because the independent reviewer of the follow-up fixes (a model) showed two worse effects on real processes.
 The slow pair's own writes were charged with the outage, so quorum reads missed 100 of 100 live values. And while most hosts were down, a later forward step hid all values from `STALE` reads.
-Keeping the pair's measurement for its own writes, and the majority's for the rest, is left to try.
+
+A prototype then kept the pair's measurement for writes with the lag mark, and the majority's for the rest. It passed this bug's test and that of the pair's own writes.
+Of the 33 cases of `DowntimeTest` it failed only `fastClocksOfTheHostsThatStartLaterHideNoValue`, where it hid a live value that is shown now. It was not kept.
+
+## Why no fix is possible
+
+In one history all hosts are down for an hour, the first two start an hour slow, and they are then set to the others' time. In the other all reboot at once, the last three start an hour fast, and the two are then set to that time.
+Every disk and clock is equal, and a TTL of a minute has ended in the first only. The second needs more wrong clocks, but any fix hides its live values, and so widens [VE-11](VE-11.md).
 
 **Tests.** `DowntimeTest.outageCountsIfTheTwoHostsThatStartFirstHaveSlowClocks` and `clock_stops_change_expiry.py slow-pair` are expected to fail. `outageShortensNoTtlOfTheTwoHostsThatStartFirstWithSlowClocks` failed with the attempt.

@@ -13,4 +13,7 @@ Status: open (tried)
 In one history four hosts are down for an hour while the fifth is suspended. In the other they reboot at once, and all wall clocks step forward by an hour. Every disk, memory and clock is equal, and a TTL of a minute has ended in the first only.
 Weir answers for the second, because a wall-clock error must not hide a value while one node has kept running.
 
+This assumes that no clock counts the suspension, as when a hypervisor pauses the host and its wall clock is then stepped. Linux counts its own suspension in `CLOCK_BOOTTIME`.
+Reading that was not built: it would advance the clock that frees values, and no test here can suspend a kernel.
+
 **Tests.** `DowntimeTest.outageCountsIfOneHostWasSuspended` is expected to fail.

@@ -11,4 +11,13 @@ The first form dropped the lag for stamps from before a restore. The independent
 
 **Tests.** `LaggingStampTest.laggingValueEndsWithItsTtlAfterAnOutageOfAllHosts` failed without the fix under correct clocks. `clock_stops_change_expiry.py outage-after-lag` passes.
 
-**Remainder.** If a restore also falls between the write and the outage, the value still expires late by its lag. `laggingValueEndsWithItsTtlAfterARestoreAndAnOutage` is expected to fail.
+**After a restore,** an earlier stamp may belong to a restored value, so the lag was still added to the wall expiry time. The restore has also measured the difference between stamp and wall time, with clocks that must be correct.
+That difference now converts the expiry stamp of an earlier write, without the writer's wall clock. `laggingValueEndsWithItsTtlAfterARestoreAndAnOutage` failed without it. It was not run on real processes.
+Such a value now follows the outage's measurement as every other does, also if most clocks are fast ([VE-11](VE-11.md)).
+
+| Tried | Result |
+|---|---|
+| The expiry stamp without the restore's difference | It hid a live value in `restoreBetweenTwoOutagesShortensNoTtlOfALaggingValue`. |
+| The same difference for writes after the restore | It fixed the remainder, and hid a live value in `outageBetweenARestoreAndALaggingWriteShortensNoTtl`. |
+
+**Remainder.** If the latest restore falls between the pair's stop and its write, the value still expires late by its lag. `laggingValueEndsWithItsTtlAfterARestoreDuringTheStopAndAnOutage` is expected to fail.

@@ -1,19 +1,30 @@
 # VE-41: A hidden pause of two hosts prolongs the values just before it
 
-Status: open (tried)
+Status: partly fixed
 
 **Found by** the independent reviewer of the changed checks (a model), on real processes. After a pause of 45 s, quorum reads showed 68 and 72 of 100 values 28 s after their expiry. 0.2.0 showed none.
 
 **Cause.** The fix of [VE-15](VE-15.md) makes two unexplained jumps a lag of all writes since the last round of clock samples. It stays, because without it an acknowledged value is freed early.
 
-**Tried.** VE-15 lists the variants that were built. Two more were rejected by reasoning, and not built:
+**Fix.** Invariant: a write is excluded from the lag only if a peer's clock has reached this node's without a jump since the write (`JumpCheck`).
 
-- Excluding the writes of coordinators that never jumped leaves direct writes and the pair's own. A lag also cannot be withdrawn once it has spread.
+- A node keeps its recent writes by coordinator. After a jump it samples all members, and each says when its clock last jumped.
+- A peer without a jump excludes the writes that it stamped, and all that are 2.5 s older than its last sample before the jump. A member that is down therefore no longer widens the range.
+- A lag cannot be withdrawn, so the node publishes it only after these answers, or after 2 s. Until then it saves the whole lag and applies it to its own reads, and its peers drop its frames that could hold versions.
+
+Excluding coordinators had been rejected earlier by reasoning, because of the withdrawal. There is no check until all members have been upgraded, or for a peer that has connected from two addresses.
+
+**Remainder.** If one of the two coordinated a write with a TTL, or accepted a direct one, in the 4 s before the pause or as it resumed, those stamps get the lag. So do other nodes' values with the same stamps.
+Under a steady load on the pair, the values of those seconds therefore still expire late. Two more changes were considered, and not built:
+
+- The third replica's reply could exclude the pair's own writes. That leaves direct writes, whose replies only the client sees.
 - A running peer could say when it last had a reply from the node. But a resumed node also answers old requests, so that time can follow a lagging write, which would be lost.
 
 ## Why no fix is possible
 
-This covers only a pair that is cut off. It acknowledges a write and then pauses, or pauses and then acknowledges it, and all nodes end in the same state.
-Without a partition a running replica has seen the write, so that case has no proof.
+This covers only a write that no running node has seen. The pair acknowledges it and then pauses, or pauses and then acknowledges it, and all nodes end in the same state. The rest has no proof.
 
-**Tests.** `LaggingStampTest.hiddenPauseOfTwoNodesProlongsNoEarlierValue` and `clock_stops_change_expiry.py write-before-hidden-pause` are expected to fail.
+**Tests.** `LaggingStampTest.hiddenPauseOfTwoNodesProlongsNoEarlierValue` and `…NoOlderValueWhileAMemberIsDown` failed without the fix, and `…NoEarlierValueOfTheirOwn` is expected to fail. `clock_stops_change_expiry.py write-before-hidden-pause` passes.
+`pendingJumpCheckHidesNoLaggingValue`, `valueOfAThirdCoordinatorWithAHiddenPauseLastsForItsTtl` and `HiddenPauseModelTest` guard the other direction.
+
+**Cost.** After a hidden pause of over a second, peers drop the node's read replies, heartbeats and repair traffic until its check ends, for at most 2 s. Writes pass. A frame with the clock's extension has 10 more bytes.

@@ -45,6 +45,7 @@ public final class SimulatedCluster {
     private long seed = 1;
     private int nodeCount = 5;
     private int partitionCount = 8;
+    private int seedNodeCount = Integer.MAX_VALUE;
     private int zoneCount;
     private int nodesPerHost = 1;
     private KeyLimits keyLimits = KeyLimits.DEFAULT;
@@ -66,6 +67,12 @@ public final class SimulatedCluster {
     }
 
     /** Puts node {@code i} into zone {@code i % value}. */
+    /** Makes only the first {@code value} nodes seeds. Every node connects to each seed. */
+    public Builder seedNodeCount(int value) {
+      seedNodeCount = value;
+      return this;
+    }
+
     public Builder zoneCount(int value) {
       zoneCount = value;
       return this;
@@ -97,6 +104,7 @@ public final class SimulatedCluster {
       var cluster = new SimulatedCluster(seed, new Settings(settings), keyLimits);
       cluster.zoneCount = zoneCount;
       cluster.nodesPerHost = nodesPerHost;
+      cluster.seedNodeCount = seedNodeCount;
       if (traceOutput != null) {
         cluster.simulator.setTraceOutput(traceOutput);
       }
@@ -133,6 +141,7 @@ public final class SimulatedCluster {
   private final List<Consumer<ClusterView>> viewListeners = new ArrayList<>();
   private @Nullable ClusterView latestView;
   private long nextSequence;
+  private int seedNodeCount;
   private int zoneCount;
   private int nodesPerHost;
 
@@ -166,6 +175,10 @@ public final class SimulatedCluster {
 
   public List<NodeId> getNodeIds() {
     return hosts.stream().map(SimulatedHost::getId).toList();
+  }
+
+  List<NodeId> getSeedNodeIds() {
+    return getNodeIds().stream().limit(seedNodeCount).toList();
   }
 
   public SimulatedHost getHost(int index) {

@@ -56,7 +56,7 @@ public final class SimulatedHost {
     }
     process =
         SimulatedProcess.start(
-            descriptor, settings, loop, cluster.getNetwork(), disk, cluster.getNodeIds());
+            descriptor, settings, loop, cluster.getNetwork(), disk, cluster.getSeedNodeIds());
     if (previousLoop != null && !process.context().lineage().isContinued()) {
       clockLossCount++;
     }

@@ -49,7 +49,7 @@ public record NodeContext(
         settings,
         loop,
         clock,
-        new StampClock(loop, settings, clock, store, blobs, lineage),
+        new StampClock(self.id(), loop, settings, clock, store, blobs, lineage),
         network,
         messenger,
         rpc,

@@ -8,6 +8,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.RestorePeriod;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +132,10 @@ public record SavedClock(
             isMeasured && outageEndStampMs != 0 ? outageEndStampMs : endStampMs,
             restores,
             HiddenPauseTracker.Report.NONE,
-            mayHaveJumped ? 0 : saved.timeline().id()));
+            mayHaveJumped ? 0 : saved.timeline().id(),
+            /* continuousSinceMs= */ 0,
+            /* isJumpCheckPending= */ false,
+            List.of()));
   }
 
   /** Returns whether the clock has not stopped since the save, by a reboot or a suspension. */

@@ -80,6 +80,10 @@ public final class StampClock {
   private long baseMs;
 
   private long baseNanos;
+
+  /** The clock after its last start or jump. Monotonic time has measured all time since. */
+  private long continuousSinceMs;
+
   private long horizonMs;
   private long horizonFloorMs;
   private boolean hasHeardFromPeer;
@@ -113,6 +117,7 @@ public final class StampClock {
   private CompletableFuture<?> timelineSave = CompletableFuture.completedFuture(null);
 
   StampClock(
+      NodeId selfId,
       EventLoop loop,
       Settings settings,
       ClusterClock wallClock,
@@ -140,8 +145,10 @@ public final class StampClock {
         new BackwardStepDetector(
             savedClock.computeBackwardStep(now, saved.stampMs()),
             now.wallMs() - NANOSECONDS.toMillis(now.monotonicNanos()));
-    hiddenPauses = new HiddenPauseTracker(lineage.id());
+    hiddenPauses = new HiddenPauseTracker(selfId, lineage.id());
     setMillis(saved.stampMs());
+    continuousSinceMs = saved.stampMs();
+    hiddenPauses.dropRecentWrites(saved.stampMs());
     allowsLagMark = savedClock.allowsLagMark();
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
@@ -180,10 +187,10 @@ public final class StampClock {
 
   /**
    * Returns whether the clock is unconfirmed and has met another such clock, which accepts its
-   * stamps.
+   * stamps, or has met none. In a large cluster, a write can be the first frame between the two.
    */
   public boolean needsLagMark() {
-    return allowsLagMark && lags.tracksWrites();
+    return allowsLagMark && (lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer));
   }
 
   /**
@@ -208,8 +215,32 @@ public final class StampClock {
     return isStarted() ? baseMs + NANOSECONDS.toMillis(loop.getNanos() - baseNanos) : 0;
   }
 
+  /** Includes a lag that {@link #getState} does not publish yet. */
   public StampLag getLag() {
-    return lags.getLag();
+    return isJumpCheckPending() ? lags.getLag().merge(hiddenPauses.getSharedLag()) : lags.getLag();
+  }
+
+  /** Returns whether samples may still show which recent writes preceded an unexplained jump. */
+  public boolean isJumpCheckPending() {
+    return hiddenPauses.isCheckPending();
+  }
+
+  /** Returns whether {@code member} has not been sampled since an unexplained jump. */
+  public boolean awaitsSampleAfterJump(NodeId member) {
+    return hiddenPauses.awaitsAnswer(member);
+  }
+
+  /** Ends a pending check whose timeout has passed, and publishes its lag. */
+  public void expireJumpCheck() {
+    hiddenPauses.expireCheck(getMillis());
+    publishSharedLag();
+  }
+
+  private void publishSharedLag() {
+    if (hiddenPauses.hasReport() && !isJumpCheckPending()) {
+      lags.addLag(hiddenPauses.getSharedLag().dropIfPassed(horizonMs));
+      hiddenPauses.dropPassedReport(horizonMs);
+    }
   }
 
   /** {@code listener} runs when the lag has grown, before any write that it covers arrives. */
@@ -270,7 +301,7 @@ public final class StampClock {
     return new ReadTime(
         wallMs,
         stampMs,
-        lags.getLag(),
+        getLag(),
         downtimeByStamp.apply(stampMs),
         countsDowntime ? RestorePeriod.NONE : downtimes.getRestores(),
         downtimes.getRestores(),
@@ -290,11 +321,27 @@ public final class StampClock {
 
   public StampState getState() {
     wallClock.detectStep();
+    return createState(lags.getTimeline(), List.of());
+  }
+
+  /** As {@link #getState}, with the hidden pauses that other nodes have reported. */
+  public StampState getStateForSample() {
+    wallClock.detectStep();
+    return createState(lags.getTimeline(), hiddenPauses.listPeerReports());
+  }
+
+  private Timeline getLocalTimeline() {
+    Timeline timeline = lags.getTimeline();
+    return new Timeline(timeline.id(), timeline.unconfirmed(), getLag());
+  }
+
+  private StampState createState(
+      Timeline timeline, List<HiddenPauseTracker.Report> relayedReports) {
     return new StampState(
         getMillis(),
         horizonMs,
         horizonFloorMs,
-        lags.getTimeline(),
+        timeline,
         downtimes.getRecorded(),
         downtimes.mayHaveStopped(),
         new StampExtension(
@@ -302,7 +349,10 @@ public final class StampClock {
             downtimes.getOutageEndStampMs(),
             downtimes.getRestores(),
             hiddenPauses.getReport(),
-            lags.getPreviousTimelineId()));
+            lags.getPreviousTimelineId(),
+            timeline.lag().lagMs() == 0 ? 0 : continuousSinceMs,
+            isJumpCheckPending(),
+            relayedReports));
   }
 
   /**
@@ -311,7 +361,11 @@ public final class StampClock {
    */
   @Nullable StampState getStateIfLagging() {
     boolean hasRecentImport = horizonMs < downtimes.getRecorded().importEndStampMs();
-    return isStarted() && (!lags.isConfirmed() || lags.getLag().lagMs() != 0 || hasRecentImport)
+    return isStarted()
+            && (!lags.isConfirmed()
+                || lags.getLag().lagMs() != 0
+                || hasRecentImport
+                || hiddenPauses.hasReport())
         ? getState()
         : null;
   }
@@ -358,15 +412,19 @@ public final class StampClock {
     checkedCoordinators.add(coordinator);
   }
 
-  /** Returns what must complete before an accepted write is stored, or null. */
-  public @Nullable CompletableFuture<?> trackWrite(Version version) {
+  /**
+   * Returns what must complete before an accepted write is stored, or null.
+   *
+   * @param coordinator the node that stamped the write; this node for a direct write
+   */
+  public @Nullable CompletableFuture<?> trackWrite(NodeId coordinator, Version version) {
     long boundMs = Bounds.computeBoundMs(version, version.timestampMs(), graceMs);
     // The trailer of an unconfirmed coordinator would have raised the clock to its stamp.
     if (boundMs == Bounds.PERMANENT
         || version.timestampMs() - getMillis() > LagTracker.TOLERANCE_MS) {
       return null;
     }
-    hiddenPauses.recordWrite(version, boundMs);
+    hiddenPauses.recordWrite(coordinator, version, boundMs);
     if (!lags.tracksWrites()) {
       return null;
     }
@@ -394,14 +452,15 @@ public final class StampClock {
     }
     raiseClock(
         state.stampMs(), leadMs, state.timeline().id(), state.extension().previousTimelineId());
-    StampLag previousLag = lags.getLag();
+    StampLag previousLag = getLag();
     raiseHorizon(state.horizonMs());
     raiseHorizonFloor(state.horizonFloorMs());
     downtimes.adoptState(state);
     boolean mayBeOutdated = hasSteppedForward && sampledNodes.isEmpty();
     boolean isLagKnown = lags.mergeTimeline(state.timeline(), -leadMs, mayBeOutdated, horizonMs);
-    lags.addLag(
-        hiddenPauses.computeSharedLag(state.extension().pauseReport()).dropIfPassed(horizonMs));
+    hiddenPauses.recordPeerReport(state.extension().pauseReport());
+    state.extension().relayedReports().forEach(hiddenPauses::compareReport);
+    publishSharedLag();
     reportLagChange(previousLag);
     // The process may end before its first periodic save. A restart of all nodes would then start
     // from wall time again, or set the clock back by more than the interval between two saves.
@@ -410,16 +469,16 @@ public final class StampClock {
       Futures.detachFuture(loop, saveState());
     }
     saveIfChanged();
-    return isLagKnown;
+    return isLagKnown && !state.extension().isJumpCheckPending();
   }
 
   private void reportLagChange(StampLag previousLag) {
-    if (lags.getLag().lagMs() > previousLag.lagMs()) {
+    if (getLag().lagMs() > previousLag.lagMs()) {
       LOG.warn(
           "writes were stamped by a clock that lagged by up to {} ms, which delays their collection",
-          lags.getLag().lagMs());
+          getLag().lagMs());
     }
-    if (!lags.getLag().equals(previousLag)) {
+    if (!getLag().equals(previousLag)) {
       lagListener.run();
     }
   }
@@ -427,13 +486,26 @@ public final class StampClock {
   /**
    * Compares the clock with the adopted {@code state} of {@code peer}, which is at most one round
    * trip old. A confirmed peer confirms it, and so do all other members together.
+   *
+   * @param requestStampMs this clock when the sample was requested
+   * @param hasMoved whether {@code peer} has connected from two addresses, and so may be two
+   *     processes
    */
-  public void recordSample(NodeId peer, StampState state, Predicate<Set<NodeId>> coversMembers) {
+  public void recordSample(
+      NodeId peer,
+      StampState state,
+      long requestStampMs,
+      boolean hasMoved,
+      Predicate<Set<NodeId>> coversMembers) {
     if (state.stampMs() == 0 || !state.isPlausible()) {
       return;
     }
     downtimes.recordSample(state, getMillis());
-    if (getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS) {
+    boolean isClockEqual = getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS;
+    long peerSinceMs = hasMoved ? 0 : state.extension().continuousSinceMs();
+    hiddenPauses.recordSample(peer, requestStampMs, isClockEqual, peerSinceMs);
+    publishSharedLag();
+    if (isClockEqual) {
       lags.joinTimeline(state.timeline());
       joinedTimelineId = lags.getTimeline().id();
       downtimes.adoptMeasurement(state.extension().assumedOutage());
@@ -447,7 +519,7 @@ public final class StampClock {
 
   /** Records that every clock source has been sampled since the previous call. */
   public void finishSampleRound() {
-    hiddenPauses.finishSampleRound();
+    hiddenPauses.finishSampleRound(getMillis());
   }
 
   private void confirmClock() {
@@ -488,7 +560,8 @@ public final class StampClock {
 
   /** Returns the state once it is durable. */
   public CompletableFuture<StampState> saveState() {
-    StampState state = getState();
+    wallClock.detectStep();
+    StampState state = createState(getLocalTimeline(), List.of());
     CompletableFuture<StampState> save =
         blobs
             .put(
@@ -505,7 +578,7 @@ public final class StampClock {
   }
 
   private boolean hasUnsavedWrites() {
-    Timeline timeline = lags.getTimeline();
+    Timeline timeline = getLocalTimeline();
     return !timeline.lag().equals(savedTimeline.lag())
         || ((timeline.hasUnconfirmedWrites() || savedTimeline.hasUnconfirmedWrites())
             && !Objects.equals(timeline.unconfirmed(), savedTimeline.unconfirmed()));
@@ -527,7 +600,8 @@ public final class StampClock {
     long jumpMs = lagJumps.recordLead(leadMs, baseNanos);
     if (jumpMs > 0) {
       long maxUsedMs = Math.max(timeMs - leadMs + FLOOR_LAG_MS, store.getEndStampMs());
-      StampLag previousLag = lags.getLag();
+      continuousSinceMs = timeMs;
+      StampLag previousLag = getLag();
       boolean isUnexplained =
           lags.isConfirmed()
               || peerTimelineId == lags.getTimeline().id()
@@ -535,9 +609,10 @@ public final class StampClock {
       lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, peerPreviousId, createTimelineId());
       downtimes.discardMeasurement();
       if (isUnexplained) {
-        lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));
+        lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs, /* allowsCheck= */ allowsLagMark));
+        publishSharedLag();
       } else {
-        hiddenPauses.dropRecentWrites();
+        hiddenPauses.dropRecentWrites(timeMs);
       }
       reportLagChange(previousLag);
     }

@@ -8,6 +8,7 @@ import dev.weir.core.context.ClusterClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
 import dev.weir.core.context.StampState;
+import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -85,6 +86,11 @@ public final class ClockSampler {
   /** The peers that have connected with protocol 5 or later. */
   private final Set<NodeId> upgradedPeers = new HashSet<>();
 
+  private final Map<NodeId, NodeDescriptor> descriptorsByPeer = new HashMap<>();
+
+  /** The peers that have connected with two descriptors, as a copied directory does. */
+  private final Set<NodeId> movedPeers = new HashSet<>();
+
   private boolean hasReadFormat1Time;
   private long tickCount;
 
@@ -118,14 +124,19 @@ public final class ClockSampler {
             (sender, needsPartitions) ->
                 CompletableFuture.completedFuture(createSample(sender, needsPartitions)));
     topology.addListener(this::handleViewChange);
-    context.messenger().addPeerIdentifiedListener(peer -> handlePeerIdentified(peer.id()));
+    context.messenger().addPeerIdentifiedListener(this::handlePeerIdentified);
     loop.scheduleRepeating(
         TICK_MS,
         () -> {
           if (++tickCount % VERIFIED_INTERVAL_TICKS == 0) {
             sampleSources();
+            sampleMembersAfterJump();
           } else {
             sampleIfUnverified();
+          }
+          if (context.stamps().isJumpCheckPending()) {
+            sampleMembersAfterJump();
+            context.stamps().expireJumpCheck();
           }
         });
     sampleSources();
@@ -149,13 +160,18 @@ public final class ClockSampler {
     boolean isMember = view != null && view.getMember(requester) != null;
     return new Sample(
         loop.getWallClockMillis(),
-        isMember ? context.stamps().getState() : StampState.NOT_STARTED,
+        isMember ? context.stamps().getStateForSample() : StampState.NOT_STARTED,
         format1Guard.getClusterWatermarkMs(),
         format1TimeMs,
         needsPartitions ? format1Guard.getOwnWatermarks() : null);
   }
 
-  private void handlePeerIdentified(NodeId peer) {
+  private void handlePeerIdentified(NodeDescriptor descriptor) {
+    NodeId peer = descriptor.id();
+    NodeDescriptor previous = descriptorsByPeer.put(peer, descriptor);
+    if (previous != null && !previous.equals(descriptor)) {
+      movedPeers.add(peer);
+    }
     if (!context.messenger().getLegacyPeers().contains(peer)) {
       upgradedPeers.add(peer);
     }
@@ -163,6 +179,15 @@ public final class ClockSampler {
       initialSources.add(peer);
     }
     sampleIfUnverified();
+    // The two may acknowledge writes together, although neither is a clock source of the other.
+    ClusterView view = topology.getView();
+    if (view != null
+        && context.stamps().isStarted()
+        && !context.stamps().isConfirmed()
+        && view.getMemberList().getSortedUnbannedIds().contains(peer)
+        && pendingSources.add(peer)) {
+      sampleSource(peer);
+    }
   }
 
   /** The first view drops the samples of initial sources that it does not select. */
@@ -204,6 +229,18 @@ public final class ClockSampler {
         .forEach(this::sampleSource);
   }
 
+  /** Any two members can acknowledge a write, also two that otherwise exchange no frames. */
+  private void sampleMembersAfterJump() {
+    ClusterView view = topology.getView();
+    if (view != null) {
+      view.getMemberList().getSortedUnbannedIds().stream()
+          .filter(context.stamps()::awaitsSampleAfterJump)
+          .filter(pendingSources::add)
+          .toList()
+          .forEach(this::sampleSource);
+    }
+  }
+
   /** Selects the replication peers, and this node's successors on the ring if those are few. */
   private void selectSources(ClusterView view, Map<NodeId, String> hostsBySource) {
     view.getPeers(context.selfId()).forEach(peer -> addSource(view, peer, hostsBySource));
@@ -230,6 +267,7 @@ public final class ClockSampler {
   private void sampleSource(NodeId source) {
     long sentNanos = loop.getNanos();
     long sentWallClockMs = loop.getWallClockMillis();
+    long sentStampMs = context.stamps().getMillis();
     boolean hadView = topology.getView() != null;
     Futures.detachFuture(
         loop,
@@ -247,7 +285,7 @@ public final class ClockSampler {
                     return;
                   }
                   sample.ifPresentOrElse(
-                      it -> recordSample(source, it, sentNanos, sentWallClockMs),
+                      it -> recordSample(source, it, sentNanos, sentWallClockMs, sentStampMs),
                       () -> context.clock().recordMissedSample(source));
                   if (hadView && !context.stamps().isStarted()) {
                     answersBySource.put(source, sample.isPresent());
@@ -259,7 +297,8 @@ public final class ClockSampler {
                 }));
   }
 
-  private void recordSample(NodeId source, Sample sample, long sentNanos, long sentWallClockMs) {
+  private void recordSample(
+      NodeId source, Sample sample, long sentNanos, long sentWallClockMs, long sentStampMs) {
     context.stamps().adoptState(sample.stamps());
     format1TimeMs = Math.max(format1TimeMs, sample.format1TimeMs());
     // After a pause, a response can run before its overdue timeout. Only wall time shows a
@@ -267,7 +306,14 @@ public final class ClockSampler {
     long roundTripMs = NANOSECONDS.toMillis(loop.getNanos() - sentNanos);
     if (Math.max(roundTripMs, loop.getWallClockMillis() - sentWallClockMs) <= MAX_ROUND_TRIP_MS) {
       context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);
-      context.stamps().recordSample(source, sample.stamps(), this::includesOtherMembers);
+      context
+          .stamps()
+          .recordSample(
+              source,
+              sample.stamps(),
+              sentStampMs,
+              movedPeers.contains(source),
+              this::includesOtherMembers);
       unsampledSources.remove(source);
     }
     if (context.stamps().isStarted() && includesOtherMembers(upgradedPeers)) {

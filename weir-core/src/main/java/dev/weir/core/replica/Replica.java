@@ -163,7 +163,8 @@ public final class Replica {
       context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
       return;
     }
-    applyWrite(
+    trackAndStoreWrite(
+        coordinator,
         placement,
         write.key(),
         write.delta(),
@@ -184,15 +185,26 @@ public final class Replica {
     return false;
   }
 
-  /** Stores a client's write whose times the stamp clock has accepted. */
+  /** Stores a direct write whose times the stamp clock has accepted. */
   public void applyWrite(
       Placement placement,
       Key key,
       KeyState delta,
       boolean isSpare,
       Consumer<ApplyResult> callback) {
+    trackAndStoreWrite(context.selfId(), placement, key, delta, isSpare, callback);
+  }
+
+  private void trackAndStoreWrite(
+      NodeId coordinator,
+      Placement placement,
+      Key key,
+      KeyState delta,
+      boolean isSpare,
+      Consumer<ApplyResult> callback) {
     // Even an unacknowledged copy would pass its lagging stamp on to the write's other copies.
-    CompletableFuture<?> clockSave = context.stamps().trackWrite(delta.versions().get(0));
+    CompletableFuture<?> clockSave =
+        context.stamps().trackWrite(coordinator, delta.versions().get(0));
     if (clockSave == null) {
       checkAndStoreWrite(placement, key, delta, isSpare, callback);
     } else if (waitingBytes >= MAX_WAITING_BYTES) {

@@ -113,6 +113,16 @@ public record WriteRange(
         requiresLagMark);
   }
 
+  public WriteRange raiseMinStamp(long limitMs) {
+    return new WriteRange(
+        Math.max(minStampMs, limitMs),
+        maxStampMs,
+        minOffsetMs,
+        maxOffsetMs,
+        maxBoundMs,
+        requiresLagMark);
+  }
+
   /** Writes what {@link #CODEC} omits. */
   public void encodeExtension(ByteBuf output) {
     output.writeLong(minOffsetMs).writeBoolean(requiresLagMark);

@@ -225,6 +225,59 @@ class DowntimeTest {
     assertThat(readValues()).isEmpty();
   }
 
+  /** Every node reads the same clocks as in the test above, but there was no downtime. */
+  @Test
+  void fastClocksOfTheHostsThatStartLaterHideNoValue() {
+    writeValueAndCutPower(true);
+    setClockSkews(TTL_SECONDS * 1_000);
+    for (SimulatedHost host : cluster.getFallbacks(KEY)) {
+      host.setClockSkewMs(TTL_SECONDS * 1_000 - SingleKeyScenario.HOUR_MS);
+      host.start();
+    }
+    for (SimulatedHost host : cluster.getReplicas(KEY)) {
+      cluster.runFor(Duration.ofSeconds(2));
+      host.start();
+    }
+    setClockSkews(TTL_SECONDS * 1_000);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).containsExactly("a");
+  }
+
+  @Test
+  @ExpectedToFail("VE-43: this equals the correction of clocks that were fast at the reboot")
+  void backwardStepRevivesNoValueThatExpiredInAnOutage() {
+    assertThat(readAfterRebootAndBackwardStep(0, TTL_SECONDS)).isEmpty();
+  }
+
+  @Test
+  void correctionOfClocksThatWereAlwaysFastShowsTheLiveValue() {
+    long initialSkewMs = SingleKeyScenario.HOUR_MS - TTL_SECONDS * 1_000;
+
+    assertThat(readAfterRebootAndBackwardStep(initialSkewMs, 0)).containsExactly("a");
+  }
+
+  /** With any arguments, the wall clocks gain the TTL in the reboot, and then lose an hour. */
+  private List<String> readAfterRebootAndBackwardStep(long initialSkewMs, int outageSeconds) {
+    cluster = SimulatedCluster.builder().nodeCount(5).buildUninitialized();
+    setClockSkews(initialSkewMs);
+    cluster.callNode(cluster.getHost(0), node -> node.getOperations().initCluster(5, 1, false));
+    cluster.runFor(Duration.ofSeconds(10));
+    writeValue();
+    cluster.runFor(Duration.ofSeconds(1));
+    List<SimulatedHost> pair = cluster.getReplicas(KEY).subList(0, 2);
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(outageSeconds));
+    long rebootSkewMs = initialSkewMs + (TTL_SECONDS - outageSeconds) * 1_000L;
+    setClockSkews(rebootSkewMs);
+    pair.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(15));
+    setClockSkews(rebootSkewMs - SingleKeyScenario.HOUR_MS);
+    cluster.runFor(Duration.ofSeconds(8));
+    return SimulatedCluster.decodeValues(
+        cluster.waitForResponse(cluster.submitRead(pair.get(0), KEY, true)).getResult().siblings());
+  }
+
   @Test
   @ExpectedToFail(
       "VE-39: this equals a quick reboot of four hosts while all wall clocks step forward")

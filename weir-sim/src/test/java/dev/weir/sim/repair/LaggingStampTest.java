@@ -23,6 +23,7 @@ import dev.weir.sim.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -532,6 +533,43 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void hintOfTwoNodesWithHiddenPausesIsNotFreedWhileTheyGetNoClockSample() {
+    List<SimulatedHost> paused = writeHintAfterHiddenPausesAndBlockLink();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) -> id != GET_TIME_MESSAGE_ID || !paused.contains(cluster.getHost(from)));
+    fixture.runSeconds(40);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(5);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void hintOfTwoNodesWithHiddenPausesIsShownWhileTheirLinkIsDown() {
+    writeHintAfterHiddenPausesAndBlockLink();
+    fixture.runSeconds(40);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  /** Both hosts are leaves of the horizon's tree, which therefore does not need their link. */
+  private List<SimulatedHost> writeHintAfterHiddenPausesAndBlockLink() {
+    List<SimulatedHost> hosts =
+        Stream.concat(fallbacks.stream(), replicas.stream())
+            .filter(host -> host != cluster.getHost(0))
+            .limit(2)
+            .toList();
+    pauseBothClocks(hosts);
+    putSequence(hosts.get(0), 1, TTL_SECONDS).getResult();
+    cluster.getNetwork().heal();
+    cluster.getNetwork().blockLink(hosts.get(0).getId(), hosts.get(1).getId());
+    cluster.getNetwork().blockLink(hosts.get(1).getId(), hosts.get(0).getId());
+    return hosts;
+  }
+
+  @Test
   void hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag() {
     putSequence(first, 1, TTL_SECONDS).getResult();
     fixture.runSeconds(0.1);
@@ -558,10 +596,98 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-41: the two nodes cannot tell which writes preceded their pause")
   void hiddenPauseOfTwoNodesProlongsNoEarlierValue() {
     fixture.runSeconds(10);
     putSequence(third, 1, TTL_SECONDS).getResult();
+    checkExpiryAfterHiddenPauseOfThePair();
+  }
+
+  @Test
+  void hiddenPauseOfTwoNodesProlongsNoOlderValueWhileAMemberIsDown() {
+    fallbacks.get(0).cutPower();
+    fixture.runSeconds(10);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(5);
+    checkExpiryAfterHiddenPauseOfThePair();
+  }
+
+  @Test
+  @ExpectedToFail("VE-41: no clock sample separates the pair's last writes from its pause")
+  void hiddenPauseOfTwoNodesProlongsNoEarlierValueOfTheirOwn() {
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    checkExpiryAfterHiddenPauseOfThePair();
+  }
+
+  @Test
+  void valueOfAThirdCoordinatorWithAHiddenPauseLastsForItsTtl() {
+    SimulatedHost coordinator = fallbacks.get(1);
+    // The other fallback takes the spare copy, so the coordinator reports no write.
+    pauseBothClocks(List.of(first, second, fallbacks.get(0), coordinator));
+    putSequence(coordinator, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(10);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(TTL_SECONDS - 20);
+
+    assertReplicasHold("writer:1");
+  }
+
+  /** Two copies of one write merge to the lower stamp. */
+  @Test
+  void oneLaggingCopyAfterHiddenPausesShortensNoTtlOfTheRetry() {
+    pauseBothClocks(pair);
+    dropMessages(WRITE_MESSAGE_ID);
+    assertThat(putSequence(first, 1, TTL_SECONDS).isSuccess()).isFalse();
+    assertThat(getState(first).isEmpty()).isFalse();
+    cluster.getNetwork().heal();
+    putSequence(third, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(TTL_SECONDS - 15);
+
+    assertReplicasHold("writer:1");
+  }
+
+  /** The coordinator has measured the pair's first jump, and then jumps with it. */
+  @Test
+  void valueLastsForItsTtlIfItsCoordinatorHadAShorterHiddenPause() {
+    SimulatedHost coordinator = fallbacks.get(1);
+    // The other fallback takes the spare copy, so the coordinator reports no write.
+    pauseBothClocks(List.of(first, second, fallbacks.get(0), coordinator));
+    putSequence(coordinator, 1, TTL_SECONDS).getResult();
+    pair.forEach(host -> host.getLoop().suspend());
+    fixture.runSeconds(10);
+    pair.forEach(host -> host.setClockSkewMs(host.getClockSkewMs() - 10_000));
+    pair.forEach(host -> host.getLoop().resume());
+    fixture.runSeconds(5);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(TTL_SECONDS - 25);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pendingJumpCheckHidesNoLaggingValue(boolean cutsPower) {
+    pauseBothClocks(fallbacks);
+    putSequence(fallbacks.get(0), 1, TTL_SECONDS).getResult();
+    cluster.getNetwork().heal();
+    dropMessages(GET_TIME_MESSAGE_ID);
+    for (SimulatedHost host : fallbacks) {
+      getStamps(host).adoptState(getStamps(third).getState());
+    }
+    getStamps(fallbacks.get(0)).adoptState(getStamps(fallbacks.get(1)).getState());
+    fixture.runSeconds(1.9);
+    assertThat(replicas).allMatch(host -> getState(host).isEmpty());
+
+    if (cutsPower) {
+      fallbacks.forEach(SimulatedHost::cutPower);
+      fallbacks.forEach(SimulatedHost::start);
+    }
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 15);
+
+    assertReplicasHold("writer:1");
+  }
+
+  private void checkExpiryAfterHiddenPauseOfThePair() {
     fixture.runSeconds(0.1);
     pair.forEach(host -> host.getLoop().suspend());
     fixture.runSeconds(OUTAGE_SECONDS);
@@ -586,8 +712,84 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreBetweenTwoOutagesShortensNoTtlOfALaggingValue(boolean restoresDuringTheStop) {
+    rebootAllHosts(OUTAGE_SECONDS);
+    if (restoresDuringTheStop) {
+      restoreWhileThePairIsDown();
+    }
+    restartInIsolation(pair, -OUTAGE_SECONDS * 1_000);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(10);
+    if (!restoresDuringTheStop) {
+      getStamps(third).recordImport();
+    }
+    fixture.runSeconds(5);
+    rebootAllHosts(TTL_SECONDS - 29);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
   @Test
-  @ExpectedToFail("VE-40: after a restore, a stamp does not show whether its wall time lagged too")
+  @ExpectedToFail("VE-40: no record says whether an outage fell between the restore and the write")
+  void laggingValueEndsWithItsTtlAfterARestoreDuringTheStopAndAnOutage() {
+    restoreWhileThePairIsDown();
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(10);
+    rebootAllHosts(TTL_SECONDS);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  void outageBetweenARestoreAndALaggingWriteShortensNoTtl() {
+    restoreWhileThePairIsDown();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(TTL_SECONDS);
+    cluster.getHosts().stream().filter(host -> !pair.contains(host)).forEach(SimulatedHost::start);
+    restartInIsolation(pair, -OUTAGE_SECONDS * 1_000);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 10);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void laggingValueReturnsWhenClocksThatWereFastAtARebootAreCorrected() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(10);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    rebootAllHosts(0);
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 22);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+
+    fixture.runSeconds(4);
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  private void restoreWhileThePairIsDown() {
+    pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
+    fixture.runSeconds(10);
+    getStamps(third).recordImport();
+    fixture.runSeconds(5);
+  }
+
+  private void rebootAllHosts(int outageSeconds) {
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(outageSeconds);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(10);
+  }
+
+  @Test
   void laggingValueEndsWithItsTtlAfterARestoreAndAnOutage() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();

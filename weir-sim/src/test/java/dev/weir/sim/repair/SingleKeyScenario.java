@@ -36,12 +36,11 @@ abstract class SingleKeyScenario {
   final SimulatedHost third;
 
   SingleKeyScenario(int nodeCount) {
-    fixture =
-        new RepairFixture(
-            SimulatedCluster.builder()
-                .nodeCount(nodeCount)
-                .partitionCount(8)
-                .setting("tombstone.grace_ms", Long.toString(GRACE_MS)));
+    this(SimulatedCluster.builder().nodeCount(nodeCount).partitionCount(8));
+  }
+
+  SingleKeyScenario(SimulatedCluster.Builder builder) {
+    fixture = new RepairFixture(builder.setting("tombstone.grace_ms", Long.toString(GRACE_MS)));
     cluster = fixture.cluster;
     replicas = cluster.getReplicas(KEY);
     fallbacks = cluster.getFallbacks(KEY);

@@ -90,6 +90,11 @@ final class HorizonAggregator {
     if (view == null || savedState == null || isReporting) {
       return;
     }
+    // The horizon would end the report of a hidden pause before it is compared with a second one.
+    if (view.getMemberList().getSortedUnbannedIds().stream()
+        .anyMatch(stamps::awaitsSampleAfterJump)) {
+      return;
+    }
     isReporting = true;
     var local =
         new Floors(
@@ -97,7 +102,8 @@ final class HorizonAggregator {
             savedState.horizonMs(),
             delivery.timeMs(),
             delivery.minViewEpoch(),
-            delivery.maxViewEpoch());
+            delivery.maxViewEpoch(),
+            /* upgraded= */ true);
     Futures.detachFuture(
         context.loop(),
         reportSubtree(view, local).whenComplete((result, failure) -> isReporting = false));
@@ -195,6 +201,9 @@ final class HorizonAggregator {
     if (floors != null) {
       clusterFloors = floors;
       stamps.recordClusterFloor(floors.stampFloorMs());
+      if (floors.upgraded()) {
+        stamps.allowLagMark();
+      }
       context
           .loop()
           .scheduleMillis(
