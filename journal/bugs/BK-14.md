@@ -36,17 +36,54 @@ For a permanent marker, `RestartFloor` now raises the other writers' markers to 
 `restartBetweenBackupsOfFormat1StaysBesideOlderSibling` and `restartBetweenBackupsOfFormat1StaysInItsOwnClusterAfterRecordedLoss` cover both. All seven tests failed before.
 Reads of a restored restart no longer fail ([VE-9](VE-9.md)).
 
-Seeds 30,000,000 to 30,029,999 ran on the final rule. Two clusters and both properties with a loss passed all 30,000. Three clusters lost a restarted value in two.
-At seed 30,020,325, the middle cluster had collected the marker's origin dots but kept its expired version. Seed 30,004,593 was traced only to a marker that a cluster which is behind had prolonged. No fix was tried for them.
+Seeds 30,000,000 to 30,029,999 ran on that rule. Two clusters and both properties with a loss passed all 30,000. Three clusters lost a restarted value in two.
+
+## Derived dots
+
+Those two seeds, and a denser property (`frequentRestartsPassThroughThreeClusters`), showed origin dots and bound dots that had parted from their write.
+Invariant: a derived dot is shifted, omitted and prolonged together with the write whose position and timestamp it has.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 30,020,325 | The middle cluster had collected the dots, but kept the expired version. | A version that was written after that write's period, by wall time, passes its marker. The shifted bound is not recorded as the original one. |
+| 30,004,593 | A restart's marker was raised above an old one, which pruned the restart's dots. | They are raised too. |
+| Dense 26,659 | The dots of a live value counted as ended markers, were shifted less, and were pruned. | They are judged by their write's version. |
+| Dense 13,770 | The dots of two writes with one sequence were prolonged beyond both markers. | The markers of restored versions are prolonged too. |
+| Dense 9,558 | The passed time changed between the parts of a key, so the dots entered without their write. | It is computed from the whole backup. |
+| Dense 1,053 (a revival) | A raised horizon kept a restart above its successor from a later backup. | Their markers' timestamps are compared. |
+
+The dense property failed 11 of 30,000 seeds before. `threeClustersKeepRestartedSequence` and `derivedDotsStayWithTheirWrite` have the seeds, and [the runs](../runs/backup.md) the counts afterwards.
+`RestoredStateTest.restartFollowsExpiredVersionWhoseOriginDotWasCollected` and `successorInLaterBackupReplacesRestartWithRaisedHorizon` failed before.
+
+## Backups of format 1
+
+A generated history restored the latest backup and two random ones of 0.1.0 into another cluster. It lost a live value in 130 of 120,000 runs, and in none after these fixes.
+`anotherClusterKeepsLatestValuesBesideBackupsOfFormat1` states that property. Each test failed before.
+
+| Cause | Fix | Test in `RestoredStateTest` |
+|---|---|---|
+| Another writer's older value prevented the floor, although the source had deleted it. | The floor may drop a value of the source that its later backup lacks. | `restartBetweenBackupsOfFormat1StaysAfterOlderSiblingWasDeleted` |
+| The floor then dropped that value's marker and raised its origin dot, which covered a later restart. | The marker is raised too. | `twoWritersRestartInSuccessiveBackupsOfFormat1` |
+| A delete entry covered another value with the same sequence. | It spares a value that a backup holds beside that delete. | `deleteOfFormat1SparesValueWithTheSameSequence` |
+
+If 0.1.0 had lost the other writer's value rather than deleted it, the floor drops it too.
+
+## Attempts at the remainder
 
 **Tried for the clock that is behind.** A negative shift was built. It passes the test of two concurrent restores, but `BackupTest.restoreUnderFastClocksEndsNoValue` then loses a live value, so it was dropped.
+These were built too, and dropped. Each passes one expected failure.
+
+| Attempt | Passes | Effect |
+|---|---|---|
+| A negative shift, limited to the marker's remaining time at the backup, so that no wall clock ends a value | Concurrent restores | `deletePassesThroughClusterThatIsBehind` revives a value. The writer still gets `SUPERSEDED`. |
+| The replica supplies the target's older value again, above the floor | Older value of the target | A delete with a context from before the restore no longer removes that value, because the floor drops the context's marker. |
+| A cluster's own backup of format 1 counts as an import | Own cluster | Of 10,000 histories, 2 instead of 170 lose a value. With a backup from after the upgrade, 2,178 instead of 1,248 revive one. |
 
 | What remains | Expected failure |
 |---|---|
 | On a clock that is behind, the writer's next sequence gets `SUPERSEDED` until the stamp clock passes the old marker. | `restartedSequenceContinuesOnStampClockThatIsBehind` |
 | There, two restores through two coordinators at once can lose the value. The commands choose two only after a node has failed a request. | `restartedSequenceSurvivesConcurrentRestoresOnStampClockThatIsBehind` |
 | A permanent marker stays, and the later value is lost, beside another writer's older value that the request lacks: the target's own, or one in another part of a large key. | `restartBetweenBackupsOfFormat1StaysBesideOlderValueOfTarget` |
-| Three clusters with outages that restore each other's backups can lose a restarted value (2 of 30,000 histories). | `RestoreModelTest.threeClustersKeepRestartedSequence` |
 | A permanent marker also stays in the source's own cluster after a loss that it has not recorded. | `restartBetweenBackupsOfFormat1StaysInItsOwnCluster` |
 
 **Cost.** As for BK-4. A lower sequence that the target accepted before the restore stays, although the backup remembers a higher one that had expired.

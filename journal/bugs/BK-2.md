@@ -19,12 +19,13 @@ Values that the migration of 0.2.0 has already removed stay lost.
 **Tried.** These were reasoned about and not built. Changing the decoder would break the trees that 0.2.0 stored for rows that it migrated in place. Collecting in the migration misses a replica whose watermark is
 one step lower, and bypasses the segments' byte counts. Collecting at the complete time can revive a value.
 
-Two attempts at the remainder were built. Each passes its expected failure, and each causes a likelier wrong answer, so neither was kept.
+Three attempts at the remainder were built. Each passes its expected failure, and each causes a likelier wrong answer, so none was kept.
 
 | Attempt | Test that then fails | Effect |
 |---|---|---|
 | A write above the watermark gets a horizon one new grace period ahead of it. | `shortTtlReplacesMigratedValueAfterRaisedGracePeriodIsLoweredAgain` | If the period is lowered again, a write with a TTL no longer replaces its predecessor. That needs no race. |
 | A write within 200 s of the watermark gets the least grace period, 5 s. | `rememberedDeleteReplacesLateRetryWhileTheWatermarkIsStopped` | A late retry revives a deleted value, with default settings. |
+| A write above the watermark gets a horizon at most the default grace period ahead of it. | The first test, with a period of 60 s before and afterwards | As in the first attempt, if the period is lowered again within 10 minutes. |
 
 **Tests.** `Format1ConversionTest`, with an expected failure for the remainder. `FormatCompatibilityTest` failed on both format 1 archives without the conversion in the replay.
 `upgrade_loses_restarted_sequence.py` passed twice. A run in between was inconclusive: it ended 5 s after the upgrade, while all 320 reads still failed (see the cost). The script now waits for the reads. `--default-grace` was not run.

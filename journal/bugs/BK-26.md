@@ -17,8 +17,15 @@ Status: partly fixed
 The first version used an imported marker's timestamp for its bound. The independent tester of the backup fixes (a model) then showed the bug through a third cluster, which 0.2.0 passes. The bound dot fixed that.
 
 **What remains.** If the clocks differ by more than the TTL plus the grace period, the lower sequence still stays in a failback, until its own TTL ends. The property's TTL therefore exceeds that difference; with 200 s it failed.
-0.2.0 applied every marker, and so destroyed restarted sequences, which is worse. A manifest that recorded the end of the last outage would give the marker's wall time; that was not built.
-Two of 30,000 new seeds also keep a lower sequence although the TTL is longer. They were not traced to a rule; `RestoreModelTest.movedWriterKeepsLowerSequenceReplaced` is their expected failure.
+0.2.0 applied every marker, and so destroyed restarted sequences, which is worse.
+No rule over today's backups can fix it. In `sequenceThatRestartedDuringOutageOfStandbyStays`, the outage follows the marker instead of preceding it. The stamps and wall times are the same, and the lower sequence must stay.
+
+**Tried: the end of the last outage.** In the model, the restore was given that stamp, and dated the source's own later markers by it. With a TTL of 200 s, 177 of 3,000 histories failed instead of 221.
+It dates no imported marker and none from before the last outage. If the record misses an outage, the test above loses its value. It was dropped.
+
+**Seeds 30,005,347 and 30,027,782.** The TTL was longer there. A marker counted as older than the lower sequence if all the backup's versions were, but the write that had deleted its value was collected.
+That rule now also needs the lower sequence's wall time to be above the marker's original bound, since no stamp clock leads wall time.
+`RestoreModelTest.movedWriterKeepsLowerSequenceReplaced` and `RestoredStateTest.deletedSequenceReplacesLowerOneAfterItsTombstoneIsCollected` failed before.
 
 **Tests.** In `RestoredStateTest`, `deletedSequenceReplacesLowerOneOfClusterThatIsAhead` and `deletedSequenceOfClusterThatIsBehindPassesThroughAThirdCluster` failed before, as did `restore_misorders_sequences_after_outage.py` and `chain_keeps_lower_sequence_after_outage.py`.
 `deletedSequenceReplacesLowerOneOfClusterThatIsAheadByMoreThanItsTtl` is the expected failure.

@@ -11,12 +11,15 @@ Status: partly fixed
 **Fix.** The migration makes permanent what format 1 still remembered. A writer's delete gets a delete entry ([BK-9](BK-9.md)), which covers no write and so cannot replace a restart ([BK-2](BK-2.md)).
 A range with replaced counters becomes permanent, since no generated dot is reused.
 
-**What remains.** A range stays finite if its actor holds a value with a TTL, or if the key has only such values. Those ranges also cover writes that merely expired, which must leave nothing, and format 1 does not tell the two apart.
-A value without a writer that a write with a TTL replaced can therefore still return. So can the deletes that the migration of 0.2.0 has forgotten.
-The tester of this fix (a model) found two more cases, for which no fix was tried. `upgrade_forgets_replacements.py` is their expected failure.
+The tester of this fix (a model) found more cases with `upgrade_forgets_replacements.py`. Two are fixed.
 
-- A writer's value without a TTL returns if its own higher sequence with a TTL had replaced it. Format 1 kept only that sequence, so the key equals one that only expires.
-- Another cluster that restores the backups from before and after the upgrade does not apply the migration's delete entries.
+- Another cluster did not apply the migration's delete entries. `KeyProvenance` now applies them, in either order, to a version that the entry's cluster had held. Its marker enters with an origin dot; without that, 3 of 30,000 generated histories lost a later restart.
+- An actor that held a value with a TTL kept no record of its earlier writes. It now gets a delete entry for them, unless all the key's versions have a TTL.
+
+**What remains.** A replaced value returns if its key held only values with a TTL at the upgrade. So do the deletes that the migration of 0.2.0 has forgotten.
+Format 1 does not record whether a replaced value had a TTL, so such a key equals one whose values all had one. That key must leave nothing, and then equals a lost key, which a restore must bring back.
+
+**Tried.** Permanent entries for those keys too pass the expected failure. `migratedKeyWhoseValuesAllHadTtlsLeavesNothing` then fails: every key that has a writer's value with a TTL at the upgrade would stay for ever.
 
 **A failed verification.** The same tester saw `repair verify` fail for over 80 s after an upgrade with `tombstone.grace_ms=10000`. One replica had collected an expired value without a writer, and the others kept it for the default period.
 Such ranges now get the bounds that writers get. The run under load was not repeated.
@@ -24,6 +27,7 @@ Such ranges now get the bounds that writers get. The run under load was not repe
 **A refuted lead.** A directory that was copied just before the upgrade revived no deleted value 12 minutes later, in one run before this fix and one after it.
 
 **Tests.** `RestoredStateTest.deleteThatFormat1StillRememberedOutlastsTheUpgrade`, `Format1ConversionTest.expiredValueWithoutWriterIsCollectedAsOnTheReplicasThatHadCollectedIt` and `upgrade_forgets_uncollected_delete.py` failed before.
-`RestoredStateTest.valueThatAnExpiringWriteOfFormat1ReplacedStaysReplaced` is the expected failure.
+So did `deleteEntryOfMigrationAppliesInAnotherCluster`, `migrationRemembersPredecessorOfExpiringValueBesidePermanentOne` and `sequenceRestartsBelowValueThatADeleteEntryExcluded`.
+`RestoredStateTest.valueThatAnExpiringWriteOfFormat1ReplacedStaysReplaced` and `upgrade_forgets_replacements.py` are the expected failures. With `--skip-expiring-keys`, the script passes its other 17 cases in both orders.
 
-**Cost.** A key that was deleted in the last grace period before the upgrade keeps about 130 bytes plus its name. If the replicas' watermarks were a step apart, only some may keep it, until a full repair.
+**Cost.** A key that was deleted in the last grace period before the upgrade keeps about 130 bytes plus its name. One with values with and without a TTL keeps an entry for each actor of the former. If the replicas' watermarks were a step apart, only some may keep it, until a full repair.

@@ -107,6 +107,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-25](BK-25.md) | A floor does not pass through a third cluster | fixed |
 | [BK-26](BK-26.md) | A restore revives the lower sequence of a writer that moved between clusters | partly fixed |
 | [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | partly fixed |
+| [BK-28](BK-28.md) | A restore fails on an expired version whose marker a higher sequence outlasts | fixed |
+| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | partly fixed |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |

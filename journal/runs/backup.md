@@ -31,3 +31,16 @@ sleep 57; timeout 30 weir backup --dir /dev/shm/backup
 **Extrapolated, not measured:** 120 nodes with 30 TB on disk hold about 9 TB of distinct data. At the per-node rates under load,
 that is 2 hours for a backup and at least 4 for a restore. A backup reads values in key-hash order, so once the data exceeds the page
 cache it costs one random disk read per key: 10,000 a second per node at that rate.
+
+## The restore model before and after the fixes of derived dots
+
+Seeds 40,000,000 to 40,029,999 ran on 12269974 and with [those fixes](../bugs/BK-14.md#derived-dots). Each seed ran with one kind of context, alternately.
+On 12269974, the first two properties ran with both.
+
+| Property of `RestoreModelTest` | Failed before | Failed after |
+|---|---|---|
+| `threeClustersRestoreTheBackupsOfAll` | 2 | 0 |
+| `writerWithRisingSequenceMovesBetweenClusters` | 1 | 0 |
+| `clusterAndItsStandbyContinueAfterAllItsDisksAreRolledBack` ([BK-29](../bugs/BK-29.md)) | 2 | The same 2 |
+| `frequentRestartsPassThroughThreeClusters`, seeds 0 to 29,999, from which the fixes were derived | 11 | 0 |
+| The other seven of 12269974 | 0 | 0 |

@@ -4,6 +4,7 @@
 0.1.0 runs with the default tombstone.grace_ms. The upgrade lowers it only to shorten the wait.
 The backup of 0.1.0 is restored into its own cluster, and with a backup from after the upgrade into a new cluster.
 --control upgrades before the deletes. --newest-first reverses the restores in the new cluster. --lagging stops n2 before the deletes.
+--skip-expiring-keys omits the keys that hold only values with a TTL at the upgrade.
 """
 import collections, sys, time
 
@@ -48,6 +49,8 @@ CASES = {
 }
 if not IS_CONTROL and "--lagging" not in sys.argv:
     CASES["writer_delete_then_restart"] = (WRITER_PUT, [WRITER_DELETE], [("KV.PUT", "new", *build_writer(1))], [b"new"])
+if "--skip-expiring-keys" in sys.argv:
+    del CASES["writer_replaced_by_ttl"], CASES["writer_delete_then_ttl"]
 failures = []
 
 

@@ -161,8 +161,12 @@ public final class Format1 {
         coverages.stream()
             .map(it -> Format1Deletes.MIGRATED.deriveActor(it.actor()))
             .collect(Collectors.toSet());
+    boolean onlyExpires = versions.stream().allMatch(Format1Conversion::hasTtl);
     coverages.removeIf(
-        it -> Format1Deletes.isDeleteEntry(it) && !deleteActors.contains(it.actor()));
+        it ->
+            Format1Deletes.isDeleteEntry(it)
+                && (!deleteActors.contains(it.actor())
+                    || (onlyExpires && Format1Deletes.isPredecessorEntry(it))));
     return new KeyState(new VersionVector(coverages, Floors.NONE), versions);
   }
 

@@ -76,11 +76,17 @@ public record Format1Conversion(
     boolean onlyExpires = state.versions().stream().allMatch(Format1Conversion::hasTtl);
     Map<Actor, List<Version>> versionsByActor = Format1.groupByActor(state.versions());
     List<VersionVector> entries = new ArrayList<>(List.of(state.vector()));
+    // Another replica may have collected a delete that the watermark has passed.
+    boolean outlastsTtls =
+        state.versions().stream().anyMatch(it -> !hasTtl(it) && isRemembered(it));
     for (Coverage coverage : state.vector().coverages) {
+      List<Version> versions = versionsByActor.getOrDefault(coverage.actor(), List.of());
+      if (outlastsTtls && versions.stream().anyMatch(it -> hasTtl(it) && isRemembered(it))) {
+        entries.add(Format1Deletes.MIGRATED.encodePredecessors(state, coverage));
+      }
       if (coverage.getLatestTimeMs() + Format1.COLLECTION_DELAY_MS < watermarkMs) {
         continue;
       }
-      List<Version> versions = versionsByActor.getOrDefault(coverage.actor(), List.of());
       if (coverage instanceof WriterCoverage writer) {
         Coverage entry = Format1Deletes.MIGRATED.encodeDelete(state, writer);
         if (entry != null) {
@@ -100,7 +106,11 @@ public record Format1Conversion(
     return new KeyState(VersionVector.mergeAll(entries), state.versions());
   }
 
-  private static boolean hasTtl(Version version) {
+  private boolean isRemembered(Version version) {
+    return Format1.getEndTimeMs(version) >= watermarkMs - Format1.COLLECTION_DELAY_MS;
+  }
+
+  static boolean hasTtl(Version version) {
     return version.expiresAtMs() != Version.NEVER_EXPIRES;
   }
 

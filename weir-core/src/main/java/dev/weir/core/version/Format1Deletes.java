@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 record Format1Deletes(long clusterId) {
   private static final int ACTOR_ID_BYTES = Long.BYTES + 3;
 
+  /** Marks a writer's entry that names only the sequences below its own. */
+  private static final long PREDECESSORS_DIGEST = -1;
+
   /** The entries that the migration of this cluster's own directories has written. */
   static final Format1Deletes MIGRATED = new Format1Deletes(0);
 
@@ -53,13 +56,41 @@ record Format1Deletes(long clusterId) {
       }
     }
     for (Version version : backup.versions()) {
-      if (version.dot().actor().isWriter() && isDeleted(version, current)) {
+      if (version.dot().actor().isWriter() && isDeletedSince(backup, version, current)) {
         coverages.remove(backup.vector().findCoverage(version.dot().actor()));
       }
     }
     var vector = new VersionVector(coverages, Floors.NONE);
     return new KeyState(vector, backup.versions())
-        .retainVersions(version -> vector.hasEntry(version) && !isDeleted(version, current));
+        .retainVersions(
+            version -> vector.hasEntry(version) && !isDeletedSince(backup, version, current));
+  }
+
+  /** A value that {@code backup} holds beside a delete of the same sequence is its sibling. */
+  private boolean isDeletedSince(KeyState backup, Version version, KeyState current) {
+    Actor actor = version.dot().actor();
+    return isDeleted(version, current)
+        && !(backup.vector().findCoverage(actor) instanceof WriterCoverage writer
+            && encodeDelete(backup, writer) instanceof WriterCoverage known
+            && current.vector().findCoverage(known.actor()) instanceof WriterCoverage entry
+            && getLatestDelete(known).comparePosition(getLatestDelete(entry)) >= 0);
+  }
+
+  /**
+   * Returns whether a delete entry of {@code state} names {@code version} or a higher sequence.
+   *
+   * @param timeMs when {@code version} was written, since a restore changes its timestamp
+   */
+  boolean hasDeleted(KeyState state, Version version, long timeMs) {
+    Dot dot = version.dot();
+    boolean isLaterSequence =
+        state.vector().findCoverage(deriveActor(dot.actor())) instanceof WriterCoverage entry
+            && (dot.epoch() > 0 || dot.sequence() > getLatestDelete(entry).sequence());
+    return !isLaterSequence && isDeleted(version.withStamp(timeMs, 0), state);
+  }
+
+  private static Dot getLatestDelete(WriterCoverage entry) {
+    return entry.markers.get(entry.markers.size() - 1).dot();
   }
 
   private boolean isDeleted(Version version, KeyState current) {
@@ -72,7 +103,10 @@ record Format1Deletes(long clusterId) {
       long counter = SourceEntries.MIN_ORIGIN_COUNTER + dot.sequence();
       return entry.covers(Version.ofTombstone(new Dot(entry.actor(), counter, 0), 0));
     }
-    Dot delete = writer.markers.get(writer.markers.size() - 1).dot();
+    Dot delete = getLatestDelete(writer);
+    if (delete.digest() == PREDECESSORS_DIGEST && dot.sequence() >= delete.sequence()) {
+      return false;
+    }
     long maxSkewMs = dot.sequence() <= delete.sequence() ? Format1.COLLECTION_DELAY_MS : 0;
     return version.timestampMs() < delete.epoch() + maxSkewMs;
   }
@@ -82,10 +116,7 @@ record Format1Deletes(long clusterId) {
     for (Marker marker : writer.markers) {
       Version version = backup.findVersion(marker.dot());
       if (version == null || version.kind() == Version.Kind.TOMBSTONE) {
-        var dot =
-            new Dot(deriveActor(writer.actor()), marker.timestampMs(), marker.dot().sequence(), 0);
-        return WriterCoverage.of(
-            new Marker(dot, SourceEntries.ABOVE_ALL_FLOORS_MS, Bounds.PERMANENT));
+        return encodeEntry(marker, 0);
       }
     }
     return null;
@@ -109,6 +140,29 @@ record Format1Deletes(long clusterId) {
                 .toArray(),
             SourceEntries.ABOVE_ALL_FLOORS_MS,
             Bounds.PERMANENT);
+  }
+
+  /** Returns an entry for the actor's writes before those that {@code state} holds. */
+  VersionVector encodePredecessors(KeyState state, Coverage coverage) {
+    Coverage entry =
+        coverage instanceof WriterCoverage writer
+            ? Objects.requireNonNullElse(
+                encodeDelete(state, writer),
+                encodeEntry(writer.markers.get(0), PREDECESSORS_DIGEST))
+            : encodeDelete(state, (RangeCoverage) coverage);
+    return entry == null ? VersionVector.EMPTY : VersionVector.of(entry);
+  }
+
+  /** Returns whether {@link #encodePredecessors} alone creates {@code entry} in a migration. */
+  static boolean isPredecessorEntry(Coverage entry) {
+    return !(entry instanceof WriterCoverage writer)
+        || getLatestDelete(writer).digest() == PREDECESSORS_DIGEST;
+  }
+
+  private Coverage encodeEntry(Marker marker, long digest) {
+    Actor actor = deriveActor(marker.dot().actor());
+    var dot = new Dot(actor, marker.timestampMs(), marker.dot().sequence(), digest);
+    return WriterCoverage.of(new Marker(dot, SourceEntries.ABOVE_ALL_FLOORS_MS, Bounds.PERMANENT));
   }
 
   Actor deriveActor(Actor actor) {

@@ -3,10 +3,12 @@ package dev.weir.core.version;
 import dev.weir.core.version.SourceEntries.FloorEntry;
 import dev.weir.core.version.SourceEntries.FloorKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one cluster's state of a key proves about the versions of another state, once floors have
@@ -25,6 +27,7 @@ final class KeyProvenance {
   private final long wallMs;
   private final Map<Long, SourceEntries.Import> imports;
   private final List<FloorEntry> floorEntries;
+  private final Map<Dot, Version> versionsByStampedPosition = new HashMap<>();
 
   /**
    * {@code state} is that of {@code clusterId} at {@code wallMs}. Its floors also apply to the
@@ -37,6 +40,10 @@ final class KeyProvenance {
     this.wallMs = wallMs;
     this.imports = SourceEntries.decodeImports(state.vector());
     this.floorEntries = SourceEntries.decodeFloorEntries(state.vector());
+    for (Version version : state.versions()) {
+      versionsByStampedPosition.put(
+          createStampedPosition(version.dot(), getFloorTimeMs(version)), version);
+    }
   }
 
   SourceEntries.Import getImport(long sourceId) {
@@ -48,6 +55,15 @@ final class KeyProvenance {
     return imports.values().stream().anyMatch(it -> it.contains(dot));
   }
 
+  /** Returns the version whose marker has the position and timestamp of {@code marker}. */
+  @Nullable Version findVersionOfDerivedDot(Marker marker) {
+    return versionsByStampedPosition.get(createStampedPosition(marker.dot(), marker.timestampMs()));
+  }
+
+  private static Dot createStampedPosition(Dot dot, long timestampMs) {
+    return new Dot(dot.actor(), dot.epoch(), dot.sequence(), timestampMs);
+  }
+
   /** Returns the time that this state's floors compare. A restore keeps that of a marker. */
   long getFloorTimeMs(Version heldVersion) {
     return state.vector().findCoverage(heldVersion.dot().actor()) instanceof WriterCoverage writer
@@ -57,8 +73,8 @@ final class KeyProvenance {
 
   /**
    * Returns whether this state has the marker or range of {@code version} of {@code other} without
-   * the version, or a floor that stands for it. A marker's time tells a write from its repetition,
-   * so no bound is compared across clocks.
+   * the version, or a floor or delete entry that stands for it. A marker's time tells a write from
+   * its repetition, so no bound is compared across clocks.
    *
    * @param mayBeLost whether this state's cluster may have lost a version since it held it
    */
@@ -75,7 +91,17 @@ final class KeyProvenance {
         .anyMatch(
             it ->
                 isBelowOwnFloor(version, it, mayBeLost)
-                    || isBelowRecordedFloor(version, it, mayBeLost));
+                    || isBelowRecordedFloor(version, it, mayBeLost)
+                    || wasDeletedInFormat1(version, it, mayBeLost));
+  }
+
+  /** The migration's delete entries name no cluster, and pass through restores. */
+  private boolean wasDeletedInFormat1(
+      Version version, Observation observation, Predicate<Observation> mayBeLost) {
+    return ((isOwnTime(observation) && !mayBeLost.test(observation))
+            || hasLaterImport(version, observation))
+        && Format1Deletes.MIGRATED.hasDeleted(
+            state, version, Math.max(observation.floorTimeMs(), version.writtenAtMs()));
   }
 
   /** Returns whether a cluster that held {@code version} has supplied a later backup. */
@@ -87,11 +113,10 @@ final class KeyProvenance {
    * Returns whether a cluster supplied the marker of {@code dot}, and held {@code version} later.
    */
   boolean wasSuppliedBefore(Dot dot, Version version, KeyProvenance other, long otherClusterId) {
-    return !hasLaterImport(version, other)
-        && Stream.concat(
-                Stream.of(otherClusterId),
-                other.listObservations(version).stream().map(Observation::clusterId))
-            .anyMatch(it -> new SourceEntries(it).hasSuppliedPosition(state.vector(), dot));
+    return Stream.concat(
+            Stream.of(otherClusterId),
+            other.listObservations(version).stream().map(Observation::clusterId))
+        .anyMatch(it -> new SourceEntries(it).hasSuppliedPosition(state.vector(), dot));
   }
 
   private List<Observation> listObservations(Version heldVersion) {

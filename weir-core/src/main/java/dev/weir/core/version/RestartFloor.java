@@ -6,11 +6,11 @@ import java.util.List;
 /**
  * A writer floor that drops permanent markers below which a backup's source has restarted a
  * sequence, as releases 0.1.0 and 0.2.0 could. The markers of other writers are raised to the
- * floor, so they stay. Their values must be stored again.
+ * floor, so they stay. Their values must be stored again from {@code backup}.
  *
  * @param forgotten markers of {@code current}; not empty
  */
-record RestartFloor(KeyState current, List<Marker> forgotten) {
+record RestartFloor(KeyState current, KeyState backup, List<Marker> forgotten) {
   long getFloorMs() {
     return forgotten.stream().mapToLong(Marker::timestampMs).max().orElseThrow() + 1;
   }
@@ -25,7 +25,7 @@ record RestartFloor(KeyState current, List<Marker> forgotten) {
             .mapVersions(it -> it.withStamp(Math.max(it.timestampMs(), floorMs), it.horizonMs())));
   }
 
-  /** Returns the floor, and the raised markers that have no version. */
+  /** Returns the floor, and the raised markers that keep no version. */
   KeyState createDelta() {
     return new KeyState(raiseMarkers(/* includesHeld= */ false), List.of());
   }
@@ -39,7 +39,11 @@ record RestartFloor(KeyState current, List<Marker> forgotten) {
         List<Marker> markers =
             writer.markers.stream()
                 .filter(it -> it.timestampMs() < floorMs)
-                .filter(it -> includesHeld || !current.hasVersion(it.dot()))
+                .filter(
+                    it ->
+                        includesHeld
+                            || !current.hasVersion(it.dot())
+                            || !backup.hasVersion(it.dot()))
                 .map(it -> new Marker(it.dot(), floorMs, it.boundMs()))
                 .toList();
         if (!markers.isEmpty()) {

@@ -242,7 +242,8 @@ public final class RestoredState {
 
   /**
    * Returns null if the source has forgotten no permanent marker of an earlier backup, or if the
-   * floor would drop a value that the backup cannot supply again.
+   * floor would drop a value that the backup cannot supply again, and that its source has not
+   * removed.
    */
   private @Nullable RestartFloor findRestartFloor() {
     List<Marker> forgotten = new ArrayList<>();
@@ -256,7 +257,7 @@ public final class RestoredState {
     if (forgotten.isEmpty()) {
       return null;
     }
-    var floor = new RestartFloor(current, forgotten);
+    var floor = new RestartFloor(current, backup, forgotten);
     KeyState floored = current.merge(floor.createDelta());
     return floor.getFloorMs() <= time.stampMs() - SHIFT_STEP_MS
             && current.versions().stream()
@@ -266,7 +267,9 @@ public final class RestoredState {
                 .allMatch(
                     version ->
                         isFromSource(version)
-                            && forgotten.stream().anyMatch(it -> it.dot().equals(version.dot())))
+                            && (forgotten.stream().anyMatch(it -> it.dot().equals(version.dot()))
+                                || (!wholeBackup.hasVersion(version.dot())
+                                    && !isUnknownToBackup(version))))
         ? floor
         : null;
   }
@@ -330,7 +333,7 @@ public final class RestoredState {
 
   /** The prolonged {@code marker} would prune the only record that a restart was replaced. */
   private boolean precedesLowerMarker(Marker marker, KeyState state) {
-    Version version = wholeBackup.findVersion(marker.dot());
+    Version version = findBackupVersion(marker);
     return marker.boundMs() != Bounds.PERMANENT
         && marker.timestampMs() < SourceEntries.ABOVE_ALL_FLOORS_MS
         && (version == null || !version.isLive(time.wallMs()))
@@ -355,11 +358,17 @@ public final class RestoredState {
   }
 
   private boolean hadEndedBefore(Marker marker, Version lower) {
-    Version version = wholeBackup.findVersion(marker.dot());
+    Version version = findBackupVersion(marker);
     return marker.dot().comparePosition(lower.dot()) > 0
         && marker.boundMs() != Bounds.PERMANENT
         && (version == null || !version.isLive(lower.writtenAtMs()))
         && mayHaveRestartedBelow(marker, lower);
+  }
+
+  /** An origin dot or bound dot belongs to the write whose position and timestamp it has. */
+  private @Nullable Version findBackupVersion(Marker marker) {
+    Version version = wholeBackup.findVersion(marker.dot());
+    return version != null ? version : backupProvenance.findVersionOfDerivedDot(marker);
   }
 
   private long getMinOriginalBoundMs(Marker marker) {
@@ -371,8 +380,7 @@ public final class RestoredState {
    * 0, so wall times must also put the marker's write last.
    */
   private boolean mayHaveRestartedBelow(Marker marker, Version lower) {
-    Version version = wholeBackup.findVersion(marker.dot());
-    List<Version> sameOrLaterVersions = version == null ? wholeBackup.versions() : List.of(version);
+    Version version = findBackupVersion(marker);
     // The timestamp of a marker with a bound dot is not on the source's clock.
     long sourceTimeMs =
         originalBoundsMs.getOrDefault(marker, 0L) > marker.timestampMs()
@@ -381,7 +389,18 @@ public final class RestoredState {
     return wholeBackup.hasVersion(lower.dot())
         || getMinOriginalBoundMs(marker) < currentProvenance.getFloorTimeMs(lower)
         || sourceTimeMs - sourceOffsetMs <= lower.writtenAtMs()
-        || sameOrLaterVersions.stream().allMatch(it -> it.writtenAtMs() <= lower.writtenAtMs());
+        || (version == null
+            ? mayHavePassedBefore(marker, lower.writtenAtMs())
+            : version.writtenAtMs() <= lower.writtenAtMs());
+  }
+
+  /**
+   * The backup's versions do not date {@code marker} if the write that replaced it is collected. No
+   * stamp clock leads wall time, so no cluster can forget it before its original bound.
+   */
+  private boolean mayHavePassedBefore(Marker marker, long wallMs) {
+    return getMinOriginalBoundMs(marker) < wallMs
+        && wholeBackup.versions().stream().allMatch(it -> it.writtenAtMs() <= wallMs);
   }
 
   /** Raises the markers of the versions that this cluster's writer floor does not stand for. */
@@ -435,13 +454,13 @@ public final class RestoredState {
       entries.add(VersionVector.of(copyEntry(restored, dot, dot, version.horizonMs())));
       if (isImport && dot.actor().isWriter()) {
         Dot originDot = originEntries.deriveOriginDot(dot);
-        entries.add(VersionVector.of(copyEntry(restored, dot, originDot, 0)));
+        entries.add(VersionVector.of(copyEntry(restored, dot, originDot, version.horizonMs())));
       }
     }
     for (Coverage coverage : restored.vector().coverages) {
       if (isImport && coverage instanceof WriterCoverage writer) {
         entries.addAll(originEntries.encodeMarkerOrigins(writer, restored));
-        entries.addAll(encodeOriginalBounds(writer));
+        entries.addAll(encodeOriginalBounds(writer, restored));
       }
     }
     for (Version version : current.versions()) {
@@ -456,11 +475,18 @@ public final class RestoredState {
           && !current.vector().hasEntry(version)
           && !hasRestartBelow(version)) {
         entries.add(VersionVector.of(shiftCoverage(copyEntry(wholeBackup, dot, dot, 0))));
+        // A later backup can restart the sequence only below a marker with an origin dot.
+        if (isImport
+            && dot.actor().isWriter()
+            && wholeBackup.getBoundMs(version) == Bounds.PERMANENT) {
+          entries.add(
+              VersionVector.of(copyEntry(wholeBackup, dot, originEntries.deriveOriginDot(dot), 0)));
+        }
       }
     }
     vector = VersionVector.mergeAll(entries);
     if (isImport) {
-      vector = SourceEntries.extendOriginDots(restampRanges(vector, restored), current);
+      vector = SourceEntries.extendOriginDots(restampRanges(vector, restored), restored, current);
     }
     return new KeyState(vector, restored.versions()).retainVersions(vector::hasEntry);
   }
@@ -539,7 +565,7 @@ public final class RestoredState {
             time.stampMs() + boundMs - minSourceStampMs);
   }
 
-  private List<VersionVector> encodeOriginalBounds(WriterCoverage restored) {
+  private List<VersionVector> encodeOriginalBounds(WriterCoverage restored, KeyState state) {
     List<VersionVector> entries = new ArrayList<>();
     if (wholeBackup.vector().findCoverage(restored.actor()) instanceof WriterCoverage writer) {
       for (Marker marker : writer.markers) {
@@ -547,13 +573,25 @@ public final class RestoredState {
         if (index >= 0
             && marker.boundMs() != Bounds.PERMANENT
             && marker.timestampMs() < marker.boundMs()
-            && !originalBoundsMs.containsKey(marker)) {
-          entries.add(
-              SourceEntries.encodeOriginalBound(marker, restored.markers.get(index).boundMs()));
+            && !originalBoundsMs.containsKey(marker)
+            && !mayHaveLostBoundDot(marker)) {
+          Version version = state.findVersion(marker.dot());
+          long boundMs =
+              Math.max(
+                  restored.markers.get(index).boundMs(), version == null ? 0 : version.horizonMs());
+          entries.add(SourceEntries.encodeOriginalBound(marker, boundMs));
         }
       }
     }
     return entries;
+  }
+
+  /** Collection can keep a restored, ended version and its shifted marker without the bound dot. */
+  private boolean mayHaveLostBoundDot(Marker marker) {
+    Version version = findBackupVersion(marker);
+    return version != null
+        && version.timestampMs() != marker.timestampMs()
+        && !version.isLive(source.startedAtMs());
   }
 
   /** Lists the versions that this cluster has replaced too, so that they stay replaced. */
@@ -636,7 +674,7 @@ public final class RestoredState {
    */
   private long computePassedMs() {
     long passedMs = isSameCluster ? time.horizonMs() : time.stampMs() - shiftMs;
-    for (Version version : backup.versions()) {
+    for (Version version : wholeBackup.versions()) {
       passedMs = Math.max(passedMs, Math.min(version.horizonMs(), version.timestampMs()));
     }
     FloorEntry recorded = sourceEntries.decodeFloor(current.vector(), FloorKind.PASSED_BOUND);
@@ -677,7 +715,9 @@ public final class RestoredState {
                 ? sourceFlooredBackup
                 : backup)
             .vector();
+    boolean hasRaisedHorizon = currentVersion.horizonMs() > currentVersion.timestampMs();
     return vector.findCoveringDot(dot, currentVersion.horizonMs() - shiftMs) != null
+        || (hasRaisedHorizon && hasSuccessor(vector, currentVersion, currentProvenance))
         || (isFromSource && wasReplacedSinceImport(dot));
   }
 
@@ -724,7 +764,7 @@ public final class RestoredState {
             ? time.horizonMs()
             : Math.min(version.horizonMs() + shiftMs, time.stampMs());
     if (current.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer
-        && writer.markers.stream().noneMatch(it -> isSuccessor(it, version))) {
+        && !hasSuccessor(current.vector(), version, backupProvenance)) {
       for (Marker marker : writer.markers) {
         if (isRestartBelow(marker, version)) {
           horizonMs = Math.max(horizonMs, marker.boundMs() + 1);
@@ -756,14 +796,30 @@ public final class RestoredState {
         && isFirstImport(version)
         // Collection can keep a passed marker for its version, without the origin dot.
         && (currentMarker.boundMs() < time.horizonMs()
-            || currentProvenance.wasSuppliedBefore(
-                dot, version, backupProvenance, source.clusterId()))
+            || (!currentProvenance.hasLaterImport(version, backupProvenance)
+                && (currentProvenance.wasSuppliedBefore(
+                        dot, version, backupProvenance, source.clusterId())
+                    || (held != null
+                        && computeBoundWallTimeMs(currentMarker, held) < version.writtenAtMs()))))
         && (held == null || !held.isLive(version.writtenAtMs()));
   }
 
-  private boolean isSuccessor(Marker marker, Version version) {
-    return marker.dot().comparePosition(version.dot()) > 0
-        && marker.timestampMs() >= backupProvenance.getFloorTimeMs(version);
+  /** Returns at most the wall time at which the cluster that accepted {@code held} forgot it. */
+  private long computeBoundWallTimeMs(Marker currentMarker, Version held) {
+    Coverage writer = Objects.requireNonNull(current.vector().findCoverage(held.dot().actor()));
+    long boundMs =
+        SourceEntries.decodeOriginalBounds(VersionVector.of(writer))
+            .getOrDefault(currentMarker, currentMarker.boundMs());
+    return held.writtenAtMs() + (boundMs - currentMarker.timestampMs());
+  }
+
+  /** Compares the timestamps of markers, since a restore may have raised the version's horizon. */
+  private static boolean hasSuccessor(VersionVector vector, Version version, KeyProvenance holder) {
+    long timestampMs = holder.getFloorTimeMs(version);
+    return vector.findCoverage(version.dot().actor()) instanceof WriterCoverage writer
+        && writer.markers.stream()
+            .filter(it -> it.dot().comparePosition(version.dot()) > 0)
+            .anyMatch(it -> it.timestampMs() >= timestampMs);
   }
 
   private long computeGeneratedHorizonMs(Version version) {
@@ -794,11 +850,12 @@ public final class RestoredState {
   private KeyState shiftBounds(KeyState state) {
     Floors floors = state.vector().floors;
     List<Coverage> coverages = state.vector().coverages.stream().map(this::shiftCoverage).toList();
-    return new KeyState(
+    var vector =
         new VersionVector(
             coverages,
-            new Floors(floors.generatedMs(), floors.writerMs(), shiftBound(floors.boundMs()))),
-        state.versions());
+            new Floors(floors.generatedMs(), floors.writerMs(), shiftBound(floors.boundMs())));
+    // An expired version's marker is shifted less, so a higher sequence can outlast it.
+    return new KeyState(vector, state.versions()).retainVersions(vector::hasEntry);
   }
 
   private Coverage shiftCoverage(Coverage coverage) {
@@ -815,7 +872,7 @@ public final class RestoredState {
 
   /** A source that has restored a marker in its own future has not moved its bound back. */
   private long shiftBound(Marker marker) {
-    Version version = wholeBackup.findVersion(marker.dot());
+    Version version = findBackupVersion(marker);
     boolean hasEnded =
         marker.boundMs() != Bounds.PERMANENT
             && marker.timestampMs() < SourceEntries.ABOVE_ALL_FLOORS_MS

@@ -162,8 +162,9 @@ record SourceEntries(long clusterId) {
 
   /**
    * Returns {@code delta} with the markers that make each origin dot last as long as its position.
+   * A longer marker would replace a version of {@code current} unless {@code restored} has it too.
    */
-  static VersionVector extendOriginDots(VersionVector delta, KeyState current) {
+  static VersionVector extendOriginDots(VersionVector delta, KeyState restored, KeyState current) {
     List<VersionVector> entries = new ArrayList<>(List.of(delta));
     for (Coverage coverage : delta.coverages) {
       Coverage held = current.vector().findCoverage(coverage.actor());
@@ -174,7 +175,7 @@ record SourceEntries(long clusterId) {
           long boundMs = markers.stream().mapToLong(Marker::boundMs).max().orElseThrow();
           markers.stream()
               .filter(it -> boundMs != Bounds.PERMANENT && it.boundMs() < boundMs)
-              .filter(it -> !current.hasVersion(it.dot()))
+              .filter(it -> restored.hasVersion(it.dot()) || !current.hasVersion(it.dot()))
               .map(it -> new Marker(it.dot(), it.timestampMs(), boundMs))
               .forEach(it -> entries.add(VersionVector.of(WriterCoverage.of(it))));
         }

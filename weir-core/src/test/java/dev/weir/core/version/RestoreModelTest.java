@@ -102,18 +102,33 @@ class RestoreModelTest {
     runSeeds(RestoreModelTest::moveWriter);
   }
 
-  @Test
-  @ExpectedToFail("BK-14: a marker can lose its origin dot on the way through a third cluster")
-  void threeClustersKeepRestartedSequence() {
-    exchangeBackups(new Model(30_004_593), 3);
-    exchangeBackups(new Model(30_020_325), 3);
+  @ParameterizedTest
+  @ValueSource(longs = {30_004_593, 30_020_325, 40_015_181, 40_029_938})
+  void threeClustersKeepRestartedSequence(long seed) {
+    exchangeBackups(new Model(seed), 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30_005_347, 30_027_782})
+  void movedWriterKeepsLowerSequenceReplaced(long seed) {
+    moveWriter(new Model(seed));
   }
 
   @Test
-  @ExpectedToFail("BK-26: the marker of a deleted higher sequence is still omitted")
-  void movedWriterKeepsLowerSequenceReplaced() {
-    moveWriter(new Model(30_005_347));
-    moveWriter(new Model(30_027_782));
+  void frequentRestartsPassThroughThreeClusters() {
+    runSeeds(RestoreModelTest::restartFrequently);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      longs = {1_053, 2_814, 3_066, 6_362, 9_558, 13_770, 15_853, 23_710, 25_640, 25_946, 26_659})
+  void derivedDotsStayWithTheirWrite(long seed) {
+    restartFrequently(new Model(seed));
+  }
+
+  private static void restartFrequently(Model model) {
+    model.hasFrequentRestarts = true;
+    exchangeBackups(model, 3);
   }
 
   private static void moveWriter(Model model) {
@@ -195,24 +210,31 @@ class RestoreModelTest {
 
   @Test
   void clusterAndItsStandbyContinueAfterAllItsDisksAreRolledBack() {
-    runSeeds(
-        model -> {
-          Model.Cluster original = model.source;
-          Model.Cluster standby = model.new Cluster(2, 0);
-          original.limits = KeyLimits.DEFAULT;
-          model.hasOneCoordinator = true;
-          long startMs = model.wallMs;
-          for (int step = 0; step < 2 * STEP_COUNT; step++) {
-            model.advanceSource();
-            if (step == STEP_COUNT) {
-              model.source =
-                  model.new Cluster(original.id, original.offsetMs + startMs - model.wallMs);
-            }
-            Backup latest = model.backups.get(step);
-            model.source.restoreBackups(latest, latest);
-            standby.restoreBackups(latest, latest);
-          }
-        });
+    runSeeds(RestoreModelTest::rollBackDisks);
+  }
+
+  @Test
+  @ExpectedToFail("BK-29: after the rollback, a restart has a lower stamp than the old marker")
+  void standbyKeepsSequenceThatRestartedAfterRollback() {
+    rollBackDisks(new Model(40_006_940));
+    rollBackDisks(new Model(40_010_968));
+  }
+
+  private static void rollBackDisks(Model model) {
+    Model.Cluster original = model.source;
+    Model.Cluster standby = model.new Cluster(2, 0);
+    original.limits = KeyLimits.DEFAULT;
+    model.hasOneCoordinator = true;
+    long startMs = model.wallMs;
+    for (int step = 0; step < 2 * STEP_COUNT; step++) {
+      model.advanceSource();
+      if (step == STEP_COUNT) {
+        model.source = model.new Cluster(original.id, original.offsetMs + startMs - model.wallMs);
+      }
+      Backup latest = model.backups.get(step);
+      model.source.restoreBackups(latest, latest);
+      standby.restoreBackups(latest, latest);
+    }
   }
 
   /** Format 1 forgot its deletes, so its earlier backups can add values. */
@@ -236,6 +258,39 @@ class RestoreModelTest {
                 .containsAll(model.listLiveDots(cluster.state));
             cluster.writeRandomly(/* makesFloors= */ true);
           }
+        });
+  }
+
+  @Test
+  void anotherClusterKeepsLatestValuesBesideBackupsOfFormat1() {
+    runSeeds(
+        model -> {
+          Model.Cluster cluster = model.new Cluster(1, 0);
+          model.source = cluster;
+          cluster.isFormat1 = true;
+          cluster.limits = LIMITS;
+          int upgradeStep = STEP_COUNT - model.random.nextInt(10);
+          for (int step = 0; step < STEP_COUNT; step++) {
+            if (step == upgradeStep) {
+              cluster.isFormat1 = false;
+              cluster.limits = KeyLimits.DEFAULT;
+              long watermarkMs = cluster.getTime().horizonMs() - GRACE_MS;
+              cluster.state =
+                  new Format1Conversion(watermarkMs, GRACE_MS).convertState(cluster.state);
+            }
+            model.advanceSource();
+          }
+          Backup latest = model.backups.get(STEP_COUNT - 1);
+          var backups =
+              new ArrayList<>(List.of(latest, model.selectBackup(), model.selectBackup()));
+          Collections.shuffle(backups, model.random);
+          Model.Cluster target = model.new Cluster(2, 0);
+          for (Backup backup : backups) {
+            model.wallMs += 5_000;
+            target.state = target.mergePart(target.state, backup, backup.state());
+          }
+          assertThat(model.listLiveDots(latest.state()))
+              .isSubsetOf(model.listLiveDots(target.state));
         });
   }
 
@@ -265,6 +320,9 @@ class RestoreModelTest {
     boolean hasOneCoordinator;
     boolean allowsReplacedValues;
     final boolean restoresParts;
+
+    /** Has fewer writers, longer pauses and few permanent markers. */
+    boolean hasFrequentRestarts;
 
     /** The TTL of {@link #MOVING_WRITER}, or 0 if it does not write. */
     long movingWriterTtlMs;
@@ -378,7 +436,8 @@ class RestoreModelTest {
 
       /** Sequences are random, so one restarts whenever the key has forgotten a higher one. */
       void writeRandomly(boolean makesFloors) {
-        wallMs += 1 + random.nextInt(random.nextInt(4) == 0 ? 100_000 : 5_000);
+        wallMs +=
+            1 + random.nextInt(random.nextInt(hasFrequentRestarts ? 2 : 4) == 0 ? 100_000 : 5_000);
         WriteTime time = getTime();
         if (isFormat1) {
           state = StateCollector.dropPassedVersions(state, time.horizonMs());
@@ -386,18 +445,21 @@ class RestoreModelTest {
         if (isFormat1 || random.nextBoolean()) {
           state = state.collect(time.horizonMs());
         }
-        var actor =
-            new Actor(random.nextBoolean(), (getActorPrefix() + random.nextInt(4)).getBytes(UTF_8));
+        boolean isWriter = random.nextBoolean() || (hasFrequentRestarts && random.nextBoolean());
+        int actorIndex = random.nextInt(hasFrequentRestarts ? 2 : 4);
+        var actor = new Actor(isWriter, (getActorPrefix() + actorIndex).getBytes(UTF_8));
         writeCount++;
         hasHadWriterFloor |= state.vector().hasWriterFloor();
         long sequence =
             hasHadWriterFloor && !restartsBelowFloor ? 6 + writeCount : random.nextInt(6);
         Dot dot =
             actor.isWriter() ? new Dot(actor, sequence, writeCount) : new Dot(actor, writeCount, 0);
+        boolean isPermanent =
+            hasFrequentRestarts ? random.nextInt(isWriter ? 60 : 8) == 0 : random.nextBoolean();
         long expiresAtMs =
-            random.nextBoolean() ? Version.NEVER_EXPIRES : wallMs + 1 + random.nextInt(200_000);
+            isPermanent ? Version.NEVER_EXPIRES : wallMs + 1 + random.nextInt(200_000);
         Version version =
-            (random.nextInt(4) == 0
+            (random.nextInt(hasFrequentRestarts && isWriter ? 100 : 4) == 0
                     ? Version.ofTombstone(dot, wallMs)
                     : Version.ofValue(dot, wallMs, expiresAtMs, new byte[1]))
                 .withStamp(time.stampMs(), time.horizonMs());

@@ -33,6 +33,7 @@ class RestoredStateTest {
 
   private BackupSource source = new BackupSource(1, START_MS + 2 * HOUR_MS, false);
   private long clusterId = 2;
+  private long restoreWallMs = NOW_MS;
   private List<LossPeriod> lossPeriods = List.of();
   private WriteTime time = new WriteTime(NOW_MS, NOW_MS - 3_000, NOW_MS);
 
@@ -365,6 +366,47 @@ class RestoredStateTest {
             restoreFormat1Backups(
                 earlier, sibling.merge(createWrite(restarted)), /* isNewestFirst= */ false))
         .containsExactly(sibling.versions().get(0).dot(), restarted.dot());
+  }
+
+  @Test
+  void restartBetweenBackupsOfFormat1StaysAfterOlderSiblingWasDeleted() {
+    KeyState sibling =
+        createWrite(createValue(new Actor(true, new byte[1]), 1, START_MS - 1, NEVER));
+    KeyState earlier = sibling.merge(createWrite(createValue(WRITER, 100, START_MS, NEVER)));
+    Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
+
+    assertThat(restoreFormat1Backups(earlier, createWrite(restarted), /* isNewestFirst= */ false))
+        .containsExactly(restarted.dot());
+  }
+
+  @Test
+  void twoWritersRestartInSuccessiveBackupsOfFormat1() {
+    var otherWriter = new Actor(true, new byte[1]);
+    KeyState first =
+        createWrite(createValue(otherWriter, 100, START_MS - 1, NEVER))
+            .merge(createWrite(createValue(WRITER, 100, START_MS, NEVER)));
+    KeyState second = createWrite(createValue(WRITER, 1, START_MS + HOUR_MS, NEVER));
+    KeyState third =
+        second.merge(createWrite(createValue(otherWriter, 1, START_MS + 2 * HOUR_MS, NEVER)));
+    List<KeyState> backups = List.of(first, second, third);
+
+    KeyState state = KeyState.EMPTY;
+    for (int index = 0; index < backups.size(); index++) {
+      source = new BackupSource(1, START_MS + index * HOUR_MS, true);
+      state = restoreState(state, backups.get(index));
+    }
+
+    assertThat(listLiveDots(state)).isEqualTo(listLiveDots(third));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteOfFormat1SparesValueWithTheSameSequence(boolean isNewestFirst) {
+    KeyState delete = createWrite(Version.ofTombstone(new Dot(WRITER, 1, 1), START_MS));
+    Version value = createValue(WRITER, 1, START_MS + 1, NEVER);
+
+    assertThat(restoreFormat1Backups(delete, delete.merge(createWrite(value)), isNewestFirst))
+        .containsExactly(value.dot());
   }
 
   @Test
@@ -785,11 +827,189 @@ class RestoredStateTest {
     deletedSequenceReplacesLowerOneOfClusterThatIsAhead(1, /* isFailback= */ true);
   }
 
-  /** Restores at {@link #NOW_MS} what {@code supplier} backed up at {@code startedAtMs}. */
+  @Test
+  void restartFollowsExpiredVersionWhoseOriginDotWasCollected() {
+    var origin = new Cluster(3, BEHIND.offsetMs());
+    KeyState backup =
+        deleteValues(createWrite(origin, createValue(FIRST_NODE, 0, START_MS, NEVER)))
+            .merge(createWrite(origin, createValue(WRITER, 2, NOW_MS, NOW_MS + 1)));
+    KeyState forwarded =
+        restoreBackup(origin, NOW_MS, backup, PRIMARY, KeyState.EMPTY).collect(NOW_MS + HOUR_MS);
+    restoreWallMs += 2 * HOUR_MS;
+    KeyState state = restoreBackup(PRIMARY, restoreWallMs, forwarded, BEHIND, KeyState.EMPTY);
+    Version restarted = createValue(WRITER, 1, restoreWallMs, NEVER);
+
+    state = restoreBackup(origin, restoreWallMs, createWrite(origin, restarted), BEHIND, state);
+
+    assertThat(listLiveDots(state)).containsExactly(restarted.dot());
+  }
+
+  @Test
+  void successorInLaterBackupReplacesRestartWithRaisedHorizon() {
+    KeyState ended = createWrite(createValue(WRITER, 3, START_MS, START_MS + 1));
+    KeyState state = restoreBackup(PRIMARY, START_MS, ended, BEHIND, KeyState.EMPTY);
+    // Restores through a cluster that is ahead prolong a marker and its origin dot like this.
+    Dot endedDot = ended.versions().get(0).dot();
+    for (Dot dot : List.of(endedDot, new SourceEntries(PRIMARY.id()).deriveOriginDot(endedDot))) {
+      var marker = new Marker(dot, START_MS, NOW_MS + 24 * HOUR_MS);
+      state = state.merge(new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of()));
+    }
+
+    for (long sequence : List.of(1L, 2L)) {
+      Version value = createValue(WRITER, sequence, NOW_MS - 10 + sequence, NOW_MS + HOUR_MS);
+      state = restoreBackup(PRIMARY, value.writtenAtMs(), createWrite(value), BEHIND, state);
+      assertThat(listLiveDots(state)).containsExactly(value.dot());
+    }
+    Version successor = createValue(WRITER, 4, NOW_MS, NOW_MS + HOUR_MS);
+
+    assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, createWrite(successor), BEHIND, state)))
+        .containsExactly(successor.dot());
+  }
+
+  @Test
+  void expiredRestartBesideHigherSequenceIsRestorable() {
+    KeyState expired =
+        createWrite(createValue(WRITER, 1, NOW_MS - 20, NOW_MS - 10))
+            .mapVersions(it -> it.withStamp(NOW_MS + BEHIND.offsetMs(), it.horizonMs()));
+    Version higher = createValue(WRITER, 2, NOW_MS, NOW_MS + HOUR_MS);
+    KeyState backup = expired.merge(createWrite(BEHIND, higher));
+
+    assertThat(listLiveDots(restoreBackup(BEHIND, NOW_MS, backup, PRIMARY, KeyState.EMPTY)))
+        .containsExactly(higher.dot());
+  }
+
+  @Test
+  @ExpectedToFail("BK-29: a marker has no wall time, so the restart looks like an earlier sequence")
+  void sequenceThatRestartedDuringOutageOfStandbyIsRestoredThere() {
+    long beforeOutageMs = NOW_MS + BEHIND.offsetMs();
+    KeyState standby =
+        deleteValues(
+            createWrite(createValue(WRITER, 3, beforeOutageMs - 10, beforeOutageMs + HOUR_MS)));
+    Version restarted = createValue(WRITER, 2, NOW_MS - 20, NOW_MS + HOUR_MS);
+
+    assertThat(
+            listLiveDots(restoreBackup(PRIMARY, NOW_MS, createWrite(restarted), BEHIND, standby)))
+        .containsExactly(restarted.dot());
+  }
+
+  @Test
+  void deletedSequenceReplacesLowerOneAfterItsTombstoneIsCollected() {
+    long expiryMs = NOW_MS + 48 * HOUR_MS;
+    KeyState lower = createWrite(createValue(WRITER, 2, NOW_MS - 20, expiryMs));
+    KeyState standby =
+        deleteValues(createWrite(BEHIND, createValue(WRITER, 3, NOW_MS - 10, expiryMs)));
+
+    assertThat(listLiveDots(restoreBackup(BEHIND, NOW_MS, standby, PRIMARY, lower))).isEmpty();
+  }
+
+  /**
+   * The standby's backup has the same stamps as in {@link
+   * #deletedSequenceReplacesLowerOneOfClusterThatIsAheadByMoreThanItsTtl}, but its outage followed
+   * sequence 3.
+   */
+  @Test
+  void sequenceThatRestartedDuringOutageOfStandbyStays() {
+    long beforeOutageMs = NOW_MS + BEHIND.offsetMs();
+    KeyState standby =
+        deleteValues(
+                createWrite(createValue(WRITER, 3, beforeOutageMs - 10, beforeOutageMs + HOUR_MS)))
+            .merge(createWrite(BEHIND, Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), NOW_MS - 5)));
+    Version restarted = createValue(WRITER, 2, NOW_MS - 20, NOW_MS + HOUR_MS);
+
+    assertThat(
+            listLiveDots(restoreBackup(BEHIND, NOW_MS, standby, PRIMARY, createWrite(restarted))))
+        .containsExactly(restarted.dot());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteEntryOfMigrationAppliesInAnotherCluster(boolean isNewestFirst) {
+    KeyState earlier = createWrite(createValue(WRITER, 5, START_MS, NEVER));
+    Version replacing = createValue(FIRST_NODE, 0, START_MS + 1, NEVER);
+    KeyState later = migrateState(deleteValues(earlier).merge(createWrite(replacing)));
+    Version own = Version.ofValue(new Dot(WRITER, 5, 1), START_MS, NEVER, new byte[1]);
+
+    KeyState state = createWrite(own);
+    for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {
+      source = new BackupSource(1, isLater ? NOW_MS : START_MS, !isLater);
+      state = restoreState(state, isLater ? later.collect(NOW_MS) : earlier);
+    }
+
+    assertThat(listLiveDots(state)).containsExactlyInAnyOrder(replacing.dot(), own.dot());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void migrationRemembersPredecessorOfExpiringValueBesidePermanentOne(boolean hasWriter) {
+    Actor actor = hasWriter ? WRITER : FIRST_NODE;
+    Version replaced = createValue(actor, 1, START_MS, NEVER);
+    KeyState replacing =
+        KeyState.ofWrite(
+            createValue(actor, 2, START_MS + 1, START_MS + 2),
+            VersionVector.of(Coverage.of(replaced, START_MS + Bounds.DEFAULT_GRACE_MS)));
+    Version sibling = createValue(SECOND_NODE, 0, START_MS, NEVER);
+    KeyState migrated = migrateState(replacing.merge(createWrite(sibling)));
+    source = new BackupSource(clusterId, START_MS, true);
+
+    assertThat(listLiveDots(restoreState(migrated.collect(NOW_MS), createWrite(replaced))))
+        .containsExactly(sibling.dot());
+    assertThat(migrateState(migrated)).isEqualTo(migrated);
+    assertThat(migrateState(replacing).collect(NOW_MS)).isEqualTo(KeyState.EMPTY);
+  }
+
+  @Test
+  void sequenceRestartsBelowValueThatADeleteEntryExcluded() {
+    KeyState value = createWrite(createValue(WRITER, 5, START_MS, NEVER));
+    KeyState deleted = migrateState(deleteValues(value)).collect(START_MS + HOUR_MS);
+    Version restarted = createValue(WRITER, 1, NOW_MS - 1, NEVER);
+    KeyState state = restoreState(KeyState.EMPTY, deleted);
+    source = new BackupSource(1, START_MS, true);
+    state = restoreState(state, value);
+    source = new BackupSource(1, NOW_MS, false);
+
+    assertThat(listLiveDots(state)).isEmpty();
+    assertThat(listLiveDots(restoreState(state, deleted.merge(createWrite(restarted)))))
+        .containsExactly(restarted.dot());
+  }
+
+  @Test
+  void predecessorEntrySparesItsOwnSequence() {
+    KeyState expiring = createWrite(createValue(WRITER, 2, START_MS, NOW_MS + HOUR_MS));
+    KeyState delete = createWrite(Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), START_MS));
+    KeyState migrated = migrateState(expiring.merge(delete));
+    List<Coverage> entries =
+        migrated.vector().coverages.stream().filter(Format1Deletes::isDeleteEntry).toList();
+    var afterLoss = new KeyState(new VersionVector(entries, Floors.NONE), List.of());
+    source = new BackupSource(clusterId, START_MS, true);
+
+    assertThat(entries).hasSize(1);
+    assertThat(listLiveDots(restoreState(afterLoss, expiring))).isEqualTo(listLiveDots(expiring));
+    assertThat(Format1.collectState(migrated, START_MS + HOUR_MS))
+        .as("equals a replica that collected the delete before its migration")
+        .isEqualTo(migrateState(expiring));
+  }
+
+  /** Format 1 has the state of {@link #valueThatAnExpiringWriteOfFormat1ReplacedStaysReplaced}. */
+  @Test
+  void migratedKeyWhoseValuesAllHadTtlsLeavesNothing() {
+    Version value = createValue(FIRST_NODE, 1, START_MS, START_MS + 2);
+    KeyState replacing =
+        KeyState.ofWrite(
+            createValue(SECOND_NODE, 0, START_MS + 1, START_MS + 2),
+            VersionVector.of(Coverage.of(value, START_MS + Bounds.DEFAULT_GRACE_MS)));
+
+    assertThat(migrateState(replacing).collect(NOW_MS)).isEqualTo(KeyState.EMPTY);
+  }
+
+  private static KeyState migrateState(KeyState state) {
+    return new Format1Conversion(START_MS, Bounds.DEFAULT_GRACE_MS).convertState(state);
+  }
+
+  /** Restores at {@link #restoreWallMs} what {@code supplier} backed up at {@code startedAtMs}. */
   private KeyState restoreBackup(
       Cluster supplier, long startedAtMs, KeyState backup, Cluster target, KeyState current) {
-    long stampMs = NOW_MS + target.offsetMs();
-    time = new WriteTime(stampMs, stampMs - 3_000, NOW_MS);
+    long stampMs = restoreWallMs + target.offsetMs();
+    time = new WriteTime(stampMs, stampMs - 3_000, restoreWallMs);
     source = new BackupSource(supplier.id(), startedAtMs, false, supplier.offsetMs());
     clusterId = target.id();
     return restoreState(current, backup);
@@ -826,8 +1046,11 @@ class RestoredStateTest {
             backup, current, source, new RestoreTarget(clusterId, time, lossPeriods)));
   }
 
-  private static List<Dot> listLiveDots(KeyState state) {
-    return state.versions().stream().filter(it -> it.isLive(NOW_MS)).map(Version::dot).toList();
+  private List<Dot> listLiveDots(KeyState state) {
+    return state.versions().stream()
+        .filter(it -> it.isLive(restoreWallMs))
+        .map(Version::dot)
+        .toList();
   }
 
   private static KeyState createWriteWithFloors() {

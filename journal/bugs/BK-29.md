@@ -1,0 +1,26 @@
+# BK-29: A restore drops a sequence that restarted in another cluster
+
+Status: partly fixed
+
+**Found by.** The fixer of the restore code (a model), with a variant of `RestoreModelTest`. Its moving writer has a TTL of 30 s, and restarts its sequence after 100 s without a write.
+The clusters' outages differ by up to a day. It was not run on real processes.
+
+**How it showed.** A cluster lacked the writer's latest value after a restore in 351 of 6,000 histories.
+
+**Cause.** A cluster that is behind still has the old sequence's marker. A restored version passed that marker only if the cluster that held the version had supplied the marker ([BK-26](BK-26.md)).
+
+**Fix.** If the target still holds the marker's expired version, its wall time is evidence too ([BK-14](BK-14.md#derived-dots)). With the other changes listed there, 166 of the 6,000 histories still fail.
+
+**Tried.** A version passed every marker whose original bound was below its stamp. That left 62 failures, but `deletedSequenceReplacesLowerOneOfClusterThatIsAhead` failed,
+and a rising sequence with a TTL of 200 s failed in 540 of 3,000 histories instead of 221. It was dropped.
+
+A second attempt compared no stamps if every higher marker had an expired version. It left 123 failures and both rollback seeds, and broke no directed test.
+It was not kept, because it is partial and no time was left to run the other properties on it.
+
+**What remains.** A marker without its version has no wall time. The states of that test and of `RestoredStateTest.sequenceThatRestartedDuringOutageOfStandbyIsRestoredThere`, the expected failure, have markers with the same stamps, and need opposite results.
+A restart whose stamp is below the marker's is dropped even beside the expired version. A rollback of all the source's disks also causes such stamps, in 2 of 30,000 histories.
+`RestoreModelTest.standbyKeepsSequenceThatRestartedAfterRollback` is their expected failure.
+
+**Tests.** `RestoredStateTest.restartFollowsExpiredVersionWhoseOriginDotWasCollected` failed before.
+
+**Cost.** None.
