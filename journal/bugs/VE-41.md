@@ -13,6 +13,7 @@ Status: partly fixed
 - A lag cannot be withdrawn, so the node publishes it only after these answers, or after 2 s. Until then it saves the whole lag and applies it to its own reads, and its peers drop its frames that could hold versions.
 
 Excluding coordinators had been rejected earlier by reasoning, because of the withdrawal. There is no check until all members have been upgraded, or for a peer that has connected from two addresses.
+The first form also took the sample that caused the jump for an answer, although its sender had not been asked yet. A run with 36 nodes showed that, and `hiddenPauseProlongsNoEarlierValueIfTheCoordinatorsSampleCausesTheJump` failed with it.
 
 **Remainder.** If one of the two coordinated a write with a TTL, or accepted a direct one, in the 4 s before the pause or as it resumed, those stamps get the lag. So do other nodes' values with the same stamps.
 Under a steady load on the pair, the values of those seconds therefore still expire late. Two more changes were considered, and not built:

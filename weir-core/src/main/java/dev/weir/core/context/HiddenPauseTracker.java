@@ -136,12 +136,11 @@ final class HiddenPauseTracker {
   /**
    * @param continuousSinceMs see {@link StampExtension}; 0 if unknown
    */
-  void recordSample(
-      NodeId peer, long requestStampMs, boolean isClockEqual, long continuousSinceMs) {
+  void recordSample(NodeId peer, long requestStampMs, boolean answersJump, long continuousSinceMs) {
     if (totalJumpMs == 0) {
       check.recordSampleBeforeJump(peer, requestStampMs);
     }
-    if (hasReport() && isClockEqual && !check.hasAnswer(peer)) {
+    if (hasReport() && answersJump && !check.hasAnswer(peer)) {
       check.recordAnswer(peer, continuousSinceMs == 0 ? Long.MAX_VALUE : continuousSinceMs);
       updateSharedLag();
       if (check.isComplete(reportedWritesByCoordinator, selfId)) {

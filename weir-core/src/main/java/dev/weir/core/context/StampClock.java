@@ -503,7 +503,9 @@ public final class StampClock {
     downtimes.recordSample(state, getMillis());
     boolean isClockEqual = getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS;
     long peerSinceMs = hasMoved ? 0 : state.extension().continuousSinceMs();
-    hiddenPauses.recordSample(peer, requestStampMs, isClockEqual, peerSinceMs);
+    // Only a request from after the jump has given the peer this node's report and lag.
+    boolean answersJump = isClockEqual && requestStampMs >= continuousSinceMs;
+    hiddenPauses.recordSample(peer, requestStampMs, answersJump, peerSinceMs);
     publishSharedLag();
     if (isClockEqual) {
       lags.joinTimeline(state.timeline());

@@ -603,6 +603,25 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void hiddenPauseProlongsNoEarlierValueIfTheCoordinatorsSampleCausesTheJump() {
+    putSequence(third, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(0.1);
+    pauseBothClocks(pair);
+    cluster.getNetwork().heal();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                pair.contains(cluster.getHost(from))
+                    || (from.equals(third.getId()) && id % 128 == GET_TIME_MESSAGE_ID));
+    fixture.runSeconds(5);
+    healFaults();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
   void hiddenPauseOfTwoNodesProlongsNoOlderValueWhileAMemberIsDown() {
     fallbacks.get(0).cutPower();
     fixture.runSeconds(10);
