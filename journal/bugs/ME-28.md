@@ -32,3 +32,6 @@ The simulator isolated two causes. The counts of sync messages are equal in all 
 
 The 3 s are the wait of [ME-13](ME-13.md). Half of the profile was the encoding of blobs, which were rewritten without a pause while any partition changed.
 `BlobWriter` now waits 1 ms for each KiB of its last write. `BlobWriterTest` counted 955 writes before, and allows 11. A change of a large blob becomes durable up to that much later.
+
+On real processes, in three alternating runs on a busy host, the recovery took 26, 30 and 29 s on 0.2.0, then 72, 67 and 64 s without the limit, and 26, 35 and 40 s with it.
+Under about twice that host load, neither 0.2.0 nor the build without the limit finished in 150 s.
