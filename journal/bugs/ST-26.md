@@ -71,3 +71,14 @@ With three nodes of 0.2.0 and a key of 12 MiB under such writes, 66 of 66 reads 
 The rest of `LargeKeyReadTest` and `LargeReplyTest` covers faults, writes and closes between parts.
 
 **Cost.** A key of over 2 MiB takes one more round trip per 8 MiB. Peer protocol 5 has one more method. Nodes of 0.2.0 still exchange a key in one frame, and so can a read during which most of the key is rewritten five times.
+
+## A stalled source
+
+The independent reviewer of that fix (a model) found a regression. With one replica's disk reads blocked and siblings being rewritten, reads of 16 MiB timed out in 6 of 8 faults, against 0 of 8 before it.
+The waiting read also held `ReadBudget`, so another key's reads got `OVERLOADED`. The fetch awaited the stalled replica for a value that the other no longer held, and never asked the third.
+
+**Fix.** Every owner is now a source. A value that a node listed but no longer holds is not awaited. Once some node has failed to deliver each missing value, the fetch waits only the hedge delay, doubled for each round.
+The next round asks the late nodes last.
+
+**Tests.** Six of the ten cases of `LargeKeyReadTest.readDoesNotWaitForAReplacedValueOfAStalledReplica` and `readDoesNotWaitForAValueThatTheOtherReplicaOfItsQuorumLacks` failed without the fix.
+`large_read_waits_for_one_stalled_replica.py reads` now fails none of 530 reads during faults.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.store.ValueBudget;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key whose values exceed one reply is read in parts. */
@@ -42,10 +45,14 @@ class LargeKeyReadTest {
   }
 
   private Response<WriteOutcome> submitWrite(int writerIndex) {
+    return submitWrite(replicas.get(0), writerIndex);
+  }
+
+  private Response<WriteOutcome> submitWrite(SimulatedHost host, int writerIndex) {
     long sequence = ++sequences[writerIndex];
     byte[] writer = Integer.toString(writerIndex).getBytes(UTF_8);
     return cluster.submitWrite(
-        replicas.get(0),
+        host,
         new WriteRequest(
             Key.of(KEY), createValue(writerIndex, sequence), writer, sequence, null, 0));
   }
@@ -110,6 +117,57 @@ class LargeKeyReadTest {
     replicas.get(replicaIndex).getLoop().pause();
 
     assertSiblings(read, ReadSource.QUORUM, sequences);
+  }
+
+  /** As with stalled disk reads: the replica still answers with the metadata in its cache. */
+  private void dropValueReadsOf(SimulatedHost replica) {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != ReplicaProtocol.READ_VALUES.id() || !receiver.equals(replica.getId()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void readDoesNotWaitForAReplacedValueOfAStalledReplica(int replicaIndex) {
+    writeSiblings();
+    dropValueReadsOf(replicas.get(replicaIndex));
+    cluster.getNetwork().delayFrames(coordinator.getId(), ReplicaProtocol.READ_VALUES.id(), 50);
+    long[] minSequences = sequences.clone();
+
+    Response<ReadResult> read = runReadUntilFirstPart();
+    submitWrite(1);
+
+    assertSiblings(read, ReadSource.QUORUM, minSequences);
+  }
+
+  /** With one holder, the other two replicas are a quorum without the value. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "2, 2", "0, 1", "0, 2", "1, 0", "1, 2"})
+  void readDoesNotWaitForAValueThatTheOtherReplicaOfItsQuorumLacks(
+      int stalledIndex, int holderIndex) {
+    writeSiblings();
+    long[] minSequences = stalledIndex == holderIndex ? sequences.clone() : sequences;
+    SimulatedHost stalled = replicas.get(stalledIndex);
+    List<NodeId> holderIds = List.of(stalled.getId(), replicas.get(holderIndex).getId());
+    List<Integer> copyingIds =
+        stalled.getNode().getContext().messenger().getRegisteredTypes().stream()
+            .filter(type -> type.trafficClass() == TrafficClass.BACKGROUND)
+            .map(MessageType::id)
+            .toList();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                !copyingIds.contains(id)
+                    && (id != ReplicaProtocol.WRITE.id() || holderIds.contains(receiver))
+                    && (id != ReplicaProtocol.READ_VALUES.id()
+                        || !receiver.equals(stalled.getId())));
+    submitWrite(stalled, 1);
+    cluster.runFor(Duration.ofMillis(30));
+
+    assertSiblings(cluster.submitRead(coordinator, KEY, false), ReadSource.QUORUM, minSequences);
   }
 
   @Test

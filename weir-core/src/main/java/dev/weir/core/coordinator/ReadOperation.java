@@ -68,6 +68,9 @@ final class ReadOperation extends Operation<ReadResult> {
   /** Set from a round whose result lacks values until the next round. */
   private @Nullable ValueFetch fetch;
 
+  /** They left the last fetch waiting. With stalled disk reads, a node still sends metadata. */
+  private List<NodeId> lateNodes = List.of();
+
   /** The largest size that a reply in {@link #countedCopies} or {@link #staleState} omitted. */
   private long omittedBytes;
 
@@ -474,8 +477,13 @@ final class ReadOperation extends Operation<ReadResult> {
       ReadValues known = Objects.requireNonNull(values);
       known.retainSiblings(result.siblings());
       discardReplies();
-      fetch = new ValueFetch(dispatcher.context, key, known);
-      fetch.requestValues(result.siblings(), outcome -> finishFetch(result, outcome));
+      fetch =
+          new ValueFetch(
+              dispatcher.context, key, known, dispatcher.getHedgeDelayNanos() << roundCount);
+      fetch.requestValues(
+          result.siblings(),
+          view.listOwners(placement, dispatcher.health::isUsable, dispatcher.context.selfId()),
+          outcome -> finishFetch(result, outcome));
     }
   }
 
@@ -506,6 +514,7 @@ final class ReadOperation extends Operation<ReadResult> {
 
   private void repeatReservedRound() {
     if (isActive()) {
+      lateNodes = Objects.requireNonNull(fetch).listLateNodes();
       fetch = null;
       Objects.requireNonNull(values).time = dispatcher.context.stamps().getReadTime();
       startRound(dispatcher.context.loop().getNanos());
@@ -537,6 +546,9 @@ final class ReadOperation extends Operation<ReadResult> {
             peer.getReadWindow().getOldestAgeNanos(nowNanos));
     if (peer.getId().equals(dispatcher.context.selfId())) {
       cost -= dispatcher.getHedgeDelayNanos();
+    }
+    if (lateNodes.contains(peer.getId())) {
+      cost += 2 * Dispatcher.MAX_HEDGE_DELAY_NANOS;
     }
     return switch (peer.getState()) {
       case HEALTHY -> cost;

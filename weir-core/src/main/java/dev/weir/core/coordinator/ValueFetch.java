@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ValueRead;
+import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
@@ -11,6 +12,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * suffices and the result does not change.
  *
  * <p>Invariant: each node is asked for each value at most once. An idle node is also asked for what
- * another has not delivered yet, so a stalled node delays nothing that another holds.
+ * another has not delivered yet, so a stalled node delays nothing that another holds. A value that
+ * a node has failed to deliver is awaited only while parts keep arriving.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -45,12 +48,20 @@ final class ValueFetch {
     /** The dots of the versions for which no request to this node has ended. */
     final Set<Dot> expectedDots = new HashSet<>();
 
+    /** Null for a node that has not sent its state. */
+    final @Nullable KeyState copy;
+
     int pendingPartCount;
 
-    Source(NodeId node, KeyState copy) {
+    Source(NodeId node, @Nullable KeyState copy, List<Version> siblings) {
       this.node = node;
-      unrequestedVersions = new ArrayList<>(copy.versions());
-      copy.versions().forEach(version -> expectedDots.add(version.dot()));
+      this.copy = copy;
+      unrequestedVersions = new ArrayList<>(siblings);
+      siblings.forEach(version -> expectedDots.add(version.dot()));
+    }
+
+    boolean hasListed(Dot dot) {
+      return copy != null && copy.findVersion(dot) != null;
     }
   }
 
@@ -60,12 +71,15 @@ final class ValueFetch {
   private final List<Source> sources = new ArrayList<>();
   private final Set<Dot> missingDots = new HashSet<>();
   private final Set<Dot> requestedDots = new HashSet<>();
-  private final Set<Dot> answeredDots = new HashSet<>();
+  private final Set<Dot> replacedDots = new HashSet<>();
+  private final long idleTimeoutNanos;
+  private Cancellable idleTimer = () -> {};
 
   /** Null after the end, so that an unanswered request keeps no result on the heap. */
   private @Nullable Consumer<Outcome> listener;
 
-  ValueFetch(NodeContext context, Key key, ReadValues values) {
+  ValueFetch(NodeContext context, Key key, ReadValues values, long idleTimeoutNanos) {
+    this.idleTimeoutNanos = idleTimeoutNanos;
     this.context = context;
     this.key = key;
     this.values = values;
@@ -75,10 +89,13 @@ final class ValueFetch {
    * Adds the values that {@code siblings} lack to {@link #values}, and calls {@code
    * outcomeListener} in a later task.
    */
-  void requestValues(List<Version> siblings, Consumer<Outcome> outcomeListener) {
+  void requestValues(
+      List<Version> siblings, List<NodeId> owners, Consumer<Outcome> outcomeListener) {
     listener = outcomeListener;
     siblings.stream().filter(it -> it.value() == null).forEach(it -> missingDots.add(it.dot()));
-    values.getCopies().forEach((node, copy) -> sources.add(new Source(node, copy)));
+    Set<NodeId> nodes = new LinkedHashSet<>(values.getCopies().keySet());
+    nodes.addAll(owners);
+    nodes.forEach(node -> sources.add(new Source(node, values.getCopies().get(node), siblings)));
     sources.removeIf(source -> !ReadValues.supportsParts(context, source.node));
     context.loop().execute(this::requestParts);
   }
@@ -86,27 +103,44 @@ final class ValueFetch {
   void stopRequests() {
     listener = null;
     missingDots.clear();
+    sources.forEach(source -> source.unrequestedVersions.clear());
+    idleTimer.cancel();
+  }
+
+  /** Returns the nodes that have an unanswered request. */
+  List<NodeId> listLateNodes() {
+    return sources.stream().filter(it -> it.pendingPartCount > 0).map(it -> it.node).toList();
   }
 
   private void requestParts() {
     if (listener == null) {
       return;
     }
+    idleTimer.cancel();
     for (int index = 0; index < MAX_PENDING_PARTS_PER_SOURCE; index++) {
       sources.forEach(this::requestPart);
     }
     if (missingDots.isEmpty()) {
       finishFetch(Outcome.COMPLETE);
     } else if (missingDots.stream().noneMatch(this::isExpected)) {
-      finishFetch(
-          missingDots.stream().anyMatch(answeredDots::contains)
-              ? Outcome.REPLACED
-              : Outcome.FAILED);
+      abandonFetch();
+    } else if (missingDots.stream().allMatch(this::hasFailedRequest)) {
+      idleTimer = context.loop().schedule(idleTimeoutNanos, this::abandonFetch);
     }
   }
 
+  private void abandonFetch() {
+    finishFetch(
+        missingDots.stream().anyMatch(replacedDots::contains) ? Outcome.REPLACED : Outcome.FAILED);
+  }
+
+  private boolean hasFailedRequest(Dot dot) {
+    return sources.stream().anyMatch(source -> !source.expectedDots.contains(dot));
+  }
+
   private boolean isExpected(Dot dot) {
-    return sources.stream().anyMatch(source -> source.expectedDots.contains(dot));
+    return !replacedDots.contains(dot)
+        && sources.stream().anyMatch(source -> source.expectedDots.contains(dot));
   }
 
   private void finishFetch(Outcome outcome) {
@@ -141,7 +175,7 @@ final class ValueFetch {
                   source.pendingPartCount--;
                   source.expectedDots.removeAll(part);
                   requestedDots.removeAll(part);
-                  response.ifPresent(state -> recordPart(part, state));
+                  response.ifPresent(state -> recordPart(source, part, state));
                   requestParts();
                 }));
   }
@@ -170,8 +204,8 @@ final class ValueFetch {
     return dots;
   }
 
-  private void recordPart(Set<Dot> part, KeyState response) {
-    answeredDots.addAll(part);
+  private void recordPart(Source source, Set<Dot> part, KeyState response) {
+    part.stream().filter(source::hasListed).forEach(replacedDots::add);
     for (Version version : response.versions()) {
       if (version.value() != null && missingDots.remove(version.dot())) {
         values.addValue(version);
