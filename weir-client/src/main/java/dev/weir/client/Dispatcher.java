@@ -288,7 +288,7 @@ final class Dispatcher {
     }
     Node next = failure.isTemporary() ? selectNextNode(operation, nowNanos) : null;
     if (next != null
-        && next.health.getState() != NodeHealth.State.UNRESPONSIVE
+        && (next.health.getState() != NodeHealth.State.UNRESPONSIVE || next.health.mayBePaused())
         && tryReserveRetry(operation, failure, node, next)) {
       startRetry(operation, next, nowNanos);
     } else {

@@ -57,9 +57,13 @@ final class Node {
     return connection != null && connection.unsentOperations.isOverloaded(nowNanos);
   }
 
-  /** A {@link RoutingNotice} counts for an operation that has only one attempt. */
+  boolean isUnsuitable() {
+    return connection != null && connection.isUnsuitable;
+  }
+
+  /** A {@link RoutingNotice} counts as silence for an operation that has only one attempt. */
   NodeHealth.State getState(Operation<?> operation) {
-    return connection != null && connection.isUnsuitable && !operation.command.isIdempotent()
+    return isUnsuitable() && !operation.command.isIdempotent()
         ? NodeHealth.State.UNRESPONSIVE
         : health.getState();
   }

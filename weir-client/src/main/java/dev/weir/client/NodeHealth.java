@@ -34,6 +34,9 @@ final class NodeHealth {
   /** 45 ms leaves half of a 100 ms latency target for the attempt on another node. */
   private static final int UNRESPONSIVE_TICK_COUNT = 9;
 
+  /** A coordinator also waits a second for a silent replica. */
+  private static final int MAX_PAUSE_TICK_COUNT = 200;
+
   private static final int MAX_LOSS_SCORE = 16;
   private static final long MIN_COOL_DOWN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_COOL_DOWN_NANOS = TimeUnit.SECONDS.toNanos(8);
@@ -45,6 +48,7 @@ final class NodeHealth {
   private final Runnable coolDownListener;
   private State state = State.HEALTHY;
   private int silentTickCount;
+  private long unresponsiveTickCount;
   private int lossScore;
 
   /** The lowest observed reply latency, or 0 before the first reply. */
@@ -64,6 +68,14 @@ final class NodeHealth {
     return state;
   }
 
+  /**
+   * Returns whether the node has been unresponsive for less than a second. A coordinator that has
+   * already given up on it may be cut off from it.
+   */
+  boolean mayBePaused() {
+    return state == State.UNRESPONSIVE && unresponsiveTickCount < MAX_PAUSE_TICK_COUNT;
+  }
+
   long getRoundTripNanos() {
     return roundTripNanos;
   }
@@ -71,6 +83,7 @@ final class NodeHealth {
   /** Advances one tick and returns whether the node should be sent a PING. */
   boolean recordTick(boolean awaitingReply, long nowNanos) {
     silentTickCount = awaitingReply ? silentTickCount + 1 : 0;
+    unresponsiveTickCount += state == State.UNRESPONSIVE ? 1 : 0;
     long roundTripTickCount = roundTripNanos / TICK_NANOS;
     if (silentTickCount >= UNRESPONSIVE_TICK_COUNT + 2 * roundTripTickCount) {
       recordUnresponsive(nowNanos);
@@ -89,6 +102,7 @@ final class NodeHealth {
 
   void recordBytesReceived() {
     silentTickCount = 0;
+    unresponsiveTickCount = 0;
     if (state == State.UNRESPONSIVE) {
       state = State.COOLING;
     }

@@ -65,7 +65,8 @@ final class Router {
   /**
    * Returns the healthiest replica that {@code operation} has not tried, a healthier member if that
    * replica is unresponsive, or null if no node accepts requests. Among equally healthy replicas,
-   * one that can send at once comes first.
+   * one that can send at once comes first. A node that reports itself unsuitable precedes only
+   * unresponsive ones.
    *
    * <p>A cooling or full replica precedes a healthy member. That member would wait for the same
    * replicas, over connections with too little traffic to batch, which deepens an overload.
@@ -85,15 +86,18 @@ final class Router {
         best, members, operation.slot * members.length / Slots.SLOT_COUNT, operation, nowNanos);
   }
 
+  /** Falls back to a replica that {@link NodeHealth#mayBePaused}. */
   @Nullable Node findResponsiveReplica(int slot, Predicate<Node> filter, long nowNanos) {
+    Node paused = null;
     for (Node node : replicasBySlot[slot]) {
-      if (node.health.getState() != NodeHealth.State.UNRESPONSIVE
-          && node.canAccept(nowNanos)
-          && filter.test(node)) {
-        return node;
+      if (node.canAccept(nowNanos) && filter.test(node)) {
+        if (node.health.getState() != NodeHealth.State.UNRESPONSIVE) {
+          return node;
+        }
+        paused = paused == null && node.health.mayBePaused() ? node : paused;
       }
     }
-    return null;
+    return paused;
   }
 
   /** Returns the reason why {@link #selectNode} found no node for a first attempt. */
@@ -122,6 +126,7 @@ final class Router {
     for (int index = 0; index < candidates.length; index++) {
       if (best != null
           && best.getState(operation) == NodeHealth.State.HEALTHY
+          && !best.isUnsuitable()
           && !best.isBusy(nowNanos)) {
         break;
       }
@@ -137,6 +142,11 @@ final class Router {
 
   private static boolean isPreferable(
       Node node, Node other, Operation<?> operation, long nowNanos) {
+    if (node.isUnsuitable() != other.isUnsuitable()
+        && node.getState(operation) != NodeHealth.State.UNRESPONSIVE
+        && other.getState(operation) != NodeHealth.State.UNRESPONSIVE) {
+      return other.isUnsuitable();
+    }
     return node.getState(operation) == other.getState(operation)
         ? other.isBusy(nowNanos) && !node.isBusy(nowNanos)
         : node.getState(operation).isBetterThan(other.getState(operation));

@@ -13,12 +13,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -263,14 +265,25 @@ class ClientFaultTest extends ClientTestBase {
 
   @Test
   void sendsNoWriteWithoutAWriterToANodeThatReportsItselfUnsuitable() {
+    connectAndReceiveRoutingNotice();
+
+    assertAcknowledged(putMany(100, WriteOptions.NONE));
+  }
+
+  @Test
+  void prefersAResponsiveReplicaToAnUnsuitableOneForIdempotentWrites() {
+    connectAndReceiveRoutingNotice();
+
+    assertThat(client.put(key, VALUE, WRITER).join()).isEqualTo(WriteOutcome.OK);
+  }
+
+  private void connectAndReceiveRoutingNotice() {
     connectClient(builder -> builder.eventLoopThreadCount(1));
     firstNode.fixedReply = "-ERR refused\r\n*2\r\n:-1\r\n:1\r\n";
     for (int count = 0; count < 2; count++) { // The second reply follows the first notice.
       assertThatThrownBy(client.getLocal(firstNode.address, key)::join)
           .hasMessageContaining("ERR refused");
     }
-
-    assertAcknowledged(putMany(100, WriteOptions.NONE));
   }
 
   @ParameterizedTest
@@ -284,6 +297,48 @@ class ClientFaultTest extends ClientTestBase {
     assertThat(client.multiGet(keys))
         .extracting(read -> read.join().siblings().get(0).value())
         .containsExactlyElementsOf(keys);
+  }
+
+  /** The steps run on the client's loop, so they keep their distance in its ticks. */
+  @ParameterizedTest
+  @CsvSource({
+    "get, 40, true",
+    "put, 40, true",
+    "multiGet, 40, true",
+    "get, 300, false",
+    "multiGet, 300, false"
+  })
+  void retriesOnASilentReplicaOnlyWhileItMayBePaused(
+      String operation, int silentTickCount, boolean expectsSuccess) {
+    connectClient(builder -> builder.eventLoopThreadCount(1).directRequests(false));
+    firstNode.unavailableKey = key;
+    firstNode.fixedReply = operation.equals("put") ? "-UNAVAILABLE no quorum\r\n" : null;
+    List<MockNode> others = cluster.nodes.subList(1, 4);
+    var isSuccess = new CompletableFuture<Boolean>();
+    var tickCount = new AtomicInteger();
+    Runnable runStep =
+        () -> {
+          int tickIndex = tickCount.getAndIncrement();
+          if (tickIndex == 0) {
+            others.forEach(node -> node.setFrozen(true));
+            others.forEach(node -> client.getLocal(node.address, key));
+          } else if (tickIndex == silentTickCount) {
+            CompletableFuture<?> result =
+                switch (operation) {
+                  case "get" -> client.get(key);
+                  case "put" -> client.put(key, VALUE, WRITER);
+                  default -> client.multiGet(List.of(key)).get(0);
+                };
+            result.whenComplete((value, failure) -> isSuccess.complete(failure == null));
+          } else if (tickIndex == silentTickCount + 40) {
+            others.forEach(node -> node.setFrozen(false));
+          }
+        };
+    client.eventLoops.forEach(
+        loop ->
+            loop.scheduleWithFixedDelay(runStep, 0, NodeHealth.TICK_NANOS, TimeUnit.NANOSECONDS));
+
+    assertThat(isSuccess.join()).isEqualTo(expectsSuccess);
   }
 
   @Test
