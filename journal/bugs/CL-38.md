@@ -17,3 +17,5 @@ Stripping those characters was rejected: a node would silently use another secre
 **Tests.** `PasswordFileTest.refusesAnInvisibleCharacter`, `ConfigurationTest.refusesABlankSecretInTheEnvironment` and a case of `namesTheCauseAndNoSecret` failed without the fix. The script is `secret_file_yields_guessable_secret.py`.
 
 **Cost.** A node or client with such a secret no longer starts.
+
+The tester of the fix (a model) found that blank letters, marks and symbols, such as U+3164 and U+2800, are still passwords. No editor adds those by itself.

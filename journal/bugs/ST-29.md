@@ -14,3 +14,6 @@ Status: fixed
 A start now records that first as well. The script is `interrupted_start_loses_evidence.py`.
 
 **Cost.** One more field in the evidence.
+
+**A bug of the fix.** With `/dev/shm` full, the new file found no room beside the old one, so a clean restart lost the evidence. The independent tester of the fix (a model) showed that with `full_shared_memory_loses_evidence.py`.
+A start now deletes the old file if it cannot write the new one. Only that script tests it, because it needs a mount.

@@ -73,12 +73,18 @@ public final class EvidenceFile {
     // A new inode, which no other process has mapped. Writing allocates its pages, so a store to
     // the mapping cannot fail on a full file system.
     Files.deleteIfExists(file);
-    Files.write(
-        file,
+    byte[] content =
         ByteBuffer.allocate(RECORD_BYTES + path.length)
             .putLong(ENDPOINT_HASH_OFFSET, endpointHash)
             .put(RECORD_BYTES, path)
-            .array());
+            .array();
+    try {
+      Files.write(file, content);
+    } catch (IOException e) {
+      // The previous record must not outlast this start, and a full file system needs its pages.
+      Files.deleteIfExists(resolvePath());
+      Files.write(file, content);
+    }
     return mapFile(file);
   }
 

@@ -236,7 +236,7 @@ final class HealthRules {
     if (report.store().recentReadError() != null) {
       addCheck(
           HealthCode.DISK_ERROR,
-          "%s %s. Next: check the device; repair replaces the values in bad sectors",
+          "%s %s. Next: check the device, and replace the node if the errors continue",
           report.name(),
           report.store().recentReadError());
     } else if (report.store().fault() != null && report.store().error() == null) {
