@@ -1,6 +1,7 @@
 package dev.weir.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.protocol.ErrorCode;
@@ -88,6 +89,23 @@ class ClientFaultTest extends ClientTestBase {
     firstNode.dropFilter = arguments -> true;
     assertAcknowledged(putMany(BACKLOG_COUNT, WRITER));
     assertThat(client.getStats().coolDownCount()).isPositive();
+  }
+
+  /** A cool-down at startup lengthens the next one and hides the bug, so several clients try. */
+  @Test
+  @ExpectedToFail("CL-42: requests beyond the failover budget stay on a node that answers PING")
+  void pingEndsNoCoolDownWhileRequestsAwaitTheirFailover() {
+    cluster.nodes.subList(1, 4).forEach(node -> node.replyDelayMs = 70);
+    for (int clientIndex = 0; clientIndex < 5; clientIndex++) {
+      firstNode.dropFilter = arguments -> false;
+      connectClient(
+          builder ->
+              builder.eventLoopThreadCount(1).directRequests(false).timeout(Duration.ofSeconds(6)));
+      firstNode.dropFilter = arguments -> true;
+      assertThatCode(() -> assertAcknowledged(putMany(BACKLOG_COUNT, WRITER)))
+          .doesNotThrowAnyException();
+      client.close();
+    }
   }
 
   @Test
