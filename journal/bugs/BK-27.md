@@ -31,3 +31,6 @@ So did `deleteEntryOfMigrationAppliesInAnotherCluster`, `migrationRemembersPrede
 `RestoredStateTest.valueThatAnExpiringWriteOfFormat1ReplacedStaysReplaced` and `upgrade_forgets_replacements.py` are the expected failures. With `--skip-expiring-keys`, the script passes its other 17 cases in both orders.
 
 **Cost.** A key that was deleted in the last grace period before the upgrade keeps about 130 bytes plus its name. One with values with and without a TTL keeps an entry for each actor of the former. If the replicas' watermarks were a step apart, only some may keep it, until a full repair.
+
+**A bug of the fix.** The independent tester of that fix (a model) deleted a value on 0.1.0 under fast clocks, upgraded, took a backup and wrote another value with the same sequence. Restoring that backup emptied 300 of 300 keys.
+A backup's delete entries now apply only to values that were written before it started. `RestoredStateTest.deleteEntryWithAFastClockSparesValueWrittenAfterItsBackup` failed before, as did `restore_destroys_rewritten_sequence.py --fast-clock`.

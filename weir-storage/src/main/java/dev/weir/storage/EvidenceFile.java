@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shared memory behind {@link DiskEvidence}: a file on {@code tmpfs}, which outlives a process
  * but not a reboot. It holds a record of {@link #RECORD_BYTES}, and then the data directory's path.
- * Deleting it is always safe.
+ * Deleting it has the effect of a reboot.
  */
 public final class EvidenceFile {
   static final int RECORD_BYTES = 4096;

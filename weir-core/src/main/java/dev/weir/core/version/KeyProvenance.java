@@ -25,19 +25,22 @@ final class KeyProvenance {
   private final long clusterId;
   private final long aliasId;
   private final long wallMs;
+  private final long migratedBeforeMs;
   private final Map<Long, SourceEntries.Import> imports;
   private final List<FloorEntry> floorEntries;
   private final Map<Dot, Version> versionsByStampedPosition = new HashMap<>();
 
   /**
    * {@code state} is that of {@code clusterId} at {@code wallMs}. Its floors also apply to the
-   * times of {@code aliasId}, which names the same cluster on the other side of a data loss.
+   * times of {@code aliasId}, which names the same cluster on the other side of a data loss. Its
+   * delete entries of format 1 are older than {@code migratedBeforeMs}, whatever their times.
    */
-  KeyProvenance(KeyState state, long clusterId, long aliasId, long wallMs) {
+  KeyProvenance(KeyState state, long clusterId, long aliasId, long wallMs, long migratedBeforeMs) {
     this.state = state;
     this.clusterId = clusterId;
     this.aliasId = aliasId;
     this.wallMs = wallMs;
+    this.migratedBeforeMs = migratedBeforeMs;
     this.imports = SourceEntries.decodeImports(state.vector());
     this.floorEntries = SourceEntries.decodeFloorEntries(state.vector());
     for (Version version : state.versions()) {
@@ -100,6 +103,7 @@ final class KeyProvenance {
       Version version, Observation observation, Predicate<Observation> mayBeLost) {
     return ((isOwnTime(observation) && !mayBeLost.test(observation))
             || hasLaterImport(version, observation))
+        && version.writtenAtMs() < migratedBeforeMs
         && Format1Deletes.MIGRATED.hasDeleted(
             state, version, Math.max(observation.floorTimeMs(), version.writtenAtMs()));
   }

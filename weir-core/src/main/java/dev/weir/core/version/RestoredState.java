@@ -103,9 +103,15 @@ public final class RestoredState {
             backup,
             sourceId,
             isSameCluster ? clusterId : sourceId,
-            isSourceUnknown() ? Long.MAX_VALUE : getLatestWallTimeMs());
+            isSourceUnknown() ? Long.MAX_VALUE : getLatestWallTimeMs(),
+            source.startedAtMs());
     this.currentProvenance =
-        new KeyProvenance(current, clusterId, isSameCluster ? sourceId : clusterId, Long.MAX_VALUE);
+        new KeyProvenance(
+            current,
+            clusterId,
+            isSameCluster ? sourceId : clusterId,
+            Long.MAX_VALUE,
+            Long.MAX_VALUE);
     this.sourceImport = currentProvenance.getImport(sourceId);
     SourceEntries.Import recorded = backupProvenance.getImport(clusterId);
     long recordedAtMs = recorded.timeMs() + time.stampMs() - time.wallMs();

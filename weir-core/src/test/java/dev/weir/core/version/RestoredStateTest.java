@@ -958,6 +958,17 @@ class RestoredStateTest {
   }
 
   @Test
+  void deleteEntryWithAFastClockSparesValueWrittenAfterItsBackup() {
+    KeyState value = createWrite(createValue(WRITER, 5, NOW_MS + HOUR_MS, NEVER));
+    KeyState deleted = migrateState(deleteValues(value));
+    Version rewritten = Version.ofValue(new Dot(WRITER, 5, 1), NOW_MS - 1, NEVER, new byte[1]);
+    source = new BackupSource(clusterId, NOW_MS - 2, false);
+
+    assertThat(listLiveDots(restoreState(deleted.merge(createWrite(rewritten)), deleted)))
+        .containsExactly(rewritten.dot());
+  }
+
+  @Test
   void sequenceRestartsBelowValueThatADeleteEntryExcluded() {
     KeyState value = createWrite(createValue(WRITER, 5, START_MS, NEVER));
     KeyState deleted = migrateState(deleteValues(value)).collect(START_MS + HOUR_MS);

@@ -1,0 +1,73 @@
+#!/usr/bin/env python3
+"""A restore must not remove a live value that has the sequence of a value that 0.1.0 deleted. Run from a checkout.
+
+On 0.1.0, each key gets PUT WRITER gateway SEQ 1, DEL CONTEXT, and within 4 s a PUT of another value with SEQ 1.
+n2 is stopped before the second PUT. The backup of upgrade step 1 is restored directly after the upgrade.
+--control leaves n2 running. --fast-clock instead runs 0.1.0 120 s ahead with all nodes, corrects the clocks at the upgrade,
+takes the backup after it, and then sends the second PUT; its --control has correct clocks.
+"""
+import collections, signal, sys, time
+
+sys.path[:0] = ["tools/reproducers/lib", "tools/reproducers"]
+from harness import build_keys, log_message, run_main
+from lib.storage_clocks import install_clock_offsets, set_clock_offset
+from operator_tools import (
+    IS_CONTROL,
+    LAUNCHER,
+    ReleaseCluster,
+    get_old_launcher,
+    read_contexts,
+    read_values,
+    require_ok,
+)
+
+KEYS, WRITER, HAS_FAST_CLOCK = build_keys("key", 300), ("WRITER", "gateway", "SEQ", 1), "--fast-clock" in sys.argv
+
+
+def count_values(stage, port):
+    counts = dict(collections.Counter(map(str, read_values(port, KEYS))))
+    log_message(f"{stage}: {counts}")
+    return counts
+
+
+def run_scenario():
+    with ReleaseCluster([], launcher=get_old_launcher()) as cluster:
+        names = ["n0", "n1", "n2"]
+        if HAS_FAST_CLOCK:
+            install_clock_offsets(cluster, names)
+            set_clock_offset(cluster, names, 0 if IS_CONTROL else 120)
+        cluster.form_cluster(3, 32)
+        port, backup_directory = cluster.ports["n0"], cluster.directory / "backup"
+        require_ok(port, [("KV.PUT", key, "old", *WRITER) for key in KEYS])
+        require_ok(port, [("KV.DEL", key, "CONTEXT", it) for key, it in zip(KEYS, read_contexts(port, KEYS))])
+        time.sleep(0.5)
+        second_puts = [("KV.PUT", key, "new", *WRITER) for key in KEYS]
+        if HAS_FAST_CLOCK:
+            cluster.stop_nodes(names)
+            set_clock_offset(cluster, names, 0)
+            cluster.launcher = LAUNCHER
+            cluster.start_nodes(names)
+            log_message(cluster.run_cli("n0", "status", "--wait", "--timeout", 30)[0])
+            cluster.require_cli("n0", "backup", "--dir", backup_directory)
+            require_ok(port, second_puts)
+        else:
+            if not IS_CONTROL:
+                cluster.stop_node("n2", signal.SIGKILL)
+            require_ok(port, second_puts)
+            cluster.require_cli("n0", "backup", "--dir", backup_directory)
+            cluster.stop_nodes(names)
+            cluster.launcher = LAUNCHER
+            cluster.start_nodes(names[:2])
+            time.sleep(5)
+        count_values("before the restore", port)
+        if not HAS_FAST_CLOCK:
+            cluster.start_nodes(names[2:])
+        cluster.require_cli("n0", "restore", "--dir", backup_directory)
+        count_values("after the restore", port)
+        cluster.run_cli("n0", "status", "--wait", "--timeout", 30)
+        time.sleep(5)
+        counts = count_values("after repair", port)
+        return [] if counts == {"[b'new']": len(KEYS)} else [f"expected [b'new'] in {len(KEYS)} keys: {counts}"]
+
+
+run_main(run_scenario)
