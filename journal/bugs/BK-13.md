@@ -88,3 +88,9 @@ The period is then `pinned`, and a restore ignores its synced time. That also en
 **Cost.** Up to three scans of the partition's metadata, at the rate of an operator repair, during which its watermark waits. Each pinned actor keeps at least two entries in its key and contexts.
 
 **What remains.** A key with over 16 such ranges, including those of earlier losses, gets one overflow entry instead, and the synced time decides as before. `lostHintedValueReturnsToKeyWithTooManyRanges` is the expected failure.
+
+**Finds of the independent tester of the pins (a model).**
+
+- Nearly full replicas stopped the watermark after the acknowledgement, because the receiver of a pin fetched the key's values too. It now stores the pin itself. `pinsNeedNoFetchOfValues` failed before.
+- If a lost replica ran 0.2.0 until just before the restore, 144 and 149 of 1,500 keys revived a value, against 336 without pins. The cause was not found.
+- In one run with contexts from before the loss, 3 of 1,500 keys revived a value. That was not traced.

@@ -42,6 +42,16 @@ public final class RangePins {
     return new KeyState(new VersionVector(pins, Floors.NONE), List.of());
   }
 
+  /** Returns whether {@code state} consists of pins, and so covers no write. */
+  public static boolean isDelta(KeyState state) {
+    return !state.isEmpty()
+        && state.versions().isEmpty()
+        && state.vector().floors.isEmpty()
+        && state.vector().coverages.stream()
+            .allMatch(
+                it -> it instanceof RangeCoverage ranges && ranges.limits()[0] >= PIN_COUNTER);
+  }
+
   /** Returns whether a floor may have dropped a surviving range of {@code state}. */
   static boolean hasOverflowed(KeyState state) {
     return streamRanges(state).anyMatch(it -> it.getLastCounter() == OVERFLOW_COUNTER);

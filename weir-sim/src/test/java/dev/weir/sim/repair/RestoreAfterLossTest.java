@@ -10,6 +10,7 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,25 @@ class RestoreAfterLossTest extends SingleKeyScenario {
     restoreBackup(backup);
 
     assertReplicasHold("new");
+  }
+
+  /** A nearly full disk refuses fetched values. */
+  @Test
+  void pinsNeedNoFetchOfValues() {
+    loseHintedValue();
+    var fetchCount = new AtomicInteger();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> {
+              fetchCount.addAndGet(id == RepairFixture.FETCH_MESSAGE_ID ? 1 : 0);
+              return true;
+            });
+
+    acknowledgeLosses();
+    waitUntilWatermarkPassesNow();
+
+    assertThat(fetchCount).hasValue(0);
   }
 
   @Test

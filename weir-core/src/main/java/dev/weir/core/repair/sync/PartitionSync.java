@@ -8,6 +8,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.RangePins;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -126,7 +127,11 @@ public final class PartitionSync {
             context.loop(),
             EntryFetcher.splitIntoPages(entries),
             2,
-            page -> puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
+            page ->
+                // A fetch would bring the keys' values too, which a nearly full disk refuses.
+                page.stream().map(KeyEntry::state).allMatch(RangePins::isDelta)
+                    ? puller.fetcher.storeDeltas(target, page)
+                    : puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
         .thenCompose(result -> syncStore(workClass));
   }
 
