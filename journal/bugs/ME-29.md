@@ -39,3 +39,6 @@ The tests of unobserved and late rollbacks now reboot the host, which keeps thei
 
 **A gap in that fix.** Its script failed once, because another node started on the host while the directory was being replaced, and deleted the evidence of that absent directory.
 Evidence now stays until the parent directory is gone too, at 8 KiB of memory each. `DiskEvidenceTest.deletesTheRecordsOfDeletedDirectories` requires both, and failed before.
+
+**A regression.** The independent tester of this fix (a model) rolled a node back to a copy from before its first partition, and erased another. 249 of 249 writes were lost without `DATA_LOSS`, which 0.2.0 reports.
+The node had no partition to sync in its old view, and took the loss for repaired. A loss now ends only in a current view with a partition. `lossIsReportedAfterARollbackToACopyWithoutPartitions` failed before.

@@ -121,6 +121,34 @@ class DataLossReportTest extends SingleKeyScenario {
   }
 
   @Test
+  void lossIsReportedAfterARollbackToACopyWithoutPartitions() {
+    SimulatedHost added = cluster.addHost();
+    fixture.runSeconds(3);
+    var addition =
+        cluster.submitCall(
+            first, node -> node.getOperations().addNodes(List.of(added.getId()), false));
+    cluster.runUntil(() -> added.getNode().getTopology().getDurableView() != null, TIMEOUT);
+    assertThat(added.getView().getOwnedPartitions(added.getId())).isEmpty();
+    DiskImage image = added.getDisk().getImage().copy();
+    fixture.runSeconds(30);
+    assertThat(addition).isCompleted();
+    for (int index = 0; index < 20; index++) {
+      cluster.writeValue(first, "key" + index, "value");
+    }
+    fixture.runSeconds(10);
+
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    added.replaceDisk(image);
+    first.replaceDisk(new DiskImage());
+    added.start();
+    fixture.runSeconds(2);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(30);
+
+    assertThat(listLostPartitions(third)).isNotEmpty();
+  }
+
+  @Test
   void restartDoesNotRevealARepairedRollbackAgain() {
     DiskImage image = first.getDisk().getImage().copy();
     putSequence(first, 1, 0).getResult();

@@ -30,7 +30,11 @@ class LateRollbackTest extends SingleKeyScenario {
         KEY, RepairFixture.createWrite("writer", 1, fixture.getNowMs()), first, second);
     fixture.runSeconds(10);
     fallbacks.forEach(SimulatedHost::crash);
-    holders.forEach(SimulatedHost::cutPower); // Otherwise they detect their rollbacks themselves.
+    holders.forEach(this::stopHolder);
+  }
+
+  void stopHolder(SimulatedHost holder) {
+    holder.cutPower(); // Otherwise it detects its rollback itself.
   }
 
   @ParameterizedTest

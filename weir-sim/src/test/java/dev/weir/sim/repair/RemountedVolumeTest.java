@@ -24,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RemountedVolumeTest extends SingleKeyScenario {
   private final Map<SimulatedHost, DiskImage> volumes = new LinkedHashMap<>();
 
+  private boolean rebootsBeforeRollback = true;
+
   RemountedVolumeTest() {
     super(5);
   }
@@ -55,6 +57,16 @@ class RemountedVolumeTest extends SingleKeyScenario {
   @Test
   @ExpectedToFail("ME-1: a rollback that no directory has recorded looks like a reboot")
   void acknowledgedWriteReturnsWithOneVolumeAfterAnUnobservedRollbackOfTheOther() {
+    unmountOneVolumeAndRollBackTheOther(0);
+
+    mountVolume(first);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void acknowledgedWriteReturnsWithOneVolumeAfterALocallyDetectedRollbackOfTheOther() {
+    rebootsBeforeRollback = false;
     unmountOneVolumeAndRollBackTheOther(0);
 
     mountVolume(first);
@@ -153,7 +165,9 @@ class RemountedVolumeTest extends SingleKeyScenario {
   private void unmountFirstVolumeAndRestore(DiskImage secondSnapshot) {
     volumes.put(first, first.getDisk().getImage().copy());
     first.replaceDisk(new DiskImage());
-    second.cutPower(); // Otherwise it detects the rollback itself.
+    if (rebootsBeforeRollback) {
+      second.cutPower(); // Otherwise it detects the rollback itself.
+    }
     second.replaceDisk(secondSnapshot);
     cluster.getNetwork().heal();
     replicas.forEach(SimulatedHost::start);

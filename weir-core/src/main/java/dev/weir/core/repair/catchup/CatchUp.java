@@ -237,13 +237,20 @@ public final class CatchUp {
 
   private void finishRecoveryIfSynced() {
     if (context.topology().getView() != null
-        && context.getOwnedPartitions().stream().allMatch(synced::get)) {
+        && context.getOwnedPartitions().stream().allMatch(synced::get)
+        && !mayOwnUnknownLostCopies()) {
       lossDetector.recordRecovery();
       lateRollbacks.recordRecovery();
       if (context.node().pendingBlobs().isEmpty()) {
         context.store().confirmRepair();
       }
     }
+  }
+
+  /** The view of a rolled-back directory may predate the partitions whose copies it has lost. */
+  private boolean mayOwnUnknownLostCopies() {
+    return lossDetector.isDiskLost()
+        && (context.getOwnedPartitions().isEmpty() || diskCheck.isViewOutdated());
   }
 
   /**

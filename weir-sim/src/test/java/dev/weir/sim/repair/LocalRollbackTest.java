@@ -1,0 +1,11 @@
+package dev.weir.sim.repair;
+
+import dev.weir.sim.SimulatedHost;
+
+/** The same histories without a reboot, so that each node detects its own rollback. */
+class LocalRollbackTest extends LateRollbackTest {
+  @Override
+  void stopHolder(SimulatedHost holder) {
+    holder.crash();
+  }
+}
