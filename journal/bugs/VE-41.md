@@ -21,6 +21,9 @@ Under a steady load on the pair, the values of those seconds therefore still exp
 - The third replica's reply could exclude the pair's own writes. That leaves direct writes, whose replies only the client sees.
 - A running peer could say when it last had a reply from the node. But a resumed node also answers old requests, so that time can follow a lagging write, which would be lost.
 
+A node keeps one range, so a second pause while the first lag lasts also prolongs every value between the two. The independent reviewer of the clock fixes (a model) showed that on real processes with a member down:
+163 and 187 expired values in two runs, written up to 15 s before the second pause, and 175 on 12269974. No fix was tried for it.
+
 ## Why no fix is possible
 
 This covers only a write that no running node has seen. The pair acknowledges it and then pauses, or pauses and then acknowledges it, and all nodes end in the same state. The rest has no proof.
