@@ -20,6 +20,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -822,6 +823,26 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(10);
 
     assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("VE-47: an overdue sample starts the stamp clock")
+  void sampleThatWaitedDuringAProcessPauseStartsNoClock() {
+    SimulatedHost empty = fallbacks.get(1);
+    for (SimulatedHost host : cluster.getHosts()) {
+      cluster.getNetwork().delayFrames(host.getId(), GET_TIME_MESSAGE_ID + 128, 800);
+    }
+    empty.replaceDisk(new DiskImage());
+    empty.start();
+    fixture.runSeconds(0.5);
+    assertThat(getStamps(empty).isStarted()).isFalse();
+    empty.getLoop().pause();
+    cluster.isolateHost(empty);
+    fixture.runSeconds(10);
+    empty.getLoop().resume();
+    fixture.runSeconds(0.1);
+
+    assertThat(getStamps(empty).isStarted()).isFalse();
   }
 
   @Test
