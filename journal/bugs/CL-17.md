@@ -48,3 +48,5 @@ None reached 50 ms, and none was kept. The shrinking share helped most, but repa
 
 This holds for the rest of the secret's item. One operator writes the secret `ne` with `printf`, and another's write of `new` stops after two bytes. At a node's start, or after a file without a final line feed, the node sees the same bytes.
 The first must work, as on 0.2.0. `acceptsNoTruncatedSecretAtItsStart` and `acceptsNoTruncatedSecretInAFileThatHadNoFinalLineFeed` are expected failures.
+
+**A further attempt.** A pipeline window of 16 commands cut the errors of `wide-key` from 3,027 to 0, at a p99 of 48 to 53 ms. It also cut one pipeline from 35,000 to 4,900 writes/s, and `mget` still failed, so it was dropped.

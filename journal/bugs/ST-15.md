@@ -27,3 +27,5 @@ The second case stays. The row holds the marker that keeps a retry from reviving
 `deletes_of_tiny_values_free_nothing.py` and `DiskSpaceTest.acceptsDeleteAfterAnotherProcessTookEveryFreeByteAThousandTimes` are the expected failures.
 
 **Cost.** A checkpoint on an exhausted file system can start one measurement later. A disk with more garbage than room cleans earlier, and so copies more; that was not timed.
+
+**A burst can still outrun the cleaning.** The script's control failed 2 of 6 runs on a busy host, and 1 of 5 on 12269974: 4 to 10% of a burst of 13 MB on the 64 MiB volumes got `UNAVAILABLE`. That was not traced.

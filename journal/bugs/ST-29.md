@@ -16,4 +16,5 @@ A start now records that first as well. The script is `interrupted_start_loses_e
 **Cost.** One more field in the evidence.
 
 **A bug of the fix.** With `/dev/shm` full, the new file found no room beside the old one, so a clean restart lost the evidence. The independent tester of the fix (a model) showed that with `full_shared_memory_loses_evidence.py`.
-A start now deletes the old file if it cannot write the new one. Only that script tests it, because it needs a mount.
+The old file also stayed valid, so a later rollback passed as intact, and `node replace` lost 200 of 200 acknowledged writes (`stale_evidence_hides_rollback.py`).
+A start now deletes the old file if it cannot write the new one. Only those scripts test it, because it needs a mount.

@@ -17,4 +17,4 @@ A region that fails every read for a while, beside a readable one, still equals 
 
 **Tests.** `CorruptionTest.intermittentReadErrorsDropNoValue` (random failures, and every second read) and `cachedControlBlockProvesNoBadSector` failed without the fix. The script is `intermittent_read_errors_drop_values.py`.
 
-**Cost.** A real bad sector is read four times as often before its repair. Without direct I/O, one in the log's tail or the index needs a new disk. The independent tester of the fix (a model) confirmed both on real processes.
+**Cost.** A real bad sector is read four times as often before its repair: 70 s instead of 21 s at 1 s per failed read. Without direct I/O, one in the log's tail or the index needs a new disk. The independent tester of the fix (a model) confirmed both on real processes.

@@ -155,6 +155,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
         >= RESULT_TIMEOUT_NANOS;
   }
 
+  boolean hasLostRequest(long nowNanos) {
+    long index = Math.max(failoverCursor, inFlight.getOldestIndex());
+    return index < inFlight.getNextIndex() && isRequestLost(index, nowNanos);
+  }
+
+  /**
+   * Returns whether {@code other} has given a result since {@code sendNanos}, and after this node.
+   */
+  boolean isOvertakenBy(@Nullable Connection other, long sendNanos) {
+    return other != null
+        && other.lastResultNanos - sendNanos > 0
+        && other.lastResultNanos - lastResultNanos > 0;
+  }
+
   /** Returns whether this node stopped coordinating requests while {@code other} went on. */
   boolean hasStoppedBefore(@Nullable Connection other) {
     return other != null && other.lastResultNanos - lastResultNanos >= RESULT_TIMEOUT_NANOS;

@@ -400,7 +400,9 @@ final class Dispatcher {
       if (connection == null) {
         continue;
       }
-      if (healthiest != null && isHealthier(healthiest, node)) {
+      if ((healthiest != null && isHealthier(healthiest, node))
+          || (node.health.getState() != NodeHealth.State.UNRESPONSIVE
+              && connection.hasLostRequest(nowNanos))) {
         failOver(node, connection, nowNanos);
       }
       connection.hedgeCursor =
@@ -499,10 +501,12 @@ final class Dispatcher {
           copy.abandonReply(nowNanos);
         }
       } else if (!operation.hasLaterAttempt(node) && !mayBeInTransit(operation, nowNanos)) {
+        boolean isLost = connection.isRequestLost(index, nowNanos);
         Node next = selectHealthierNode(operation, node, nowNanos);
-        if (next != null
-            && (getBudget(operation).tryReserveFailover(operation)
-                || connection.isRequestLost(index, nowNanos))) {
+        if (next == null && isLost && operation.command.isHedged()) {
+          next = selectWorkingNode(operation, inFlight.getSendNanos(index), connection, nowNanos);
+        }
+        if (next != null && (getBudget(operation).tryReserveFailover(operation) || isLost)) {
           startRetry(operation, next, nowNanos);
         }
       }
@@ -527,6 +531,17 @@ final class Dispatcher {
   private @Nullable Node selectHealthierNode(Operation<?> operation, Node node, long nowNanos) {
     Node next = selectNextNode(operation, nowNanos);
     return next != null && next.getState(operation).isBetterThan(node.getState(operation))
+        ? next
+        : null;
+  }
+
+  /** A reply to PING makes a node healthy, but only a result shows that it works. */
+  private @Nullable Node selectWorkingNode(
+      Operation<?> operation, long sendNanos, Connection stalled, long nowNanos) {
+    Node next = selectNextNode(operation, nowNanos);
+    return next != null
+            && next.getState(operation) != NodeHealth.State.UNRESPONSIVE
+            && stalled.isOvertakenBy(next.getConnection(), sendNanos)
         ? next
         : null;
   }

@@ -93,8 +93,7 @@ class ClientFaultTest extends ClientTestBase {
 
   /** A cool-down at startup lengthens the next one and hides the bug, so several clients try. */
   @Test
-  @ExpectedToFail("CL-42: requests beyond the failover budget stay on a node that answers PING")
-  void pingEndsNoCoolDownWhileRequestsAwaitTheirFailover() {
+  void lostRequestsFailOverAfterAPingHasEndedTheCoolDown() {
     cluster.nodes.subList(1, 4).forEach(node -> node.replyDelayMs = 70);
     for (int clientIndex = 0; clientIndex < 5; clientIndex++) {
       firstNode.dropFilter = arguments -> false;

@@ -110,8 +110,12 @@ public final class DiskEvidence implements FileBlobStore.WriteListener {
       store.resources.logWriter.setSyncListener(
           sequence -> record.putLong(SEQUENCE_OFFSET, sequence));
     } catch (IOException e) {
-      // A remaining record lacks this process's commits. It would match a restored copy, which the
-      // peers then rule out, because this process claims the name with another lineage.
+      // A remaining record would lack this process's commits, and so match a restored copy.
+      try {
+        file.deleteRecord();
+      } catch (IOException deletionError) {
+        e.addSuppressed(deletionError); // Only the peers that see this lineage rule that copy out.
+      }
       lineage = new DiskLineage(new SecureRandom().nextLong(), false);
       LOG.warn(
           "cannot keep the evidence that the data directory is intact, so after each restart this"

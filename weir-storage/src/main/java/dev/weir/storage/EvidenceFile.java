@@ -81,8 +81,8 @@ public final class EvidenceFile {
     try {
       Files.write(file, content);
     } catch (IOException e) {
-      // The previous record must not outlast this start, and a full file system needs its pages.
-      Files.deleteIfExists(resolvePath());
+      // A full file system needs the previous record's pages.
+      deleteRecord();
       Files.write(file, content);
     }
     return mapFile(file);
@@ -97,6 +97,10 @@ public final class EvidenceFile {
   /** Atomically replaces the previous process's record by the one from {@link #createRecord}. */
   void publishRecord() throws IOException {
     Files.move(resolveTemporaryPath(), resolvePath(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  void deleteRecord() throws IOException {
+    Files.deleteIfExists(resolvePath());
   }
 
   ByteBuffer mapRecord() throws IOException {
