@@ -92,5 +92,5 @@ The period is then `pinned`, and a restore ignores its synced time. That also en
 **Finds of the independent tester of the pins (a model).**
 
 - Nearly full replicas stopped the watermark after the acknowledgement, because the receiver of a pin fetched the key's values too. It now stores the pin itself. `pinsNeedNoFetchOfValues` failed before.
-- If a lost replica ran 0.2.0 until just before the restore, 144 and 149 of 1,500 keys revived a value, against 336 without pins. The cause was not found.
-- In one run with contexts from before the loss, 3 of 1,500 keys revived a value. That was not traced.
+- If a lost replica ran 0.2.0 until just before the restore, 144 and 149 of 1,500 keys revived a value, against 336 without pins. The cause was not found. `pinned_history.py --mixed --short` is the expected failure.
+- In one run of its `--old-contexts`, with contexts from before the loss, 3 of 1,500 keys revived a value. That was not traced.
