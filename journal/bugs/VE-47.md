@@ -1,6 +1,6 @@
 # VE-47: A clock that starts from an overdue sample records a false lag
 
-Status: open (tried)
+Status: fixed
 
 **Found by** the simulation, with seed 1053019506 of f05c575e.
 
@@ -8,8 +8,8 @@ Status: open (tried)
 
 **Cause.** The node started its clock from a sample that had waited during the pause. It then accepted and tracked the queued writes, so its jumps to the present became their lag, on all nodes.
 
-**Tried.** This change works, but came too late for a review and is not applied. Only a sample within the round-trip limit starts a clock. An overdue one still shows that the cluster has a clock, so the node starts none from wall time.
+**Fix.** Only a sample within the round-trip limit starts a clock. An overdue one still shows that the cluster has a clock, so the node starts none from wall time.
 
-**Tests.** `LaggingStampTest.sampleThatWaitedDuringAProcessPauseStartsNoClock` is expected to fail, and passed with the change. The seed passes on f05c575e with this change alone. It was not shown on real processes.
+**Tests.** `LaggingStampTest.sampleThatWaitedDuringAProcessPauseStartsNoClock` failed without the fix. The seed passes on f05c575e with this change alone. It was not shown on real processes.
 
-**Cost.** Such a node would wait for its next sample, about 100 ms.
+**Cost.** Such a node waits for its next sample, about 100 ms.

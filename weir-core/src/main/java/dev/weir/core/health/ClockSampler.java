@@ -91,6 +91,9 @@ public final class ClockSampler {
   /** The peers that have connected with two descriptors, as a copied directory does. */
   private final Set<NodeId> movedPeers = new HashSet<>();
 
+  /** Whether a sample, even an overdue one, has shown that the cluster has a stamp clock. */
+  private boolean hasSeenPeerClock;
+
   private boolean hasReadFormat1Time;
   private long tickCount;
 
@@ -287,7 +290,8 @@ public final class ClockSampler {
                   sample.ifPresentOrElse(
                       it -> recordSample(source, it, sentNanos, sentWallClockMs, sentStampMs),
                       () -> context.clock().recordMissedSample(source));
-                  if (hadView && !context.stamps().isStarted()) {
+                  hasSeenPeerClock |= sample.filter(it -> it.stamps().stampMs() != 0).isPresent();
+                  if (hadView && !context.stamps().isStarted() && !hasSeenPeerClock) {
                     answersBySource.put(source, sample.isPresent());
                     startFirstStampClock();
                   }
@@ -299,12 +303,17 @@ public final class ClockSampler {
 
   private void recordSample(
       NodeId source, Sample sample, long sentNanos, long sentWallClockMs, long sentStampMs) {
-    context.stamps().adoptState(sample.stamps());
     format1TimeMs = Math.max(format1TimeMs, sample.format1TimeMs());
     // After a pause, a response can run before its overdue timeout. Only wall time shows a
     // suspension.
     long roundTripMs = NANOSECONDS.toMillis(loop.getNanos() - sentNanos);
-    if (Math.max(roundTripMs, loop.getWallClockMillis() - sentWallClockMs) <= MAX_ROUND_TRIP_MS) {
+    boolean isTimely =
+        Math.max(roundTripMs, loop.getWallClockMillis() - sentWallClockMs) <= MAX_ROUND_TRIP_MS;
+    // A clock that started from an overdue sample would lag, and accept the writes of that time.
+    if (isTimely || context.stamps().isStarted()) {
+      context.stamps().adoptState(sample.stamps());
+    }
+    if (isTimely) {
       context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);
       context
           .stamps()

@@ -826,7 +826,6 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-47: an overdue sample starts the stamp clock")
   void sampleThatWaitedDuringAProcessPauseStartsNoClock() {
     SimulatedHost empty = fallbacks.get(1);
     for (SimulatedHost host : cluster.getHosts()) {
