@@ -82,3 +82,6 @@ The next round asks the late nodes last.
 
 **Tests.** Six of the ten cases of `LargeKeyReadTest.readDoesNotWaitForAReplacedValueOfAStalledReplica` and `readDoesNotWaitForAValueThatTheOtherReplicaOfItsQuorumLacks` failed without the fix.
 `large_read_waits_for_one_stalled_replica.py reads` now fails none of 530 reads during faults.
+
+**A bug of that fix.** A replica that lacked the key answered at once, and the read then gave up on two holders whose disks took 30 ms longer. Another tester (a model) saw 7 of 10 reads fail.
+A fetch now gives up early only if one source is left. `LargeKeyReadTest.readWaitsForTwoSlowReplicasBesideOneThatLacksTheKey` failed before, as did `large_read_beside_lagging_replica.py`.

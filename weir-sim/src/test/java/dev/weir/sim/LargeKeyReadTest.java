@@ -151,11 +151,7 @@ class LargeKeyReadTest {
     long[] minSequences = stalledIndex == holderIndex ? sequences.clone() : sequences;
     SimulatedHost stalled = replicas.get(stalledIndex);
     List<NodeId> holderIds = List.of(stalled.getId(), replicas.get(holderIndex).getId());
-    List<Integer> copyingIds =
-        stalled.getNode().getContext().messenger().getRegisteredTypes().stream()
-            .filter(type -> type.trafficClass() == TrafficClass.BACKGROUND)
-            .map(MessageType::id)
-            .toList();
+    List<Integer> copyingIds = listBackgroundMessageIds();
     cluster
         .getNetwork()
         .setFrameFilter(
@@ -168,6 +164,35 @@ class LargeKeyReadTest {
     cluster.runFor(Duration.ofMillis(30));
 
     assertSiblings(cluster.submitRead(coordinator, KEY, false), ReadSource.QUORUM, minSequences);
+  }
+
+  @Test
+  void readWaitsForTwoSlowReplicasBesideOneThatLacksTheKey() {
+    SimulatedHost lagging = replicas.get(2);
+    writeSiblings();
+    lagging.getStore().corruptKey(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY));
+    List<Integer> copyingIds = listBackgroundMessageIds();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> !copyingIds.contains(id) && id != ReplicaProtocol.WRITE.id());
+    cluster.getNetwork().delayFrames(coordinator.getId(), ReplicaProtocol.READ_VALUES.id(), 5);
+    Response<ReadResult> read = runReadUntilFirstPart();
+    long stateReadCount = cluster.getNetwork().getFrameCount(ReplicaProtocol.LIVE_READ.id());
+    replicas.subList(0, 2).forEach(replica -> replica.getLoop().pause());
+    cluster.runFor(Duration.ofMillis(300));
+    replicas.subList(0, 2).forEach(replica -> replica.getLoop().resume());
+
+    assertSiblings(read, ReadSource.QUORUM, sequences);
+    assertThat(cluster.getNetwork().getFrameCount(ReplicaProtocol.LIVE_READ.id()))
+        .isEqualTo(stateReadCount);
+  }
+
+  private List<Integer> listBackgroundMessageIds() {
+    return coordinator.getNode().getContext().messenger().getRegisteredTypes().stream()
+        .filter(type -> type.trafficClass() == TrafficClass.BACKGROUND)
+        .map(MessageType::id)
+        .toList();
   }
 
   @Test

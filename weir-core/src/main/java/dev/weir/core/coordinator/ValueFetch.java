@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: each node is asked for each value at most once. An idle node is also asked for what
  * another has not delivered yet, so a stalled node delays nothing that another holds. A value that
- * a node has failed to deliver is awaited only while parts keep arriving.
+ * all nodes but one have failed to deliver is awaited only while parts keep arriving.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -124,7 +124,7 @@ final class ValueFetch {
       finishFetch(Outcome.COMPLETE);
     } else if (missingDots.stream().noneMatch(this::isExpected)) {
       abandonFetch();
-    } else if (missingDots.stream().allMatch(this::hasFailedRequest)) {
+    } else if (missingDots.stream().filter(this::isExpected).allMatch(this::dependsOnOneSource)) {
       idleTimer = context.loop().schedule(idleTimeoutNanos, this::abandonFetch);
     }
   }
@@ -134,8 +134,9 @@ final class ValueFetch {
         missingDots.stream().anyMatch(replacedDots::contains) ? Outcome.REPLACED : Outcome.FAILED);
   }
 
-  private boolean hasFailedRequest(Dot dot) {
-    return sources.stream().anyMatch(source -> !source.expectedDots.contains(dot));
+  private boolean dependsOnOneSource(Dot dot) {
+    return sources.size() > 1
+        && sources.stream().filter(source -> source.expectedDots.contains(dot)).count() <= 1;
   }
 
   private boolean isExpected(Dot dot) {
