@@ -15,7 +15,18 @@ The clusters' outages differ by up to a day. It was not run on real processes.
 and a rising sequence with a TTL of 200 s failed in 540 of 3,000 histories instead of 221. It was dropped.
 
 A second attempt compared no stamps if every higher marker had an expired version. It left 123 failures and both rollback seeds, and broke no directed test.
-It was not kept, because it is partial and no time was left to run the other properties on it.
+It was then compared with a569caa0 on the same 6,000 seeds for each property, with one kind of context per seed.
+
+| Property | First seed | Failed without it | Failed with it |
+|---|---|---|---|
+| The restarting writer above | 0 | 166 | 123: 44 pass, and seed 1,911 is new |
+| A rising sequence with a TTL of 200 s | 0 | 498 | The same 498 |
+| A rising sequence with a TTL of 30 s | 0 | 193 | The same 193 |
+| `frequentRestartsPassThroughThreeClusters` ([BK-33](BK-33.md)) | 50,000,000 | 1 | The same 1 |
+| The other 11 of `RestoreModelTest` | 50,000,000 | 0 | 0 |
+
+At seed 1,911, the kept restart changes which later writes another cluster accepts. One of them leaves a marker without a version, which drops a live value that survives without the attempt.
+The attempt also puts a restored horizon into the target's future, by 87 s at that seed. It was not kept, because it loses a value in a history that passes now.
 
 **What remains.** A marker without its version has no wall time. The states of that test and of `RestoredStateTest.sequenceThatRestartedDuringOutageOfStandbyIsRestoredThere`, the expected failure, have markers with the same stamps, and need opposite results.
 A restart whose stamp is below the marker's is dropped even beside the expired version. A rollback of all the source's disks also causes such stamps, in 2 of 30,000 histories.

@@ -111,6 +111,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | partly fixed |
 | [BK-28](BK-28.md) | A restore fails on an expired version whose marker a higher sequence outlasts | fixed |
 | [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | partly fixed |
+| [BK-30](BK-30.md) | `repair verify` fails after the upgrade from 0.1.0 | open |
+| [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | open |
+| [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | open |
+| [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |

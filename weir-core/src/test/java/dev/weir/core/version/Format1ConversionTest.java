@@ -93,6 +93,55 @@ class Format1ConversionTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("BK-31: a replayed collection keeps the delete entry of a permanent range")
+  void replayedCollectionOfExpiredSiblingEqualsMigrationOfLaterCheckpoint() {
+    KeyState first = createNodeWrite(0, Version.NEVER_EXPIRES, VersionVector.EMPTY);
+    KeyState second = createNodeWrite(1, Version.NEVER_EXPIRES, first.vector());
+    KeyState siblings = second.merge(createNodeWrite(2, DELETE_MS + 10, VersionVector.EMPTY));
+    long watermarkMs = DELETE_MS + 5_000;
+    KeyState early = new Format1Conversion(DELETE_MS, GRACE_MS).convertState(siblings);
+
+    assertThat(Format1.collectState(early, watermarkMs))
+        .isEqualTo(
+            new Format1Conversion(watermarkMs, GRACE_MS)
+                .convertState(Format1.collectState(siblings, watermarkMs)));
+  }
+
+  @Test
+  @ExpectedToFail("BK-30: a replayed range stays permanent, and keeps its expired version")
+  void replicasWithDifferentCheckpointsCollectTheSameVersions() {
+    var conversion = new Format1Conversion(DELETE_MS - GRACE_MS, GRACE_MS);
+    KeyState first = createNodeWrite(0, Version.NEVER_EXPIRES, VersionVector.EMPTY);
+    Coverage context = Coverage.of(first.versions().get(0), DELETE_MS + GRACE_MS);
+    KeyState second = createNodeWrite(1, DELETE_MS + 10, VersionVector.of(context));
+    KeyState replayed = conversion.convertMerge(first.merge(second), List.of(first, second));
+    long watermarkMs = DELETE_MS + 10 * GRACE_MS;
+
+    assertThat(replayed.collect(watermarkMs).versions())
+        .isEqualTo(conversion.convertState(second).collect(watermarkMs).versions());
+  }
+
+  @Test
+  @ExpectedToFail("BK-32: format 1 does not record whether the deleted value had a TTL")
+  void keyWithExpiringValuesAndRecentDeleteLeavesNothing() {
+    Version tombstone =
+        Version.ofTombstone(new Dot(new Actor(false, new byte[1]), 0, 0), DELETE_MS);
+    Version value =
+        Version.ofValue(new Dot(WRITER, 2, 0), DELETE_MS + 1, DELETE_MS + 10, new byte[1]);
+    KeyState migrated =
+        new Format1Conversion(DELETE_MS - GRACE_MS, GRACE_MS)
+            .convertState(createDecoded(tombstone).merge(createDecoded(value)));
+
+    assertThat(migrated.collect(DELETE_MS + 10 * GRACE_MS)).isEqualTo(KeyState.EMPTY);
+  }
+
+  private static KeyState createNodeWrite(long counter, long expiresAtMs, VersionVector context) {
+    var dot = new Dot(new Actor(false, new byte[1]), counter, 0);
+    return KeyState.ofWrite(
+        Version.ofValue(dot, DELETE_MS + counter, expiresAtMs, new byte[1]), context);
+  }
+
   private static KeyState createValue(long sequence, long timeMs) {
     return createDecoded(
         Version.ofValue(new Dot(WRITER, sequence, 0), timeMs, Version.NEVER_EXPIRES, new byte[1]));

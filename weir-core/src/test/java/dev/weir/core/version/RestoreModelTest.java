@@ -126,6 +126,12 @@ class RestoreModelTest {
     restartFrequently(new Model(seed));
   }
 
+  @Test
+  @ExpectedToFail("BK-33: the derived dots of two writes with one sequence outlast both markers")
+  void restartBelowReusedSequencePassesThroughThreeClusters() {
+    restartFrequently(new Model(50_001_270));
+  }
+
   private static void restartFrequently(Model model) {
     model.hasFrequentRestarts = true;
     exchangeBackups(model, 3);

@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""Replicas that agreed on 0.1.0 must agree after the upgrade.
+
+Each key has a value that replaced another, and had a sibling with a TTL; no write has a writer. 0.1.0 collects the sibling
+between the last checkpoints of two nodes. Only n2 has a short storage.checkpoint_interval_ms, to make that order certain.
+--control gives it to all nodes. --default-interval keeps the default, starts the nodes 10 s apart, and spreads the TTLs.
+"""
+import sys, time
+
+sys.path.insert(0, sys.path[0] + "/lib")
+from harness import build_keys, execute_commands, log_message, run_main
+from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, require_ok
+
+KEYS, HAS_DEFAULT_INTERVAL = build_keys("key", 200), "--default-interval" in sys.argv
+
+
+def verify_replicas(stage, cluster):
+    replies = [execute_commands(port, [("KV.LOCAL", key) for key in KEYS]) for port in cluster.ports.values()]
+    different_count = sum(not first == second == third for first, second, third in zip(*replies))
+    exit_status, output = cluster.run_cli("n0", "repair", "verify")
+    log_message(
+        f"{stage}: {different_count} contexts differ, failed checks {cluster.get_failed_checks()}: {output[-200:]}"
+    )
+    failure = f"{stage}: {different_count} contexts differ, and repair verify exits with {exit_status}"
+    return [failure] if different_count or exit_status else []
+
+
+def run_scenario():
+    with ReleaseCluster(["tombstone.grace_ms=5000"], launcher=get_old_launcher()) as cluster:
+        names, settings = ["n0", "n1", "n2"], cluster.settings
+        for index, name in enumerate(names):
+            cluster.assign_port(name, index)
+        for name in names:
+            if HAS_DEFAULT_INTERVAL:
+                time.sleep(0 if name == "n0" else 8)
+            else:
+                interval_ms = 2000 if IS_CONTROL or name == "n2" else 600000
+                cluster.settings = [*settings, f"storage.checkpoint_interval_ms={interval_ms}"]
+            cluster.start_nodes([name])
+        cluster.settings = settings
+        cluster.require_cli("n0", "cluster", "init", "--expect-nodes", 3, "--partitions", 8)
+        port = cluster.ports["n0"]
+        require_ok(port, [("KV.PUT", key, "first") for key in KEYS])
+        require_ok(port, [("KV.PUT", key, "second", "CONTEXT", it) for key, it in zip(KEYS, read_contexts(port, KEYS))])
+        ttl_count = 30 if HAS_DEFAULT_INTERVAL else 1
+        require_ok(port, [("KV.PUT", key, "expiring", "TTL", 1 + index % ttl_count) for index, key in enumerate(KEYS)])
+        time.sleep(42 if HAS_DEFAULT_INTERVAL else 25)
+        cluster.require_cli("n0", "repair", "verify")
+        cluster.upgrade_nodes(names)
+        return verify_replicas("after the upgrade", cluster)
+
+
+run_main(run_scenario)
