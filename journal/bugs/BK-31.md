@@ -15,3 +15,30 @@ It passed both tests below, those of `weir-core`, `weir-storage` and `weir-sim`,
 **Tests.** `Format1ConversionTest.replayedCollectionOfExpiredSiblingEqualsMigrationOfLaterCheckpoint` and `upgrade_leaves_replicas_different.py` are the expected failures. In the script, 200 contexts differed without the fix and 0 with it, in one run each.
 
 **Cost.** None.
+
+## The unmerged change
+
+```diff
+@@ -159,6 +159,7 @@ public final class Format1 {
+     // A replica that had collected the writer before its migration has no delete entry either.
+     Set<Actor> deleteActors =
+         coverages.stream()
++            .filter(it -> mayNeedDeleteEntry(it, newVersions.getOrDefault(it.actor(), List.of())))
+             .map(it -> Format1Deletes.MIGRATED.deriveActor(it.actor()))
+             .collect(Collectors.toSet());
+     boolean onlyExpires = versions.stream().allMatch(Format1Conversion::hasTtl);
+@@ -170,6 +171,13 @@ public final class Format1 {
+     return new KeyState(new VersionVector(coverages, Floors.NONE), versions);
+   }
+ 
++  /** A permanent range whose {@code versions} have no TTL records its own replaced writes. */
++  private static boolean mayNeedDeleteEntry(Coverage coverage, List<Version> versions) {
++    return coverage.actor().isWriter()
++        || coverage.getBoundMs() != Bounds.PERMANENT
++        || versions.stream().anyMatch(Format1Conversion::hasTtl);
++  }
++
+   /** Keeps the versions stamped from {@code timeMs} on, without their contexts. */
+   public static KeyState discardWritesBefore(KeyState state, long timeMs) {
+     return state.versions().stream()
+```

@@ -15,3 +15,19 @@ The restarting writer and the TTL of 200 s of [BK-29](BK-29.md) failed at the sa
 **Tests.** `RestoreModelTest.restartBelowReusedSequencePassesThroughThreeClusters` is the expected failure.
 
 **Cost.** None.
+
+## The unmerged change
+
+```diff
+@@ -883,7 +883,9 @@
+         marker.boundMs() != Bounds.PERMANENT
+             && marker.timestampMs() < SourceEntries.ABOVE_ALL_FLOORS_MS
+             && (version == null || version.expiresAtMs() <= source.startedAtMs());
+-    long leadMs = hasEnded ? Math.max(0, marker.timestampMs() - sourceStampMs) : 0;
++    long latestMs = marker.timestampMs();
++    if (wholeBackup.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer) for (Marker it : writer.markers) if (it.dot().comparePosition(marker.dot()) == 0) latestMs = Math.max(latestMs, it.timestampMs());
++    long leadMs = hasEnded ? Math.max(0, latestMs - sourceStampMs) : 0;
+     return shiftBound(marker.boundMs()) - Math.min(leadMs, shiftMs);
+   }
+ 
+```

@@ -50,3 +50,8 @@ Only finished batches count. Up to a quarter of each had tiny limits.
 | baa33b9a | 10,000 | The false failure above |
 | 663155d2 | 8,000 | [VE-42](VE-42.md) |
 | db168cfb | 20,000 | None |
+| 12269974 | 6,000 | [VE-45](VE-45.md) |
+| 5aab1bb0 | 11,000 | None |
+| 9c9f14db | 6,000 | [ME-37](ME-37.md) |
+| f05c575e | 60,000 | [VE-47](VE-47.md), [VE-48](VE-48.md) and [ME-36](ME-36.md) |
+| 26676310 | 12,000 | None |

@@ -69,3 +69,6 @@ the undeclared node, and excused the 61 of the other. The old rule excused every
 | `KeyStateCodecTest` | It only gained tests and helper methods. |
 | `StalledPipelineTest` stopped reading at the expected reply. | Too loose. It passed with a planted extra reply, and with a connection that never closed. It reads to the end of the stream again, and fails with each. |
 | That test lost `peer.timeout_ms=60000`. | The simulated network has no such setting. The test now asserts its purpose: no peer connection closes. |
+
+**A reading of the last changes** (the independent tester of the storage fixes, a model) accepted the oracle's rule for quoted refusals, which is looser if at most one owner was reachable and none stored the write, and the new timing of `BackupIT`.
+`readsAKeyWithMuchMetadataInAPipeline` has stricter assertions, but no longer uses the real store. Three rollback scenarios now reboot their host, and their variants without a reboot were not kept.

@@ -45,3 +45,6 @@ With each version, 12269974 passed every check in a run with 10 faults and a bac
 
 **Lead.** In the first triple fault run, also in its baseline, 322 Java writes of a lower sequence got `UNAVAILABLE` and then `SUPERSEDED` on their retry, shortly before the key forgot the higher one.
 No RESP write did. That answer is safe, but a healthy cluster promises `SUPERSEDED`. It was not traced.
+
+**After the last fixes.** The check with faults and a backup ran twice with seed 776594. On e8940f71 it shared 3 cores with another cluster, and failed: one Java write timed out, and 11 reads failed without an injected fault.
+That was not traced. On 7daeba19 with 8 cores, every check passed. Neither run lost a write or gave a wrong answer.

@@ -51,3 +51,5 @@ The default tests of storage, the server, the client, the benchmark and the CLI 
 | `BackupIT.restoreIntoAnotherShapeKeepsEveryVersion`, in 2 of 4 runs | `--timeout 3` was meant to end the backup after two kills, and expired before them. Only the second failure shows that, since the test did not print the command's output. It also killed after partitions 0 and 4, each of which is the third of four. | It uses `--timeout 15`, and kills after the first file. No assertion is removed. It then passed 2 of 2 such runs. |
 | `CausalityIT.writeThroughRolledBackOrEmptyNodeIsKeptAsSibling`, in 1 of 5 runs | Its write got `UNAVAILABLE` from a node that had just started, and whose peer handshake had exceeded 3 s. | **Open.** A wait or a retry would let the node catch up first, and the test is about a write before that. |
 | `NetworkPartitionIT.bothSidesOfPartitionAcceptWritesAndKeepThemAsSiblings` | 23 of the required 1,003 writes were accepted, and the client reported that it was short of CPU. Its checks of the load's history and of convergence passed. | **Open.** A throughput limit needs CPU time, and a lower one would be looser. |
+
+**A partial run on 7daeba19.** Four scenarios ran at once on 16 shared cores, for 22 minutes. Of the first 14 tests, 13 passed. The random faults missed only the p99 limit, in five phases, with 59 to 160 ms.

@@ -11,4 +11,4 @@ The guard of [VE-34](VE-34.md) against queued writes applies only after a forwar
 
 **Fix.** None was tried. Applying that guard after a start is left to try.
 
-**Tests.** Only `bin/weir-sim --trace 53038081` on f05c575e.
+**Tests.** `LaggingStampTest.pauseAtARebootProlongsNoValue` replays that seed, and is an expected failure. Any change to the code can change what a seed does.

@@ -21,6 +21,7 @@ import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.random.RandomSimulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -1002,5 +1003,11 @@ class LaggingStampTest extends SingleKeyScenario {
   private void healFaults() {
     cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
     cluster.getNetwork().heal();
+  }
+
+  @Test
+  @ExpectedToFail("VE-48: queued writes of a process that was paused at its reboot get a lag")
+  void pauseAtARebootProlongsNoValue() {
+    RandomSimulation.runSeed(53_038_081, null, null);
   }
 }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only nodes that can reveal a rollback return after the replicas have caught up. */
 class LateRollbackTest extends SingleKeyScenario {
@@ -92,6 +93,41 @@ class LateRollbackTest extends SingleKeyScenario {
     second.start();
     fixture.waitUntilCaughtUp();
 
+    assertThat(listLostPartitions(third)).isEmpty();
+  }
+
+  @Test
+  void returnOfADirectoryAfterAnEmptyOneIsNoSecondLoss() {
+    assertReturnOfDirectoryIsNoSecondLoss(0);
+  }
+
+  @Test
+  @ExpectedToFail("ME-36: a start under a fast clock later counts as a rollback")
+  void returnOfADirectoryThatRebootedUnderAFastClockIsNoSecondLoss() {
+    assertReturnOfDirectoryIsNoSecondLoss(HOUR_MS);
+  }
+
+  /**
+   * {@code second} reboots with {@code clockSkewMs} during the rollback of {@code first}. After all
+   * replicas have caught up, it runs on an empty directory, and then on its own again.
+   */
+  private void assertReturnOfDirectoryIsNoSecondLoss(long clockSkewMs) {
+    first.replaceDisk(firstImage);
+    second.cutPower();
+    second.setClockSkewMs(clockSkewMs);
+    holders.forEach(SimulatedHost::start);
+    second.setClockSkewMs(0);
+    syncReplicas();
+    startFallbacks();
+    DiskImage ownImage = second.getDisk().getImage().copy();
+
+    for (DiskImage image : List.of(new DiskImage(), ownImage)) {
+      second.replaceDisk(image);
+      second.start();
+      fixture.waitUntilCaughtUp();
+    }
+
+    assertReplicasHold("writer:1");
     assertThat(listLostPartitions(third)).isEmpty();
   }
 
