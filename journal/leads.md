@@ -23,6 +23,8 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 **By reading**
 
+- If every peer with a stamp clock is erased after a node got only an overdue sample, that node may need a restart ([VE-47](bugs/VE-47.md)).
+- A rolled-back node without a partition counts as a lost disk until it syncs one, which may cause a false `DATA_LOSS` ([ME-29](bugs/ME-29.md)).
 - A nearly full node scans its whole index once per damaged segment.
 
 **From the simulation**

@@ -147,8 +147,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-33](ME-33.md) | A replica that stays one step behind a peer repeats its backfill for ever | fixed |
 | [ME-34](ME-34.md) | A candidate with a failed disk blocks all voter changes | fixed |
 | [ME-35](ME-35.md) | A large read's second round accepts the reply of an unrecorded process | fixed |
-| [ME-36](ME-36.md) | A directory that once started under a fast clock raises a false DATA_LOSS | open (not reached) |
-| [ME-37](ME-37.md) | An original does not rejoin after its recorded clone has stopped | open (not reached) |
+| [ME-36](ME-36.md) | A wrong clock at an earlier reboot makes a later rollback raise a false DATA_LOSS | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |

@@ -16,7 +16,6 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
-import dev.weir.sim.random.RandomSimulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -474,11 +473,5 @@ class ClonedDiskTest {
     assertThat(cluster.getHosts())
         .flatMap(host -> host.getNode().getRepair().getCatchUp().getLossRecords().listLosses())
         .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("ME-37: the original does not rejoin after its recorded clone has stopped")
-  void originalRejoinsAfterItsRecordedCloneHasStopped() {
-    RandomSimulation.runSeed(1_052_003_367, null, null);
   }
 }

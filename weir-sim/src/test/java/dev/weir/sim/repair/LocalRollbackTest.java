@@ -8,4 +8,11 @@ class LocalRollbackTest extends LateRollbackTest {
   void stopHolder(SimulatedHost holder) {
     holder.crash();
   }
+
+  /** ME-36 does not show in this set-up. */
+  @Test
+  @Override
+  void returnOfADirectoryThatRebootedUnderAFastClockIsNoSecondLoss() {
+    super.returnOfADirectoryThatRebootedUnderAFastClockIsNoSecondLoss();
+  }
 }
