@@ -52,3 +52,19 @@ The same method again, and all six runs passed all six promises. Other tenants t
 | Writes missed in the fault, of 1.2 million | 0, 2, 0 | **5, 3, 5** |
 | Errors in the whole run | 0, 3, 1 | **6, 4, 6** |
 | Wait for the host's CPUs, s | 178, 1, 69 | 1, 1, 349 |
+
+## The demo with 620d5e8c
+
+The same method, and all six runs passed all six promises. By medians, a write in the fault costs 19% more CPU time, and its p99 is 14% higher. That was not diagnosed.
+
+| Runs 1, 2, 3 | 57e8b57 | 620d5e8c |
+|---|---|---|
+| Healthy p99, ms | 4.96, 4.35, 4.58 | 5.12, 4.93, 4.99 |
+| Fault p99, ms | 6.34, 5.95, 6.14 | 7.01, 6.94, 7.07 |
+| Fault p99.9, ms | 11.39, 11.14, 11.65 | 12.22, 12.22, 14.08 |
+| CPU per write in the fault, us | 152, 147, 151 | 175, 180, 181 |
+| CPU per write when healthy, us | 123, 107, 116 | 133, 124, 130 |
+| Convergence, s | 9.7, 9.7, 9.8 | 8.7, 11.9, 12.6 |
+| Writes missed in the fault, of 1.2 million | 1, 0, 0 | 2, 3, 5 |
+| Errors in the whole run | 2, 0, 0 | 5, 6, 7 |
+| Slowest result under load, ms | 516, 306, 329 | 523, 972, 812 |

@@ -1,6 +1,7 @@
 package dev.weir.sim.repair;
 
 import dev.weir.sim.SimulatedHost;
+import org.junit.jupiter.api.Test;
 
 /** The same histories without a reboot, so that each node detects its own rollback. */
 class LocalRollbackTest extends LateRollbackTest {
