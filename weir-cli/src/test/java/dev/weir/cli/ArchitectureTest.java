@@ -68,6 +68,27 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** Each name is a package of the core, without its subpackages. */
+  @ParameterizedTest
+  @CsvSource({
+    "version, codec net runtime",
+    "clock, codec net runtime store version",
+    "durability, clock codec context net repair.sync ring runtime scheduler store version"
+  })
+  void corePackageUsesOnlyAllowedPackages(String name, String allowedNames) {
+    String[] allowedPackages =
+        Stream.of((name + " " + allowedNames).split(" "))
+            .map(allowedName -> "dev.weir.core." + allowedName)
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage("dev.weir.core." + name)
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.weir.core..").and(resideOutsideOfPackages(allowedPackages)))
+        .check(CLASSES);
+  }
+
   @Test
   void packagesHaveNoDependencyCycle() {
     slices().matching("dev.weir.(**)").should().beFreeOfCycles().check(CLASSES);

@@ -4,7 +4,7 @@ import static dev.weir.server.RespTestClient.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.context.SavedClock;
+import dev.weir.core.clock.SavedClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
 import dev.weir.protocol.RoutingNotice;

@@ -2,7 +2,7 @@ package dev.weir.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.context.ClusterClock;
+import dev.weir.core.clock.ClusterClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.sim.runtime.SimulatedLoop;

@@ -1,6 +1,6 @@
 package dev.weir.storage;
 
-import dev.weir.core.context.StampClock;
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;

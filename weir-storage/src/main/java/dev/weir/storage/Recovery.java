@@ -1,7 +1,7 @@
 package dev.weir.storage;
 
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.codec.Wire;
-import dev.weir.core.context.StampClock;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;

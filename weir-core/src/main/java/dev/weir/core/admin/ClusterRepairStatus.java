@@ -1,7 +1,8 @@
 package dev.weir.core.admin;
 
-import dev.weir.core.metadata.QuorumStatus;
+import dev.weir.core.membership.QuorumStatus;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.RepairStatus;
 import java.util.Collection;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.weir.core.admin;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.weir.core.metadata.QuorumStatus;
-import dev.weir.core.repair.catchup.DataLoss;
+import dev.weir.core.durability.DataLoss;
+import dev.weir.core.membership.QuorumStatus;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package dev.weir.core.admin;
 
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.durability.copies.DataLossSummary;
 import dev.weir.core.ring.ClusterView;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,11 +1,12 @@
 package dev.weir.core.admin;
 
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.context.StampClock;
+import dev.weir.core.durability.copies.LastCopyTracker;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.Handoff;
-import dev.weir.core.metadata.Membership;
+import dev.weir.core.membership.Membership;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.RepairStatus;

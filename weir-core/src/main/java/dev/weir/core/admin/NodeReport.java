@@ -1,9 +1,10 @@
 package dev.weir.core.admin;
 
+import dev.weir.core.durability.DataLoss;
+import dev.weir.core.durability.copies.CopyStatus;
 import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.RepairStatus;
-import dev.weir.core.repair.catchup.DataLoss;
 import dev.weir.core.store.StoreStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

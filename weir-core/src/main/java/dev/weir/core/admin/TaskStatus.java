@@ -1,7 +1,7 @@
 package dev.weir.core.admin;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.weir.core.metadata.QuorumStatus;
+import dev.weir.core.membership.QuorumStatus;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.runtime.WorkProgress;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.weir.core.backup;
 
+import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.sync.Format1Guard;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.context.StampClock;
-import dev.weir.core.health.Format1Guard;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Format1Conversion;

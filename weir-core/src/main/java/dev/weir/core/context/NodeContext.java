@@ -1,5 +1,7 @@
 package dev.weir.core.context;
 
+import dev.weir.core.clock.ClusterClock;
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;

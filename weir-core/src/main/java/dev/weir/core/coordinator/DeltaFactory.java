@@ -1,7 +1,7 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.context.StampClock;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Bounds;

@@ -1,7 +1,7 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.clock.sync.ClockSampler;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.health.ClockSampler;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Placement;

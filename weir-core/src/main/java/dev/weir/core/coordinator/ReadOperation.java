@@ -3,7 +3,7 @@ package dev.weir.core.coordinator;
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.weir.core.context.StampClock;
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.health.Peer;
 import dev.weir.core.health.RequestWindow;
 import dev.weir.core.net.NodeId;

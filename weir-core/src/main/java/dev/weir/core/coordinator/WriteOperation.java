@@ -2,7 +2,7 @@ package dev.weir.core.coordinator;
 
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 
-import dev.weir.core.context.StampState;
+import dev.weir.core.clock.StampState;
 import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;

@@ -3,7 +3,7 @@ package dev.weir.core.health;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.metadata.Overlay;
+import dev.weir.core.membership.Overlay;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;

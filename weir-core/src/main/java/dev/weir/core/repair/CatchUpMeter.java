@@ -1,6 +1,6 @@
 package dev.weir.core.repair;
 
-import dev.weir.core.repair.catchup.CatchUp;
+import dev.weir.core.durability.CatchUp;
 import dev.weir.core.repair.exchange.Exchange;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.runtime.ProgressMeter;

@@ -1,10 +1,10 @@
 package dev.weir.core.repair;
 
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.context.StampClock;
+import dev.weir.core.durability.CatchUp;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.Exchange;
 import dev.weir.core.repair.sync.Backfill;
 import dev.weir.core.repair.sync.DiskLosses;

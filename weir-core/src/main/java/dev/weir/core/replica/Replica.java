@@ -1,7 +1,7 @@
 package dev.weir.core.replica;
 
+import dev.weir.core.clock.sync.ClockSampler;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.health.ClockSampler;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;

@@ -1,8 +1,8 @@
 package dev.weir.core.replica;
 
+import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
-import dev.weir.core.context.StampState;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;

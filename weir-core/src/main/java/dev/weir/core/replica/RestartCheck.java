@@ -1,7 +1,7 @@
 package dev.weir.core.replica;
 
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.context.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.SequenceReply;
 import dev.weir.core.ring.Placement;

@@ -2,8 +2,8 @@ package dev.weir.core.replica;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.context.StampClock;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;

@@ -1,9 +1,9 @@
 package dev.weir.core.transfer;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.durability.CatchUp;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
-import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.sync.SyncProgress;
 import dev.weir.core.repair.sync.SyncResult;

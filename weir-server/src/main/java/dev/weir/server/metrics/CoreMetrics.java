@@ -1,9 +1,9 @@
 package dev.weir.server.metrics;
 
 import dev.weir.core.Node;
-import dev.weir.core.admin.CopyStatus;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.RequestMetrics;
+import dev.weir.core.durability.copies.CopyStatus;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.HandoffStatus;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.admin.ClusterStatus;
 import dev.weir.core.admin.HealthCode;
 import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.membership.ClusterOperations;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.sim.Response;

@@ -2,7 +2,7 @@ package dev.weir.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.membership.ClusterOperations;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.transfer.TransferStatus;
 import dev.weir.sim.SimulatedCluster;

@@ -1,10 +1,10 @@
 package dev.weir.sim.membership;
 
-import static dev.weir.core.metadata.ClusterOperationException.Code.REFUSED;
+import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.metadata.ClusterOperations;
-import dev.weir.core.metadata.OperationResult;
+import dev.weir.core.membership.ClusterOperations;
+import dev.weir.core.membership.OperationResult;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;

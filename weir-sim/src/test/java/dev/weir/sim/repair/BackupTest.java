@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.Node;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
-import dev.weir.core.context.StampState;
+import dev.weir.core.clock.StampState;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;

@@ -2,8 +2,8 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.context.StampClock;
-import dev.weir.core.context.StampState;
+import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.StampState;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.replica.ReplicaProtocol;

@@ -3,7 +3,7 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.context.StampTrailer;
+import dev.weir.core.clock.sync.StampTrailer;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;

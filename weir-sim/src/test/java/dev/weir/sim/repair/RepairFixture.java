@@ -3,8 +3,8 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.context.StampClock;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.store.Origin;

@@ -4,9 +4,9 @@ import static dev.weir.sim.repair.RepairFixture.GRACE_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.context.StampClock;
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.coordinator.WriteRequest;
-import dev.weir.core.repair.catchup.DataLoss;
+import dev.weir.core.durability.DataLoss;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.WriteOutcome;

@@ -2,8 +2,8 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.context.SavedClock;
-import dev.weir.core.context.StampState;
+import dev.weir.core.clock.SavedClock;
+import dev.weir.core.clock.StampState;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.replica.ReplicaProtocol;

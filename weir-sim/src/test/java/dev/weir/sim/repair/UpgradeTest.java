@@ -3,8 +3,8 @@ package dev.weir.sim.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.context.SavedClock;
-import dev.weir.core.context.StampState;
+import dev.weir.core.clock.SavedClock;
+import dev.weir.core.clock.StampState;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.version.BackwardStep;

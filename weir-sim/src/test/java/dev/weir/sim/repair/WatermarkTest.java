@@ -4,7 +4,7 @@ import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static dev.weir.sim.repair.RepairFixture.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.context.StampClock;
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.version.Key;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;

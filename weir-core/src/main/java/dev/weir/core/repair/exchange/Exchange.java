@@ -1,8 +1,8 @@
 package dev.weir.core.repair.exchange;
 
-import dev.weir.core.context.StampClock;
+import dev.weir.core.clock.StampClock;
+import dev.weir.core.durability.CatchUp;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Correction;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Summary;

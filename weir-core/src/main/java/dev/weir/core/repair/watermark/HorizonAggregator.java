@@ -2,8 +2,8 @@ package dev.weir.core.repair.watermark;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.core.context.StampClock;
-import dev.weir.core.context.StampState;
+import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.StampState;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;

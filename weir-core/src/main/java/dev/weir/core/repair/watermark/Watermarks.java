@@ -1,10 +1,10 @@
 package dev.weir.core.repair.watermark;
 
-import dev.weir.core.context.StampClock;
+import dev.weir.core.clock.StampClock;
+import dev.weir.core.durability.CatchUp;
+import dev.weir.core.durability.LossRecords;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.catchup.CatchUp;
-import dev.weir.core.repair.catchup.LossRecords;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;

@@ -1,0 +1,132 @@
+package dev.weir.core.clock;
+
+import dev.weir.core.version.Downtime;
+import dev.weir.core.version.RestorePeriod;
+
+/**
+ * Records the {@link Downtime}. A process that could not measure its own stop assumes an outage of
+ * all nodes until it hears of one that kept running. The outage is recorded once all members have
+ * reported. Until then its first measurement is saved and shared, so that no later start measures
+ * it again by other wall clocks.
+ *
+ * <p>Invariant: the outage covers every stamp that a rebooted node held at its start, in whatever
+ * order the nodes stop and start.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class DowntimeTracker {
+  private final ClusterClock wallClock;
+  private Downtime recorded;
+  private boolean mayHaveStopped;
+
+  /** The stamp and offset at which a confirmed wall clock first measured the assumed outage. */
+  private Downtime outage;
+
+  /** The versions from before the assumed outage have lower stamps. */
+  private long outageEndStampMs;
+
+  private RestorePeriod restores;
+
+  DowntimeTracker(ClusterClock wallClock, StampState start) {
+    this.wallClock = wallClock;
+    recorded = start.downtime();
+    mayHaveStopped = start.mayHaveStopped();
+    outage = start.extension().assumedOutage();
+    outageEndStampMs = start.extension().outageEndStampMs();
+    restores = start.extension().restores();
+  }
+
+  Downtime getRecorded() {
+    return recorded;
+  }
+
+  boolean mayHaveStopped() {
+    return mayHaveStopped;
+  }
+
+  Downtime getAssumedOutage() {
+    return mayHaveStopped ? outage : Downtime.NONE;
+  }
+
+  long getOutageEndStampMs() {
+    return mayHaveStopped ? outageEndStampMs : 0;
+  }
+
+  RestorePeriod getRestores() {
+    return restores;
+  }
+
+  private boolean isOutageMeasured() {
+    return outage.endStampMs() != 0;
+  }
+
+  /** Includes the assumed outage. */
+  Downtime getDowntime(long stampMs) {
+    if (!mayHaveStopped) {
+      return recorded;
+    }
+    return isOutageMeasured() ? addMeasuredOutage() : assumeOutage(stampMs);
+  }
+
+  private Downtime addMeasuredOutage() {
+    return recorded.merge(
+        new Downtime(Math.max(outageEndStampMs, recorded.endStampMs()), outage.offsetMs(), 0));
+  }
+
+  /** Returns a downtime that makes up the whole difference from wall time. */
+  Downtime assumeOutage(long stampMs) {
+    return recorded.merge(new Downtime(Long.MAX_VALUE, computeOffsetMs(stampMs), 0));
+  }
+
+  /** {@code stampMs} has just been compared with the clock of {@code peer}. */
+  void recordSample(StampState peer, long stampMs) {
+    // Peer protocol 4 does not say at which stamp a node started.
+    if (peer.mayHaveStopped() && peer.extension().outageEndStampMs() == 0) {
+      outageEndStampMs = Math.max(outageEndStampMs, peer.stampMs() + SavedClock.MAX_UNSAVED_MS);
+    }
+    if (mayHaveStopped && !isOutageMeasured() && wallClock.isConfirmed()) {
+      outage = new Downtime(stampMs, computeOffsetMs(stampMs), 0);
+    }
+  }
+
+  /** Keeps the earlier measurement. {@code peerOutage} is from a clock that equals this one. */
+  void adoptMeasurement(Downtime peerOutage) {
+    if (peerOutage.endStampMs() != 0
+        && (!isOutageMeasured() || peerOutage.endStampMs() < outage.endStampMs())) {
+      outage = peerOutage;
+    }
+  }
+
+  void discardMeasurement() {
+    outage = Downtime.NONE;
+  }
+
+  void adoptState(StampState peer) {
+    recorded = recorded.merge(peer.downtime());
+    restores = restores.merge(peer.extension().restores());
+    outageEndStampMs = Math.max(outageEndStampMs, peer.extension().outageEndStampMs());
+    mayHaveStopped &= peer.mayHaveStopped();
+  }
+
+  /** No member's clock is ahead, so none kept running. */
+  void confirmOutage() {
+    if (mayHaveStopped && isOutageMeasured()) {
+      recorded = addMeasuredOutage();
+      mayHaveStopped = false;
+    }
+  }
+
+  /** The versions stamped up to {@code stampMs} have only wall times for their expiry. */
+  void recordImport(long stampMs) {
+    long endMs = Math.max(stampMs + 1, recorded.endStampMs());
+    recorded = recorded.merge(new Downtime(endMs, computeOffsetMs(stampMs), stampMs + 1));
+    restores =
+        restores.merge(
+            new RestorePeriod(
+                stampMs - StampClock.FLOOR_LAG_MS, stampMs, computeOffsetMs(stampMs)));
+  }
+
+  private long computeOffsetMs(long stampMs) {
+    return stampMs - wallClock.getMillis();
+  }
+}

@@ -1,0 +1,197 @@
+package dev.weir.core.clock;
+
+import dev.weir.core.clock.Timeline.Unconfirmed;
+import dev.weir.core.version.StampLag;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.WriteRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a jump of the stamp clock from counting as the age of a write (journal/ttl-invariant.md).
+ *
+ * <p>After a start or a suspension the clock is <i>unconfirmed</i>: it may lag. Invariant: a write
+ * that is stored with such a stamp is durably among the {@link Unconfirmed} writes, which a jump
+ * turns into a {@link StampLag}, and which a confirmation drops.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class LagTracker {
+  /** Clocks this close count as equal, because one round trip cannot compare them better. */
+  static final long TOLERANCE_MS = ClusterClock.MAX_ROUND_TRIP_MS;
+
+  /** A range extends this far, and is renewed halfway, so that few writes wait for a save. */
+  private static final long RESERVED_MS = 30_000;
+
+  private static final long RESERVED_OFFSET_MS = TOLERANCE_MS / 2;
+
+  private long timelineId;
+
+  /** A timeline whose clock this one is not ahead of, because it has only stopped since; or 0. */
+  private long previousTimelineId;
+
+  private @Nullable Unconfirmed unconfirmed;
+  private @Nullable Unconfirmed durable;
+  private StampLag lag;
+
+  /** A stamp lags only if two unconfirmed nodes have met, since a confirmed one corrects it. */
+  private boolean isTracking;
+
+  LagTracker(Timeline saved, long savedTimelineId) {
+    timelineId = savedTimelineId;
+    unconfirmed = saved.unconfirmed();
+    lag = saved.lag();
+  }
+
+  Timeline getTimeline() {
+    return new Timeline(timelineId, unconfirmed, lag);
+  }
+
+  long getPreviousTimelineId() {
+    return isConfirmed() ? 0 : previousTimelineId;
+  }
+
+  StampLag getLag() {
+    return lag;
+  }
+
+  boolean isConfirmed() {
+    return unconfirmed == null;
+  }
+
+  boolean hasUnconfirmedWrites() {
+    return unconfirmed != null && unconfirmed.hasWrites();
+  }
+
+  /** Records that the clock may have stopped. */
+  void startTimeline(long newTimelineId) {
+    previousTimelineId = timelineId;
+    timelineId = newTimelineId;
+    isTracking = false;
+    if (unconfirmed == null) {
+      unconfirmed = Unconfirmed.EMPTY;
+    }
+  }
+
+  void confirmClock() {
+    unconfirmed = null;
+    isTracking = false;
+  }
+
+  /** Forgets the writes of an old disk. A later process on the newer disk accounted for them. */
+  void dropUnconfirmedWrites() {
+    unconfirmed = unconfirmed == null ? null : Unconfirmed.EMPTY;
+  }
+
+  /**
+   * This node has stamped and stored nothing above {@code maxUsedMs}. The rest of the reserved
+   * range gets no lag, because other nodes' writes have those stamps.
+   */
+  void recordJump(
+      long jumpMs, long maxUsedMs, long peerTimelineId, long peerPreviousId, long newTimelineId) {
+    previousTimelineId = previousTimelineId == peerTimelineId ? peerTimelineId : peerPreviousId;
+    timelineId = newTimelineId;
+    if (unconfirmed != null
+        && unconfirmed.hasWrites()
+        && unconfirmed.timelineId() != peerTimelineId
+        && unconfirmed.timelineId() != peerPreviousId) {
+      long lagMs = unconfirmed.earlierLagMs() + jumpMs;
+      long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
+      long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;
+      lag = lag.merge(new StampLag(unconfirmed.writes().limitStamps(maxUsedMs), lagMs, offsetMs));
+      unconfirmed = new Unconfirmed(newTimelineId, WriteRange.EMPTY, lagMs);
+    }
+  }
+
+  /** A round trip has shown that the clock equals that of {@code peer}. The older id wins. */
+  void joinTimeline(Timeline peer) {
+    long newId = Math.min(timelineId, peer.id());
+    Unconfirmed other = peer.unconfirmed();
+    if (other == null) {
+      confirmClock();
+    } else if (unconfirmed != null
+        && (unconfirmed.timelineId() == timelineId || other.timelineId() == peer.id())) {
+      unconfirmed = new Unconfirmed(newId, unconfirmed.writes(), unconfirmed.earlierLagMs());
+    }
+    timelineId = newId;
+  }
+
+  /**
+   * Merges what a peer knows, whose clock appears to be {@code peerLagMs} behind.
+   *
+   * @param mayBeOutdated whether {@code peer} may have waited in a connection during a suspension
+   *     of this host, whose jump is no lag of its writes
+   * @return false if the peer may hold writes whose lag it has not recorded yet
+   */
+  boolean mergeTimeline(Timeline peer, long peerLagMs, boolean mayBeOutdated, long horizonMs) {
+    lag = lag.merge(peer.lag().dropIfPassed(horizonMs));
+    Unconfirmed other = peer.unconfirmed();
+    if (other != null) {
+      startTracking();
+    }
+    if (other == null || !other.hasWrites()) {
+      return true;
+    }
+    if ((peerLagMs > TOLERANCE_MS || (mayBeOutdated && !isConfirmed()))
+        && other.timelineId() != timelineId) {
+      return false;
+    }
+    addUnconfirmed(other);
+    return true;
+  }
+
+  void addLag(StampLag added) {
+    lag = lag.merge(added);
+  }
+
+  private void startTracking() {
+    isTracking = unconfirmed != null;
+  }
+
+  /** Returns whether storing a write needs {@link #recordWrite} and a save. */
+  boolean tracksWrites() {
+    return isTracking;
+  }
+
+  /** Adds a write to the unconfirmed ones, and returns whether they covered it durably before. */
+  boolean recordWrite(Version version, long boundMs) {
+    if (unconfirmed == null
+        || unconfirmed.timelineId() != timelineId
+        || !coversWrite(unconfirmed.writes(), version, boundMs, RESERVED_MS / 2)) {
+      WriteRange range =
+          WriteRange.ofWrite(version, boundMs)
+              .addMargins(StampClock.FLOOR_LAG_MS, RESERVED_MS, RESERVED_OFFSET_MS);
+      addUnconfirmed(new Unconfirmed(timelineId, range, 0));
+    }
+    return durable != null
+        && durable.timelineId() == timelineId
+        && coversWrite(durable.writes(), version, boundMs, 0);
+  }
+
+  void recordDurable(Timeline timeline) {
+    durable = timeline.unconfirmed();
+  }
+
+  private static boolean coversWrite(
+      WriteRange range, Version version, long boundMs, long marginMs) {
+    return range.contains(version)
+        && range.maxStampMs() >= version.timestampMs() + marginMs
+        && range.maxBoundMs() >= boundMs + marginMs;
+  }
+
+  void dropPassedLag(long horizonMs) {
+    lag = lag.dropIfPassed(horizonMs);
+  }
+
+  /** Writes of two timelines get the current one, whose clock is ahead of neither. */
+  private void addUnconfirmed(Unconfirmed other) {
+    if (unconfirmed != null) {
+      boolean isOneTimeline =
+          !unconfirmed.hasWrites() || unconfirmed.timelineId() == other.timelineId();
+      unconfirmed =
+          new Unconfirmed(
+              isOneTimeline ? other.timelineId() : timelineId,
+              unconfirmed.writes().merge(other.writes()),
+              Math.max(unconfirmed.earlierLagMs(), other.earlierLagMs()));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.weir.core.clock;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.version.StampLag;
+import dev.weir.core.version.WriteRange;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node knows about the lag of its stamp clock, and of the clocks that stamped its writes.
+ *
+ * @param id shared by clocks that agree and have neither stopped nor jumped since
+ * @param unconfirmed null if no member's clock can be ahead of this one
+ */
+public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag) {
+  /**
+   * What the next jump of the clock adds to {@link #lag}.
+   *
+   * @param timelineId the timeline that stamped {@code writes}. A jump to it is no lag.
+   * @param earlierLagMs the sum of the earlier jumps since the clock was last confirmed
+   */
+  public record Unconfirmed(long timelineId, WriteRange writes, long earlierLagMs) {
+    static final Unconfirmed EMPTY = new Unconfirmed(0, WriteRange.EMPTY, 0);
+
+    boolean hasWrites() {
+      return writes.maxBoundMs() != 0 || earlierLagMs != 0;
+    }
+  }
+
+  static final Timeline INITIAL = new Timeline(0, Unconfirmed.EMPTY, StampLag.NONE);
+  static final Codec<Timeline> CODEC = Codec.of(Timeline::encode, Timeline::decode);
+
+  boolean hasUnconfirmedWrites() {
+    return unconfirmed != null && unconfirmed.hasWrites();
+  }
+
+  /** Returns this timeline without its lag and its unconfirmed writes. */
+  Timeline dropWrites() {
+    return new Timeline(id, unconfirmed == null ? null : Unconfirmed.EMPTY, StampLag.NONE);
+  }
+
+  /** Writes what {@link #CODEC} omits. */
+  void encodeExtension(ByteBuf output) {
+    lag.writes().encodeExtension(output);
+    if (unconfirmed != null) {
+      unconfirmed.writes.encodeExtension(output);
+    }
+  }
+
+  Timeline decodeExtension(ByteBuf input) {
+    var newLag = new StampLag(lag.writes().decodeExtension(input), lag.lagMs(), lag.offsetMs());
+    return new Timeline(
+        id,
+        unconfirmed == null
+            ? null
+            : new Unconfirmed(
+                unconfirmed.timelineId,
+                unconfirmed.writes.decodeExtension(input),
+                unconfirmed.earlierLagMs),
+        newLag);
+  }
+
+  private void encode(ByteBuf output) {
+    StampLag.CODEC.encode(lag, output);
+    output.writeLong(id).writeBoolean(unconfirmed != null);
+    if (unconfirmed != null) {
+      WriteRange.CODEC.encode(unconfirmed.writes, output.writeLong(unconfirmed.timelineId));
+      output.writeLong(unconfirmed.earlierLagMs);
+    }
+  }
+
+  private static Timeline decode(ByteBuf input) {
+    StampLag lag = StampLag.CODEC.decode(input);
+    return new Timeline(
+        input.readLong(),
+        input.readBoolean()
+            ? new Unconfirmed(input.readLong(), WriteRange.CODEC.decode(input), input.readLong())
+            : null,
+        lag);
+  }
+}

@@ -1,0 +1,516 @@
+package dev.weir.core.durability;
+
+import dev.weir.core.clock.StampClock;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.repair.sync.PartitionSync;
+import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.repair.sync.SyncOptions;
+import dev.weir.core.repair.sync.SyncResult;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.TransferState;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.LogPosition;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this node's copy of a partition counts for quorums: when it holds every write that
+ * any process with this node's name ever acknowledged.
+ *
+ * <p>A sync from all other unbanned replicas proves that, since each such write has a second copy.
+ * A fenced transfer may have committed without this node knowing, so its target is a source too.
+ * The proof passes to later processes of the same {@link DiskLineage}, as soon as one other replica
+ * confirms that no other lineage has used the name since; see {@link LineageClaims}.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class CatchUp {
+  /** Maps each partition to the last process of {@code lineageId} in which it counted. */
+  record Saved(long lineageId, Map<Integer, Long> incarnationsByPartition) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
+
+  /**
+   * Another process with this node's name counts until its lease ends, and a write that it has
+   * acknowledged can reach its second replica until the deadline, which is under 2 s. Only a sync
+   * that begins later is sure to find it. If the sender's clock stops, the stamp floor bounds the
+   * delay.
+   */
+  public static final long IN_FLIGHT_NANOS =
+      Math.max(DiskCheck.LEASE_NANOS, TimeUnit.MILLISECONDS.toNanos(StampClock.FLOOR_LAG_MS))
+          + TimeUnit.SECONDS.toNanos(2);
+
+  private static final long MIN_RETRY_DELAY_MS = 100;
+  private static final long MAX_RETRY_DELAY_MS = 1_000;
+  private static final long TICK_MS = 100;
+
+  /** The syncs of one partition at one placement epoch. */
+  private static final class Attempt {
+    final long placementEpoch;
+
+    /** By source: when its latest completed sync began. */
+    final Map<NodeId, Long> syncStartTimesNanos = new HashMap<>();
+
+    /** Sources with a sync that is queued, running or waiting for its retry. */
+    final Set<NodeId> busySources = new HashSet<>();
+
+    int failureCount;
+
+    Attempt(long placementEpoch) {
+      this.placementEpoch = placementEpoch;
+    }
+  }
+
+  private final RepairContext context;
+  private final EventLoop loop;
+  private final PartitionSync sync;
+  private final DiskCheck diskCheck;
+  private final PositionRegistry registry;
+  private final LossRecords lossRecords;
+  private final DataLossDetector lossDetector;
+  private final LateRollbackDetector lateRollbacks;
+  private final BlobWriter<Saved> blob;
+
+  private final BitSet synced = new BitSet();
+
+  /** The partitions that are {@link #synced}, or inherited and confirmed. */
+  private final BitSet caughtUp = new BitSet();
+
+  /** What earlier processes of this lineage saved, and no other replica has confirmed yet. */
+  private final Map<Integer, Long> inheritedIncarnations = new TreeMap<>();
+
+  /** By partition: the placement epoch of {@link #markFenceWitnessed}. */
+  private final Map<Integer, Long> witnessedFenceEpochs = new HashMap<>();
+
+  private final Map<Integer, Attempt> attempts = new TreeMap<>();
+  private final Map<Integer, Long> dataLossTimesNanos = new HashMap<>();
+
+  public CatchUp(RepairContext context, PartitionSync sync) {
+    this.context = context;
+    this.loop = context.loop();
+    this.sync = sync;
+    this.diskCheck =
+        new DiskCheck(
+            context, this::handleNameConflict, this::handleSuspension, this::handleRollback);
+    this.lossRecords = new LossRecords(context, diskCheck);
+    this.lossDetector = new DataLossDetector(context.node(), diskCheck, lossRecords);
+    this.lateRollbacks = new LateRollbackDetector(context.node(), diskCheck, lossDetector);
+    this.registry =
+        new PositionRegistry(context.node(), context.topology(), lateRollbacks::getStatus);
+    this.blob =
+        new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
+    Saved saved = blob.readBlob();
+    if (saved != null && saved.lineageId() == context.node().lineage().id()) {
+      inheritedIncarnations.putAll(saved.incarnationsByPartition());
+    }
+    context.partitions().addResetListener(this::resetPartition);
+    context.node().stamps().addSuspensionListener(this::resetAllPartitions);
+  }
+
+  public void start() {
+    lossRecords.start();
+    lateRollbacks.start();
+    registry.start();
+    diskCheck.start();
+    context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
+    context.store().addDataLossListener(lossDetector::recordCorruption);
+    context.topology().addListener(this::updatePartitions);
+    loop.scheduleRepeating(TICK_MS, this::updatePartitions);
+    updatePartitions();
+  }
+
+  /**
+   * Returns whether the copy is caught up, and another replica has recently confirmed that no other
+   * process has claimed this node's name.
+   */
+  public boolean countsForQuorum(int partitionIndex) {
+    if (isCaughtUp(partitionIndex) || hasWitnessedFence(partitionIndex)) {
+      List<NodeId> replicas = context.getPlacement(partitionIndex).replicas();
+      for (int index = 0; index < replicas.size(); index++) {
+        if (diskCheck.hasLeaseFrom(replicas.get(index))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether syncs that start now would make the copy count, and it is not known to be lost.
+   */
+  public boolean lacksOnlySyncs(int partitionIndex) {
+    return !isCopyLost(partitionIndex)
+        && !hasAddressConflict()
+        && context.getOtherReplicas(partitionIndex).stream().allMatch(diskCheck::hasLeaseFrom)
+        && followsEarlierWrites(partitionIndex, loop.getNanos());
+  }
+
+  /** Returns whether the copy holds every write that was acknowledged in this node's name. */
+  public boolean isCaughtUp(int partitionIndex) {
+    return caughtUp.get(partitionIndex);
+  }
+
+  /** Returns whether this node is restoring a copy that its disk may have lost. */
+  public boolean isCopyLost(int partitionIndex) {
+    return !isRestored(partitionIndex) && lossDetector.mayHaveLostCopy(partitionIndex);
+  }
+
+  /**
+   * The loss of a disk lasts until its last partition is synced, but ends earlier for the others.
+   */
+  private boolean isRestored(int partitionIndex) {
+    return isCaughtUp(partitionIndex) || inheritedIncarnations.containsKey(partitionIndex);
+  }
+
+  /** {@code listener} runs when a peer shows that this directory lacks durable data of its name. */
+  public void addRollbackListener(Runnable listener) {
+    diskCheck.addRollbackListener(listener);
+  }
+
+  /** Returns whether every peer has compared this directory with its records. */
+  public boolean isDiskChecked() {
+    return diskCheck.isChecked();
+  }
+
+  /** See {@link DiskCheck#hasStartedEmpty}. */
+  public boolean hasStartedEmpty() {
+    return diskCheck.hasStartedEmpty();
+  }
+
+  /**
+   * Returns the process of {@code node} that last checked this directory, or null if it is no peer.
+   */
+  public @Nullable Long findCheckingIncarnation(NodeId node) {
+    return context.getPeers().contains(node) ? diskCheck.getAnsweringIncarnation(node) : null;
+  }
+
+  public RecoveredPositions getRecoveredPositions() {
+    return diskCheck.getPositions();
+  }
+
+  /** Returns the position that {@code peer} last reported to this node, if any. */
+  public @Nullable LogPosition findPeerPosition(NodeId peer) {
+    return registry.findLatestPosition(peer);
+  }
+
+  public LossRecords getLossRecords() {
+    return lossRecords;
+  }
+
+  /** Returns whether a loss is unacknowledged, or a rollback is not repaired yet. */
+  public boolean hasOpenLoss() {
+    return lossDetector.isDiskLost() || !lossRecords.listLosses().isEmpty();
+  }
+
+  /**
+   * Declares a transfer target caught up, directly after its final syncs. Without a durable view of
+   * the placement this has no effect, and the partition catches up as a replica.
+   */
+  public void markCaughtUp(int partitionIndex) {
+    if (!isPlacementDurable(partitionIndex) || hasAddressConflict()) {
+      return;
+    }
+    synced.set(partitionIndex);
+    lossDetector.recordRestoredCopy(partitionIndex);
+    attempts.remove(partitionIndex);
+    setCaughtUp(partitionIndex);
+    if (attempts.isEmpty()) {
+      finishRecoveryIfSynced();
+    }
+  }
+
+  private void finishRecoveryIfSynced() {
+    if (context.topology().getView() != null
+        && context.getOwnedPartitions().stream().allMatch(synced::get)
+        && !mayOwnUnknownLostCopies()) {
+      lossDetector.recordRecovery();
+      lateRollbacks.recordRecovery();
+      if (context.node().pendingBlobs().isEmpty()) {
+        context.store().confirmRepair();
+      }
+    }
+  }
+
+  /** The view of a rolled-back directory may predate the partitions whose copies it has lost. */
+  private boolean mayOwnUnknownLostCopies() {
+    return lossDetector.isDiskLost()
+        && (context.getOwnedPartitions().isEmpty() || diskCheck.isViewOutdated());
+  }
+
+  /**
+   * Lets a transfer target count before its final syncs, if it has lost nothing since before the
+   * fence. A fenced quorum has every write on its 2 old replicas, and needs the target only to rule
+   * out a commit.
+   */
+  public void markFenceWitnessed(int partitionIndex, long placementEpoch) {
+    witnessedFenceEpochs.put(partitionIndex, placementEpoch);
+  }
+
+  private boolean hasWitnessedFence(int partitionIndex) {
+    Long epoch = witnessedFenceEpochs.get(partitionIndex);
+    return epoch != null
+        && epoch == context.getPlacement(partitionIndex).epoch()
+        && isPlacementDurable(partitionIndex);
+  }
+
+  private void setCaughtUp(int partitionIndex) {
+    caughtUp.set(partitionIndex);
+    inheritedIncarnations.remove(partitionIndex);
+    blob.requestWrite();
+  }
+
+  /** Returns whether the copy has synced from all sources. An intact copy counts before that. */
+  public boolean isSynced(int partitionIndex) {
+    return synced.get(partitionIndex);
+  }
+
+  /** Returns whether a copy that is not synced is being pulled from a usable source. */
+  public boolean isCatchingUp() {
+    return context.getOwnedPartitions().stream()
+        .anyMatch(index -> !isSynced(index) && sync.isRecovering(index));
+  }
+
+  /** Returns the number of owned partitions that do not count for reads. */
+  public int countPartitionsNotCaughtUp() {
+    return (int) context.getOwnedPartitions().stream().filter(index -> !isCaughtUp(index)).count();
+  }
+
+  private void resetPartition(int partitionIndex) {
+    if (inheritedIncarnations.remove(partitionIndex) != null || caughtUp.get(partitionIndex)) {
+      blob.requestWrite();
+    }
+    witnessedFenceEpochs.remove(partitionIndex);
+    synced.clear(partitionIndex);
+    caughtUp.clear(partitionIndex);
+    attempts.remove(partitionIndex);
+  }
+
+  private void handleNameConflict(NodeId peer) {
+    LOGGER.error(
+        "node {} has heard from another process named {}, so this one must catch up again; if that"
+            + " process still runs, stop one of the two",
+        peer,
+        context.node().selfId());
+    resetAllPartitions();
+  }
+
+  private void handleRollback() {
+    lossDetector.recordRollback(synced);
+  }
+
+  private void handleSuspension(NodeId peer) {
+    LOGGER.warn(
+        "the clock of node {} shows that this host was suspended or restored from a snapshot; catching up",
+        peer);
+    resetAllPartitions();
+  }
+
+  /** The writes that another process acknowledged under this node's name are not on this disk. */
+  private void resetAllPartitions() {
+    witnessedFenceEpochs.clear();
+    for (int partitionIndex : context.getOwnedPartitions()) {
+      dataLossTimesNanos.put(partitionIndex, loop.getNanos());
+      resetPartition(partitionIndex);
+    }
+  }
+
+  private void updatePartitions() {
+    if (hasAddressConflict()) {
+      resetAllPartitions();
+      return;
+    }
+    diskCheck.reportToSilentPeers();
+
+    for (int partitionIndex : context.getOwnedPartitions()) {
+      if (!synced.get(partitionIndex)) {
+
+        updatePartition(partitionIndex);
+      }
+    }
+    finishRecoveryIfSynced();
+  }
+
+  private void updatePartition(int partitionIndex) {
+    if (!isPlacementDurable(partitionIndex)) {
+      return;
+    }
+    Attempt attempt = getAttempt(partitionIndex);
+    List<NodeId> sources = listSources(partitionIndex);
+    for (NodeId replica : context.getPlacement(partitionIndex).replicas()) {
+      // Only a replica that was removed by force is no source. A restored disk also passes through
+      // removals that had finished before its loss.
+      if (!replica.equals(context.node().selfId())
+          && !sources.contains(replica)
+          && !isRestored(partitionIndex)
+          && !((context.topology().isReplayingViews() || diskCheck.isViewOutdated())
+              && attempt.syncStartTimesNanos.isEmpty())) {
+        lossDetector.recordLostReplica(partitionIndex, replica);
+      }
+    }
+    sources.removeIf(
+        source -> {
+          Long startNanos = attempt.syncStartTimesNanos.get(source);
+          return startNanos != null && followsEarlierWrites(partitionIndex, startNanos);
+        });
+    if (sources.isEmpty()) {
+      markCaughtUp(partitionIndex);
+      return;
+    }
+    for (NodeId source : sources) {
+      if (diskCheck.hasClaimAt(source)
+          && (!attempt.syncStartTimesNanos.containsKey(source)
+              || followsEarlierWrites(partitionIndex, loop.getNanos()))
+          && attempt.busySources.add(source)) {
+        startSync(partitionIndex, source, attempt);
+      }
+    }
+    Long incarnation = inheritedIncarnations.get(partitionIndex);
+    if (incarnation != null
+        && context.getOtherReplicas(partitionIndex).stream()
+            .anyMatch(replica -> diskCheck.isSoleClaimSince(replica, incarnation))) {
+      setCaughtUp(partitionIndex);
+    }
+  }
+
+  private boolean hasAddressConflict() {
+    ClusterView view = context.topology().getView();
+    return view != null && view.hasAddressConflict(context.node().self());
+  }
+
+  /** A saved flag must never outlive the view in which it was set. */
+  private boolean isPlacementDurable(int partitionIndex) {
+    ClusterView durableView = context.topology().getDurableView();
+    return durableView != null
+        && durableView.getPlacement(partitionIndex).epoch()
+            == context.getPlacement(partitionIndex).epoch();
+  }
+
+  private List<NodeId> listSources(int partitionIndex) {
+    List<NodeId> sources = new ArrayList<>(context.getOtherReplicas(partitionIndex));
+    Transfer transfer = context.getPlacement(partitionIndex).transfer();
+    if (transfer != null
+        && transfer.state() == TransferState.FENCED
+        && context.getPeers().contains(transfer.target())) {
+      sources.add(transfer.target());
+    }
+    return sources;
+  }
+
+  private Attempt getAttempt(int partitionIndex) {
+    long placementEpoch = context.getPlacement(partitionIndex).epoch();
+    Attempt attempt = attempts.get(partitionIndex);
+    if (attempt == null || attempt.placementEpoch != placementEpoch) {
+      attempt = new Attempt(placementEpoch);
+      attempts.put(partitionIndex, attempt);
+    }
+    return attempt;
+  }
+
+  private void startSync(int partitionIndex, NodeId source, Attempt attempt) {
+    CompletableFuture<Long> retryDelayMs =
+        runSync(partitionIndex, source, attempt)
+            .exceptionally(
+                failure -> {
+                  loop.failIfUnexpected(failure);
+                  return Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * ++attempt.failureCount);
+                });
+    Futures.detachFuture(
+        loop,
+        retryDelayMs
+            .thenCompose(loop::delayMillis)
+            .thenRun(
+                () -> {
+                  attempt.busySources.remove(source);
+                  if (isCurrent(partitionIndex, attempt)) {
+                    updatePartition(partitionIndex);
+                  }
+                }));
+  }
+
+  /** Returns the delay before the next sync from {@code source}, if another is needed. */
+  private CompletableFuture<Long> runSync(int partitionIndex, NodeId source, Attempt attempt) {
+    SyncOptions options =
+        SyncOptions.of(WorkClass.CATCH_UP)
+            .withMinPlacementEpoch(attempt.placementEpoch)
+            .withCancellation(() -> !isCurrent(partitionIndex, attempt));
+    LateRollbackDetector.Status sourceStatus = diskCheck.findRollbacks(source);
+    return sync.syncFrom(partitionIndex, source, options)
+        .thenCompose(
+            result -> {
+              if (!isAtEpoch(result, attempt)) {
+                context.topology().onEpochMismatch(source);
+                return CompletableFuture.completedFuture(MAX_RETRY_DELAY_MS);
+              }
+              if (!result.wasSourceCaughtUp()
+                  && !isRestored(partitionIndex)
+                  && context.getPlacement(partitionIndex).isReplica(source)) {
+                if (result.wasSourceCopyLost()) {
+                  lossDetector.recordLostReplica(partitionIndex, source);
+                }
+                if (sourceStatus != null) {
+                  lateRollbacks.recordOverlap(
+                      partitionIndex, source, sourceStatus, result.wasSourceCopyLost());
+                }
+              }
+              return lossRecords
+                  .exchangeRecords(partitionIndex, source)
+                  .thenApply(
+                      exchanged -> {
+                        attempt.syncStartTimesNanos.put(source, result.startNanos());
+                        return 0L;
+                      });
+            });
+  }
+
+  /** A source at a later epoch means that this node's list of replicas is out of date. */
+  private static boolean isAtEpoch(SyncResult result, Attempt attempt) {
+    return result.sourcePlacementEpoch() == attempt.placementEpoch;
+  }
+
+  /**
+   * Returns whether a sync from {@code startNanos} finds all writes that this copy may have lost.
+   */
+  private boolean followsEarlierWrites(int partitionIndex, long startNanos) {
+    List<NodeId> replicas = context.getOtherReplicas(partitionIndex);
+    Long lossNanos = dataLossTimesNanos.get(partitionIndex);
+    if (lossNanos != null && startNanos - lossNanos < IN_FLIGHT_NANOS) {
+      return false;
+    }
+    return isCaughtUp(partitionIndex)
+        || diskCheck.isFirstStart(replicas)
+        || replicas.stream()
+            .allMatch(
+                replica ->
+                    diskCheck.hasClaimAt(replica)
+                        && startNanos - diskCheck.getClaimNanos(replica) >= IN_FLIGHT_NANOS);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each attempt is its own identity.
+  private boolean isCurrent(int partitionIndex, Attempt attempt) {
+    return attempts.get(partitionIndex) == attempt
+        && context.getPlacement(partitionIndex).isReplica(context.node().selfId());
+  }
+
+  private Saved createSaved() {
+    Map<Integer, Long> incarnations = new TreeMap<>(inheritedIncarnations);
+    long incarnation = context.store().getDurablePosition().incarnation();
+    caughtUp.stream().forEach(partitionIndex -> incarnations.put(partitionIndex, incarnation));
+    return new Saved(context.node().lineage().id(), incarnations);
+  }
+}

@@ -1,0 +1,276 @@
+package dev.weir.core.durability;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import dev.weir.core.durability.PositionRegistry.Reply;
+import dev.weir.core.durability.PositionRegistry.Report;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.LogPosition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports this node's lineage and log position to its peers, and collects what they know of other
+ * processes with its name. Their answers never prove that the disk is intact.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class DiskCheck {
+  private static final long REPORT_INTERVAL_MS = 1_000;
+  private static final long REPORT_TIMEOUT_MS = 1_000;
+
+  /**
+   * For this long after a report, its answer rules out that another process counts in this name.
+   */
+  static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long LEASE_RENEWAL_NANOS = LEASE_NANOS / 2;
+
+  /** {@code checked} holds once all peers have answered a process on this directory. */
+  record Saved(
+      @JsonAlias("uncheckedPositions") @Nullable RecoveredPositions positions, boolean checked) {}
+
+  private final RepairContext context;
+  private final Consumer<NodeId> conflictListener;
+  private final Consumer<NodeId> suspensionListener;
+  private final Runnable newRollbackListener;
+  private final SuspensionDetector suspensions = new SuspensionDetector();
+  private final DiskLineage lineage;
+  private final boolean wasChecked;
+  private final BlobWriter<Saved> blob;
+  private final List<Runnable> rollbackListeners = new ArrayList<>();
+  private final Map<NodeId, Reply> replies = new HashMap<>();
+  private final Map<NodeId, Long> firstReplyTimesNanos = new HashMap<>();
+  private final Map<NodeId, Long> leaseStartTimesNanos = new HashMap<>();
+  private final Set<NodeId> pendingPeers = new HashSet<>();
+  private RecoveredPositions positions;
+  private long maxFirstReplyViewEpoch;
+  private boolean isRolledBack;
+  private boolean isChecked;
+
+  /**
+   * {@code conflictListener} gets a peer that has heard from a later process with this node's name.
+   * {@code suspensionListener} gets one whose clock has run while this host's stood still. {@code
+   * newRollbackListener} does not run for more evidence of a known rollback.
+   */
+  DiskCheck(
+      RepairContext context,
+      Consumer<NodeId> conflictListener,
+      Consumer<NodeId> suspensionListener,
+      Runnable newRollbackListener) {
+    this.newRollbackListener = newRollbackListener;
+    this.suspensionListener = suspensionListener;
+    this.context = context;
+    this.conflictListener = conflictListener;
+    this.lineage = context.node().lineage();
+    this.blob =
+        new BlobWriter<>(
+            context.node(), "repair-recovered-positions", Saved.class, this::createSaved);
+    LogPosition recovered = context.store().getRecoveredPosition();
+    Saved saved = recovered.equals(LogPosition.EMPTY) ? null : blob.readBlob();
+    RecoveredPositions earlier = saved == null ? null : saved.positions();
+    this.wasChecked = saved != null && saved.checked();
+    this.positions =
+        Objects.requireNonNullElse(earlier, RecoveredPositions.NONE)
+            .withStart(
+                new RecoveredPositions.Start(
+                    recovered, context.store().getDurablePosition().incarnation()));
+  }
+
+  void start() {
+    blob.requestWrite();
+    context.loop().execute(this::checkLocalEvidence); // After all listeners have been added.
+    context.loop().scheduleRepeating(REPORT_INTERVAL_MS, this::reportToAllPeers);
+    // No connection survives the restore of a memory snapshot.
+    context
+        .node()
+        .messenger()
+        .addPeerIdentifiedListener(
+            peer -> {
+              if (hasClaimAt(peer.id())) {
+                reportPosition(peer.id());
+              }
+            });
+  }
+
+  private void checkLocalEvidence() {
+    LogPosition lostPosition = lineage.lostPosition();
+    if (lostPosition != null && !positions.hasRecordedLoss(lostPosition)) {
+      newRollbackListener.run();
+      recordLostPositions(List.of(lostPosition));
+    }
+  }
+
+  private void recordLostPositions(List<LogPosition> lostPositions) {
+    isRolledBack = true;
+    rollbackListeners.forEach(Runnable::run);
+    positions = positions.withLostPositions(lostPositions);
+    blob.requestWrite();
+  }
+
+  /** Reports to the peers that have not answered this process recently. */
+  void reportToSilentPeers() {
+    context.getPeers().stream()
+        .filter(peer -> !hasAnswerWithin(peer, LEASE_RENEWAL_NANOS))
+        .forEach(this::reportPosition);
+    finishCheckIfAnswered();
+  }
+
+  private void finishCheckIfAnswered() {
+    if (!isChecked
+        && context.topology().getView() != null
+        && !context.topology().isReplayingViews()
+        && replies.keySet().containsAll(context.getPeers())) {
+      isChecked = true;
+      blob.requestWrite();
+    }
+  }
+
+  /** Returns whether {@code peer} has durably recorded this process's lineage. */
+  boolean hasClaimAt(NodeId peer) {
+    return replies.containsKey(peer);
+  }
+
+  /** Requires {@link #hasClaimAt}. */
+  long getClaimNanos(NodeId peer) {
+    return Objects.requireNonNull(firstReplyTimesNanos.get(peer));
+  }
+
+  boolean hasLeaseFrom(NodeId peer) {
+    return hasAnswerWithin(peer, LEASE_NANOS);
+  }
+
+  private boolean hasAnswerWithin(NodeId peer, long maxAgeNanos) {
+    Long startNanos = leaseStartTimesNanos.get(peer);
+    return startNanos != null && context.loop().getNanos() - startNanos < maxAgeNanos;
+  }
+
+  /** Returns whether {@code peer} has had no other lineage's claim since {@code incarnation}. */
+  boolean isSoleClaimSince(NodeId peer, long incarnation) {
+    Reply reply = replies.get(peer);
+    return reply != null && reply.claim().firstIncarnation() <= incarnation;
+  }
+
+  /** Returns whether all peers have answered this process, at some time. */
+  boolean isChecked() {
+    return isChecked;
+  }
+
+  /** Returns whether the directory began empty, and no earlier process has heard from all peers. */
+  boolean hasStartedEmpty() {
+    return !wasChecked && positions.hasStartedEmpty();
+  }
+
+  /** Returns the process of {@code peer} that answered last, or 0 if none has. */
+  long getAnsweringIncarnation(NodeId peer) {
+    Reply reply = replies.get(peer);
+    return reply == null ? 0 : reply.time().incarnation();
+  }
+
+  /** Returns what the last answer of {@code peer} told of its own directory. */
+  LateRollbackDetector.@Nullable Status findRollbacks(NodeId peer) {
+    Reply reply = replies.get(peer);
+    return reply == null ? null : reply.rollbacks();
+  }
+
+  /**
+   * Returns whether no peer has answered this process, or one had a newer view in its first answer.
+   */
+  boolean isViewOutdated() {
+    return replies.isEmpty()
+        || Objects.requireNonNull(context.topology().getView()).getEpoch() < maxFirstReplyViewEpoch;
+  }
+
+  RecoveredPositions getPositions() {
+    return positions;
+  }
+
+  void addRollbackListener(Runnable listener) {
+    rollbackListeners.add(listener);
+  }
+
+  private Saved createSaved() {
+    return new Saved(positions, wasChecked || isChecked);
+  }
+
+  /** Returns whether the disk was empty, and no other process has claimed at {@code peers}. */
+  boolean isFirstStart(List<NodeId> peers) {
+    return positions.getLatest().equals(LogPosition.EMPTY)
+        && !isRolledBack
+        && peers.stream()
+            .map(replies::get)
+            .allMatch(reply -> reply != null && reply.claim().predecessorCount() == 0);
+  }
+
+  private void reportToAllPeers() {
+
+    context.getPeers().forEach(this::reportPosition);
+  }
+
+  void reportPosition(NodeId peer) {
+    if (!pendingPeers.add(peer)) {
+      return;
+    }
+    long sentNanos = context.loop().getNanos();
+    var report = new Report(lineage.id(), context.store().getDurablePosition());
+    Futures.detachFuture(
+        context.loop(),
+        context
+            .node()
+            .rpc()
+            .call(peer, PositionRegistry.REPORT, report, REPORT_TIMEOUT_MS)
+            .whenComplete((reply, failure) -> pendingPeers.remove(peer))
+            .thenAccept(reply -> handleReply(peer, reply, sentNanos)));
+  }
+
+  private void handleReply(NodeId peer, Reply reply, long sentNanos) {
+    if (suspensions.recordSample(peer, reply.time(), sentNanos, context.loop().getNanos())) {
+      suspensionListener.accept(peer);
+    }
+    Reply previous = replies.put(peer, reply);
+    if (previous == null) {
+      maxFirstReplyViewEpoch = Math.max(maxFirstReplyViewEpoch, reply.viewEpoch());
+    }
+    firstReplyTimesNanos.putIfAbsent(peer, context.loop().getNanos());
+    leaseStartTimesNanos.put(peer, sentNanos);
+    // Any reply can have new ones, since the peer may have returned with another directory.
+    List<LogPosition> history =
+        Stream.concat(Stream.ofNullable(reply.position()), reply.earlierPositions().stream())
+            .toList();
+    List<LogPosition> lostPositions = history.stream().filter(positions::lacksPosition).toList();
+    boolean isProcessRolledBack =
+        previous != null
+            && !reply.lineagePosition().equals(previous.lineagePosition())
+            && reply.lineagePosition().compareTo(context.store().getDurablePosition()) > 0;
+    if (isProcessRolledBack || !lostPositions.isEmpty()) {
+      if (isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
+        newRollbackListener.run();
+      }
+      recordLostPositions(lostPositions);
+    }
+    // A snapshot of a running machine restores the evidence, and the process, with the disk.
+    boolean isEvidenceWrong =
+        isProcessRolledBack
+            || (previous == null
+                && lineage.isContinued()
+                && lostPositions.contains(reply.position()));
+    if (isEvidenceWrong
+        || (previous != null
+            && reply.claim().predecessorCount() > previous.claim().predecessorCount())) {
+      conflictListener.accept(peer);
+    }
+    finishCheckIfAnswered();
+  }
+}

@@ -1,0 +1,157 @@
+package dev.weir.core.durability;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.store.LogPosition;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers each peer's {@link DiskCheck}. It remembers roughly how far the peer's disk has advanced,
+ * which can reveal a rollback for {@link DataLossDetector} but can never rule one out.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class PositionRegistry {
+  record Report(long lineageId, LogPosition durablePosition) {}
+
+  /**
+   * @param position the last one reported by another process, or null if none did
+   * @param earlierPositions those of the processes before that one; none from protocol version 4
+   * @param lineagePosition the highest one that this process has received from the lineage
+   * @param viewEpoch 0 without a view, and from protocol version 4
+   * @param rollbacks those of the responder's own directory; null from protocol version 4
+   */
+  record Reply(
+      @Nullable LogPosition position,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> earlierPositions,
+      LineageClaims.Claim claim,
+      LogPosition lineagePosition,
+      SuspensionDetector.PeerTime time,
+      long viewEpoch,
+      LateRollbackDetector.@Nullable Status rollbacks) {}
+
+  static final RpcMethod<Report, Reply> REPORT =
+      RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
+
+  /** The last position of each process, most recent report first. */
+  record History(
+      LogPosition latest,
+      @Nullable LogPosition previous,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> earlier) {
+    private static final int MAX_EARLIER_COUNT = 14;
+
+    History withReport(LogPosition position) {
+      if (position.incarnation() == latest.incarnation()) {
+        return new History(position, previous, earlier);
+      }
+      return new History(
+          position,
+          latest,
+          Stream.concat(Stream.ofNullable(previous), earlier.stream())
+              .filter(it -> it.incarnation() != position.incarnation())
+              .limit(MAX_EARLIER_COUNT)
+              .toList());
+    }
+  }
+
+  record Saved(Map<String, History> histories) {}
+
+  /** A new incarnation is saved at once. Offsets change constantly, and are saved this often. */
+  private static final long SAVE_INTERVAL_MS = 5_000;
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final Supplier<LateRollbackDetector.Status> rollbacks;
+  private final Map<String, History> histories = new TreeMap<>();
+  private final BlobWriter<Saved> blob;
+  private final LineageClaims claims;
+  private final Map<NodeId, Report> highestReports = new TreeMap<>();
+  private boolean hasUnsavedOffsets;
+
+  PositionRegistry(
+      NodeContext context, Topology topology, Supplier<LateRollbackDetector.Status> rollbacks) {
+    this.rollbacks = rollbacks;
+    this.topology = topology;
+    this.context = context;
+    this.claims = new LineageClaims(context.blobs());
+    this.blob =
+        new BlobWriter<>(context, "repair-peer-positions", Saved.class, () -> new Saved(histories));
+    Saved saved = blob.readBlob();
+    if (saved != null) {
+      histories.putAll(saved.histories());
+    }
+  }
+
+  void start() {
+    context.rpc().register(REPORT, this::handleReport);
+    context
+        .loop()
+        .scheduleRepeating(
+            SAVE_INTERVAL_MS,
+            () -> {
+              if (hasUnsavedOffsets) {
+                hasUnsavedOffsets = false;
+                blob.requestWrite();
+              }
+            });
+  }
+
+  @Nullable LogPosition findLatestPosition(NodeId peer) {
+    History history = histories.get(peer.name());
+    return history == null ? null : history.latest();
+  }
+
+  private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
+    History history = recordPosition(sender, report.durablePosition());
+    Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);
+    var time =
+        new SuspensionDetector.PeerTime(
+            context.store().getDurablePosition().incarnation(), context.loop().getNanos());
+    ClusterView view = topology.getView();
+    return claims
+        .recordClaim(sender, report.lineageId(), report.durablePosition().incarnation())
+        .thenApply(
+            claim ->
+                new Reply(
+                    history.previous(),
+                    history.earlier(),
+                    claim,
+                    highest.durablePosition(),
+                    time,
+                    view == null ? 0 : view.getEpoch(),
+                    rollbacks.get()));
+  }
+
+  private static Report selectHigherReport(Report old, Report report) {
+    return old.lineageId() == report.lineageId()
+            && old.durablePosition().compareTo(report.durablePosition()) > 0
+        ? old
+        : report;
+  }
+
+  private History recordPosition(NodeId sender, LogPosition position) {
+    History old = histories.get(sender.name());
+    History history =
+        old == null ? new History(position, null, List.of()) : old.withReport(position);
+    histories.put(sender.name(), history);
+    if (old == null || position.incarnation() != old.latest().incarnation()) {
+      blob.requestWrite();
+    } else if (!position.equals(old.latest())) {
+      hasUnsavedOffsets = true;
+    }
+    return history;
+  }
+}

@@ -1,0 +1,457 @@
+package dev.weir.core.durability.copies;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.durability.CatchUp;
+import dev.weir.core.durability.RecoveredPositions;
+import dev.weir.core.health.PeerHealth;
+import dev.weir.core.hint.Handoff;
+import dev.weir.core.membership.DataLossCheck;
+import dev.weir.core.membership.Membership;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.relay.FanOut;
+import dev.weir.core.relay.FanOut.Command;
+import dev.weir.core.repair.Repair;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.repair.sync.DiskLosses;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.LogPosition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks which members may hold the last copy of an acknowledged write.
+ *
+ * <p>Any two members can acknowledge a write. So once a disk may have lost data, every other member
+ * may hold a last copy, until it is <em>confirmed</em>: it has delivered the hints that it had at
+ * the loss, and its peers have synced its partitions past that moment. A node tracks the losses of
+ * its own disk, and the voters track that of a banned node.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class LastCopyTracker implements DataLossCheck {
+
+  /** Fits into the timeout of a call to the metadata leader. */
+  private static final long QUERY_TIMEOUT_MS = 2_500;
+
+  /** After a power loss every member polls, so the interval grows with their number. */
+  private static final long POLL_INTERVAL_MS_PER_MEMBER = 40;
+
+  private static final long MIN_POLL_INTERVAL_MS = 250;
+  private static final int MAX_REMEMBERED_LOSS_COUNT = 10_000;
+
+  /** {@code confirmedLineageId} is null while a member is unconfirmed. */
+  record Saved(@Nullable Long confirmedLineageId) {}
+
+  private record Holders(List<NodeId> nodes, long viewEpoch) {}
+
+  /**
+   * The reasons why the node in the request may hold a last copy.
+   *
+   * @param diskFailing whether the responder has failed its {@link DiskProbe}
+   * @param diskUnchecked whether its peers may still reveal a rollback of its directory
+   * @param diskLossMs its {@link DiskLossTime}, or null from protocol version 4
+   * @param checkingIncarnation see {@link CatchUp#findCheckingIncarnation}
+   */
+  private record Risks(
+      int notCaughtUpPartitionCount,
+      boolean unconfirmed,
+      boolean diskFailing,
+      boolean diskUnchecked,
+      @Nullable Long diskLossMs,
+      @Nullable Long checkingIncarnation) {}
+
+  /**
+   * {@code peerPosition} is the last one that the node in the request reported to {@code self}. It
+   * proves nothing with {@code hasRecentDiskLoss}.
+   */
+  private record Positions(
+      NodeDescriptor self,
+      RecoveredPositions recovered,
+      @Nullable LogPosition peerPosition,
+      boolean hasRecentDiskLoss) {}
+
+  /** Lists the nodes that may hold data that an owner lacks, from before the loss with this id. */
+  private static final Command<Long, Holders> LIST_HOLDERS =
+      Command.ofJson("list-holders", Long.class, Holders.class);
+
+  private static final Command<NodeId, Risks> GET_RISKS =
+      Command.ofJson("get-risks", NodeId.class, Risks.class);
+
+  /** A process at an unrecorded address answers too. */
+  private static final Command<NodeId, Positions> GET_POSITIONS =
+      Command.ofJson("get-positions", NodeId.class, Positions.class);
+
+  private static final class Loss {
+    final long id;
+    final long nanos;
+    final Set<NodeId> confirmedNodes = new HashSet<>();
+
+    Loss(long id, long nanos) {
+      this.id = id;
+      this.nanos = nanos;
+    }
+  }
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final Repair repair;
+  private final FanOut fanOut;
+  private final HintAge hintAge;
+  private final SyncAge syncAge;
+  private final DiskLossTime diskLossTime;
+  private final BlobWriter<Saved> blob;
+  private final Map<Long, Long> firstQueryNanosByLossId = new HashMap<>();
+  private @Nullable Loss loss;
+  private @Nullable ClusterView lastView;
+
+  public LastCopyTracker(
+      NodeContext context,
+      Membership membership,
+      PeerHealth health,
+      Repair repair,
+      Handoff handoff,
+      FanOut fanOut) {
+    this.context = context;
+    this.membership = membership;
+    this.repair = repair;
+    this.fanOut = fanOut;
+    this.hintAge = new HintAge(context.loop(), handoff);
+    this.syncAge = new SyncAge(context, membership, health, repair);
+    this.diskLossTime = new DiskLossTime(context, membership, repair.getCatchUp());
+    this.blob =
+        new BlobWriter<>(
+            context,
+            "last-copies",
+            Saved.class,
+            () -> new Saved(loss == null ? context.lineage().id() : null));
+  }
+
+  public void start() {
+    hintAge.start();
+    syncAge.start();
+    diskLossTime.start();
+    fanOut.registerCommand(LIST_HOLDERS, lossId -> completedFuture(listHolders(lossId)));
+    fanOut.registerCommand(GET_RISKS, this::answerRiskQuery);
+    fanOut.registerCommand(
+        GET_POSITIONS,
+        node ->
+            DiskProbe.probeDisk(context.loop(), context.store())
+                .thenApply(isWorking -> getPositions(node, isWorking)));
+    repair.getCatchUp().addRollbackListener(this::recordLoss);
+    context.store().addDataLossListener(partitionIndex -> recordLoss());
+    membership.addListener(this::followView);
+    followView();
+    pollMembers();
+  }
+
+  /** Such a node must stay a member, since no other has its record of the loss. */
+  public boolean isTrackingLoss() {
+    return loss != null;
+  }
+
+  /** Returns the {@link DiskLossTime}, which is unknown until a loss has been repaired. */
+  public Optional<Long> findDiskLossMs() {
+    return Optional.of(diskLossTime.getLossMs()).filter(it -> it != DiskLossTime.UNKNOWN_MS);
+  }
+
+  public CopyStatus getStatus() {
+    syncAge.takeSample();
+    long hintAgeMs = hintAge.getAgeMs();
+    return new CopyStatus(
+        hintAgeMs == Long.MAX_VALUE ? null : hintAgeMs,
+        syncAge.getLagMs(),
+        syncAge.hasUnsyncedOutage(),
+        listUnconfirmedNodes().size());
+  }
+
+  /**
+   * Returns the members that may hold the last copy of a write, after a loss that this node tracks.
+   */
+  private List<NodeId> listUnconfirmedNodes() {
+    ClusterView view = membership.getView();
+    Loss current = loss;
+    if (view == null || current == null) {
+      return List.of();
+    }
+    return view.getMembers().stream()
+        .map(Member::id)
+        .filter(node -> !view.isBanned(node) && !current.confirmedNodes.contains(node))
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
+    return fanOut
+        .callMembers(view, GET_RISKS, node, QUERY_TIMEOUT_MS)
+        .thenApply(result -> describeRisks(node, result));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listMoveRisks(ClusterView view, NodeDescriptor successor) {
+    return fanOut
+        .callMembers(view, GET_POSITIONS, successor.id(), QUERY_TIMEOUT_MS)
+        .thenCombine(
+            listRisks(view, successor.id()),
+            (positions, risks) -> hasCurrentDirectory(successor, positions) ? List.of() : risks);
+  }
+
+  private static boolean hasCurrentDirectory(
+      NodeDescriptor successor, FanOut.Result<Positions> result) {
+    Positions own = result.responses().get(successor.id());
+    List<LogPosition> reported =
+        result.responses().values().stream()
+            .map(Positions::peerPosition)
+            .filter(Objects::nonNull)
+            .toList();
+    return result.unreachableNodes().isEmpty()
+        && own != null
+        && own.self().equals(successor)
+        && !reported.isEmpty()
+        && result.responses().values().stream()
+            .noneMatch(it -> it.hasRecentDiskLoss() && !it.self().equals(successor))
+        && reported.stream().noneMatch(own.recovered()::lacksPosition);
+  }
+
+  private Positions getPositions(NodeId node, boolean isDiskWorking) {
+    CatchUp catchUp = repair.getCatchUp();
+    return new Positions(
+        context.self(),
+        catchUp.getRecoveredPositions(),
+        catchUp.findPeerPosition(node),
+        !isDiskWorking || findDiskLossMs().isEmpty());
+  }
+
+  /** Asks the other members, any of which may have acknowledged a write together with this node. */
+  public CompletableFuture<DiskLosses> collectDiskLosses() {
+    NodeId self = context.selfId();
+    return fanOut
+        .callMembers(requireView(), GET_RISKS, self, QUERY_TIMEOUT_MS)
+        .thenApply(
+            result -> {
+              Map<NodeId, Risks> others = new TreeMap<>(result.responses());
+              others.remove(self);
+              return new DiskLosses(
+                  others.values().stream()
+                      .mapToLong(
+                          it ->
+                              Objects.requireNonNullElse(it.diskLossMs(), DiskLossTime.UNKNOWN_MS))
+                      .reduce(requireView().getControl().departures().diskLossMs(), Math::max),
+                  result.unreachableNodes().stream().allMatch(self::equals)
+                      && others.values().stream().allMatch(this::hasVerifiedDisk));
+            });
+  }
+
+  /** This directory may have the only record of a position that the responder has lost. */
+  private boolean hasVerifiedDisk(Risks risks) {
+    Long incarnation = risks.checkingIncarnation();
+    return !risks.diskFailing()
+        && !risks.diskUnchecked()
+        && (incarnation == null
+            || incarnation == context.store().getDurablePosition().incarnation());
+  }
+
+  private static List<String> describeRisks(NodeId node, FanOut.Result<Risks> result) {
+    Set<NodeId> silent = new TreeSet<>(result.unreachableNodes());
+    Set<NodeId> failing = new TreeSet<>();
+    Set<NodeId> notCaughtUp = new TreeSet<>();
+    Set<NodeId> tracking = new TreeSet<>();
+    result
+        .responses()
+        .forEach(
+            (member, risks) -> {
+              if (risks.diskFailing()) {
+                failing.add(member);
+              } else if (risks.notCaughtUpPartitionCount() > 0) {
+                notCaughtUp.add(member);
+              } else if (risks.unconfirmed()) {
+                tracking.add(member);
+              }
+            });
+    List<String> risks = new ArrayList<>();
+    BiConsumer<Set<NodeId>, String> addRisk =
+        (members, format) -> {
+          members.remove(node);
+          if (!members.isEmpty()) {
+            risks.add(format.formatted(DataLossSummary.formatList(members), node));
+          }
+        };
+    addRisk.accept(
+        silent, "no answer came from %s, which may have acknowledged writes together with %s");
+    addRisk.accept(
+        failing,
+        "the disk of %s fails or stalls, and may have had the second copy of writes on %s");
+    addRisk.accept(
+        notCaughtUp, "%s may have lost data, and cannot count as caught up before a sync from %s");
+    addRisk.accept(
+        tracking,
+        "%s recorded a possible loss of copies (an erased or restored disk, a reboot, corruption or a forced removal), and %s is not known to have replicated its writes and hints since then");
+    return risks;
+  }
+
+  private CompletableFuture<Risks> answerRiskQuery(NodeId node) {
+    return node.equals(context.selfId())
+        ? completedFuture(getRisks(node, true))
+        : DiskProbe.probeDisk(context.loop(), context.store())
+            .thenApply(isWorking -> getRisks(node, isWorking));
+  }
+
+  private Risks getRisks(NodeId node, boolean isDiskWorking) {
+    ClusterView view = requireView();
+    long notCaughtUpCount =
+        view.getOwnedPartitions(context.selfId()).stream()
+            .filter(index -> view.getPlacement(index).isOwner(node))
+            .filter(index -> !repair.getCatchUp().isCaughtUp(index))
+            .count();
+    return new Risks(
+        (int) notCaughtUpCount,
+        loss != null && !loss.confirmedNodes.contains(node),
+        !isDiskWorking,
+        !repair.getCatchUp().isDiskChecked(),
+        diskLossTime.getLossMs(),
+        repair.getCatchUp().findCheckingIncarnation(node));
+  }
+
+  /** Counts from the first query: an age from another node's clock would ignore a suspension. */
+  private Holders listHolders(long lossId) {
+    long nowNanos = context.loop().getNanos();
+    if (firstQueryNanosByLossId.size() > MAX_REMEMBERED_LOSS_COUNT) {
+      firstQueryNanosByLossId.clear(); // This only delays the confirmations.
+    }
+    long ageMs =
+        TimeUnit.NANOSECONDS.toMillis(
+            nowNanos - firstQueryNanosByLossId.computeIfAbsent(lossId, id -> nowNanos));
+    List<NodeId> nodes = new ArrayList<>();
+    repair
+        .getSyncLagsMs()
+        .forEach(
+            (peer, lagMs) -> {
+              if (lagMs >= ageMs) {
+                nodes.add(peer);
+              }
+            });
+    // A transfer target acknowledges writes, but neither hands them off nor is compared with a
+    // replica.
+    if (hintAge.getAgeMs() >= ageMs
+        || repair.hasPendingBackfill()
+        || requireView().getTransferringPlacements().stream()
+            .anyMatch(placement -> placement.isTransferTarget(context.selfId()))) {
+      nodes.add(context.selfId());
+    }
+    return new Holders(nodes, requireView().getEpoch());
+  }
+
+  private ClusterView requireView() {
+    ClusterView view = membership.getView();
+    if (view == null || view.hasAddressConflict(context.self())) {
+      throw new OperationException("this process cannot answer for the member " + context.selfId());
+    }
+    return view;
+  }
+
+  private void followView() {
+    ClusterView view = membership.getView();
+    ClusterView previous = lastView;
+    lastView = view;
+    if (view == null) {
+      return;
+    }
+    if (previous != null) {
+      if (view.listChangedPlacements(previous).stream()
+          .anyMatch(it -> hasOtherRole(previous.getPlacement(it.partitionIndex()), it))) {
+        // The earlier deliveries and syncs covered other partitions.
+        firstQueryNanosByLossId.clear();
+      }
+      boolean hasMoved =
+          previous.hasAddressConflict(context.self()) && !view.hasAddressConflict(context.self());
+      boolean isVoter = view.getControl().isVoter(context.selfId());
+      boolean hasNewBan =
+          view.getMemberList().getMembers(MemberState.LOST).stream()
+              .anyMatch(member -> !previous.isBanned(member.id()));
+      if (hasMoved || (isVoter && hasNewBan)) {
+        recordLoss();
+      }
+    } else if (membership.isNewMember()) {
+      blob.requestWrite();
+    } else if (!new Saved(context.lineage().id()).equals(blob.readBlob())) {
+      recordLoss();
+    }
+  }
+
+  private boolean hasOtherRole(Placement before, Placement after) {
+    NodeId self = context.selfId();
+    return before.isReplica(self) != after.isReplica(self)
+        || before.isTransferTarget(self) != after.isTransferTarget(self);
+  }
+
+  private void recordLoss() {
+    loss = new Loss(context.loop().getRandom().nextLong(), context.loop().getNanos());
+    blob.requestWrite();
+  }
+
+  private void pollMembers() {
+    if (loss == null) {
+      diskLossTime.resolveUnknownTime();
+    }
+    ClusterView view = membership.getView();
+    long intervalMs =
+        MIN_POLL_INTERVAL_MS
+            + (view == null ? 0 : view.getMembers().size() * POLL_INTERVAL_MS_PER_MEMBER);
+    Futures.detachFuture(
+        context.loop(),
+        confirmMembers(view, loss)
+            .whenComplete(
+                (unused, failure) -> context.loop().scheduleMillis(intervalMs, this::pollMembers)));
+  }
+
+  private CompletableFuture<Void> confirmMembers(
+      @Nullable ClusterView view, @Nullable Loss tracked) {
+    if (view == null || tracked == null || view.isBanned(context.selfId())) {
+      return completedFuture(null);
+    }
+    return context.loop().getNanos() - tracked.nanos < CatchUp.IN_FLIGHT_NANOS
+        ? completedFuture(null)
+        : fanOut
+            .callMembers(view, LIST_HOLDERS, tracked.id, QUERY_TIMEOUT_MS)
+            .thenAccept(result -> recordHolders(view, tracked, result.responses()));
+  }
+
+  private void recordHolders(ClusterView view, Loss tracked, Map<NodeId, Holders> responses) {
+    // With different views, a member or one of its partitions may be in no response.
+    if (responses.values().stream().anyMatch(it -> it.viewEpoch() != view.getEpoch())) {
+      return;
+    }
+    Set<NodeId> confirmed = new HashSet<>(responses.keySet());
+    responses.values().forEach(holders -> holders.nodes().forEach(confirmed::remove));
+    for (Placement placement : view.getPlacements()) {
+      if (placement.replicas().stream()
+          .anyMatch(node -> !responses.containsKey(node) && !view.isBanned(node))) {
+        placement.replicas().forEach(confirmed::remove);
+      }
+    }
+    tracked.confirmedNodes.addAll(confirmed);
+    if (listUnconfirmedNodes().isEmpty()) {
+      loss = null;
+      blob.requestWrite();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.weir.core.durability.copies;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.health.PeerHealth;
+import dev.weir.core.membership.Membership;
+import dev.weir.core.repair.Repair;
+import dev.weir.core.ring.ClusterView;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks up to when this node has all that its peers had, and whether an outage came after that.
+ */
+final class SyncAge {
+  private static final long SAMPLE_INTERVAL_MS = 250;
+
+  /** A gap this long between two samples is a pause of the process. */
+  private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final PeerHealth health;
+  private final Repair repair;
+  private @Nullable Long syncedNanos;
+  private @Nullable Long lastOutageNanos;
+  private long lastSampleNanos;
+
+  SyncAge(NodeContext context, Membership membership, PeerHealth health, Repair repair) {
+    this.context = context;
+    this.membership = membership;
+    this.health = health;
+    this.repair = repair;
+  }
+
+  void start() {
+    lastSampleNanos = context.loop().getNanos();
+    context.loop().scheduleRepeating(SAMPLE_INTERVAL_MS, this::takeSample);
+  }
+
+  /** As of the last sample. Returns null if this process has not yet synced from every peer. */
+  @Nullable Long getLagMs() {
+    return syncedNanos == null
+        ? null
+        : TimeUnit.NANOSECONDS.toMillis(lastSampleNanos - syncedNanos);
+  }
+
+  /** As of the last sample. */
+  boolean hasUnsyncedOutage() {
+    return lastOutageNanos != null && (syncedNanos == null || lastOutageNanos - syncedNanos > 0);
+  }
+
+  void takeSample() {
+    long nowNanos = context.loop().getNanos();
+    boolean wasPaused = nowNanos - lastSampleNanos > PAUSE_NANOS;
+    lastSampleNanos = nowNanos;
+    ClusterView view = membership.getView();
+    if (view == null) {
+      return;
+    }
+    if (wasPaused
+        || health.isLocalDiskSlow()
+        || !view.getPeers(context.selfId()).stream().allMatch(health::isReachable)) {
+      lastOutageNanos = nowNanos;
+    }
+    // A new replica has no lag before its first exchange round, so the earlier time then stands.
+    long lagMs = repair.getSyncLagsMs().values().stream().max(Long::compare).orElse(0L);
+    if (lagMs != Long.MAX_VALUE) {
+      syncedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(lagMs);
+    } else if (syncedNanos == null && membership.isNewMember()) {
+      syncedNanos = nowNanos;
+    }
+  }
+}

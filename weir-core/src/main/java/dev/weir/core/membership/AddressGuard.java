@@ -1,0 +1,130 @@
+package dev.weir.core.membership;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.Rpc;
+import dev.weir.core.ring.ClusterView;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restricts a process whose view lists its name at another address, since it may run on a copy of
+ * the member's directory. It coordinates requests, but it acknowledges no write and exchanges no
+ * message from which another node would conclude what the member holds.
+ *
+ * <p>The receiver applies the same rule, because a copy may have another view, in which it is the
+ * member.
+ */
+final class AddressGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AddressGuard.class);
+  private static final int TRANSFER_REPORT_MESSAGE_ID = 29;
+
+  /** Their senders count for the quorum of a write or a read. */
+  private static final int WRITE_REPLY_MESSAGE_ID = 2;
+
+  private static final int READ_REPLY_MESSAGE_ID = 4;
+  private static final int LIVE_READ_REPLY_MESSAGE_ID = 14;
+
+  /** The messages of repair, catch-up, the watermark and handoff. */
+  private static final int FIRST_REPAIR_MESSAGE_ID = 50;
+
+  private static final int LAST_REPAIR_MESSAGE_ID = 89;
+
+  private final NodeContext context;
+
+  /** The process that last completed a handshake under each name. */
+  private final Map<NodeId, NodeDescriptor> connectedProcesses = new HashMap<>();
+
+  private final Set<NodeId> unrecordedPeers = new HashSet<>();
+  private @Nullable ClusterView view;
+  private @Nullable String problem;
+
+  AddressGuard(NodeContext context) {
+    this.context = context;
+    context
+        .messenger()
+        .addPeerIdentifiedListener(
+            peer -> {
+              connectedProcesses.put(peer.id(), peer);
+              classifyPeer(peer);
+            });
+  }
+
+  /** {@code hasAnnounced} holds for a process that itself reports its address as unrecorded. */
+  void installFilters(Predicate<NodeDescriptor> hasAnnounced) {
+    context
+        .messenger()
+        .setFilters(
+            id -> problem == null || !isRepairMessage(id),
+            (sender, id) ->
+                (problem == null || !(isRepairMessage(id) || id == TRANSFER_REPORT_MESSAGE_ID))
+                    && (!isUnrecorded(sender)
+                        || acceptsFromUnrecordedPeer(sender, id, hasAnnounced)));
+  }
+
+  /**
+   * Returns whether the process that is connected as {@code peer} is not at its recorded address.
+   */
+  boolean isUnrecorded(NodeId peer) {
+    return !unrecordedPeers.isEmpty() && unrecordedPeers.contains(peer);
+  }
+
+  /**
+   * A moved voter may be needed to record its own address, but a copied cluster's log is foreign.
+   */
+  private boolean acceptsFromUnrecordedPeer(
+      NodeId sender, int messageId, Predicate<NodeDescriptor> hasAnnounced) {
+    int requestId = messageId % Rpc.RESPONSE_ID_OFFSET;
+    if (requestId == MetadataLog.RAFT_MESSAGE.id() || requestId == VoterRecovery.GET_REPORT.id()) {
+      return hasAnnounced.test(Objects.requireNonNull(connectedProcesses.get(sender)));
+    }
+    return !isRepairMessage(requestId)
+        && messageId != WRITE_REPLY_MESSAGE_ID
+        && messageId != READ_REPLY_MESSAGE_ID
+        && messageId != LIVE_READ_REPLY_MESSAGE_ID;
+  }
+
+  private void classifyPeer(NodeDescriptor peer) {
+    if (view != null && view.hasAddressConflict(peer)) {
+      unrecordedPeers.add(peer.id());
+    } else {
+      unrecordedPeers.remove(peer.id());
+    }
+  }
+
+  private static boolean isRepairMessage(int id) {
+    return id >= FIRST_REPAIR_MESSAGE_ID && id <= LAST_REPAIR_MESSAGE_ID;
+  }
+
+  /** Returns null unless the process is restricted. */
+  @Nullable String getProblem() {
+    return problem;
+  }
+
+  void followView(@Nullable ClusterView view) {
+    this.view = view;
+    connectedProcesses.values().forEach(this::classifyPeer);
+    NodeDescriptor self = context.self();
+    if (view == null || !view.hasAddressConflict(self)) {
+      problem = null;
+    } else if (problem == null) {
+      NodeDescriptor member = Objects.requireNonNull(view.getMember(self.id())).descriptor();
+      problem =
+          ("node %1$s is a member at %2$s:%3$d, so the process with its name at %4$s:%5$d counts for"
+                  + " no quorum. If both run, stop the one on the copied directory. If the node has"
+                  + " moved, its address is recorded once all its peers answer it from their own recorded"
+                  + " addresses, or by `weir node replace %1$s`")
+              .formatted(
+                  self.id(), member.host(), member.clientPort(), self.host(), self.clientPort());
+      LOGGER.error("{}", problem);
+    }
+  }
+}

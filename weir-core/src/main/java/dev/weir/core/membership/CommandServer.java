@@ -1,0 +1,119 @@
+package dev.weir.core.membership;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.WorkProgress;
+import dev.weir.core.transfer.TransferMonitor;
+import io.microraft.RaftRole;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link MetadataLeader} whenever this node leads the log, and passes commands to it. */
+final class CommandServer {
+  private static final long ROLE_POLL_INTERVAL_MS = 100;
+
+  /** With a {@code refusal}, {@code result} holds only the reason. */
+  record Reply(OperationResult result, ClusterOperationException.@Nullable Code refusal) {}
+
+  /** A failed call, unlike a refusal, may be retried on any voter. */
+  static final RpcMethod<Command, Reply> RUN_COMMAND =
+      RpcMethod.ofJson(28, "change ring", TrafficClass.CONTROL, Command.class, Reply.class);
+
+  record Backlog(long epoch, int pendingMoveCount, @Nullable WorkProgress rebalance) {}
+
+  /** Only a working leader answers. */
+  static final RpcMethod<Boolean, Backlog> GET_BACKLOG =
+      RpcMethod.ofJson(30, "get pending moves", TrafficClass.CONTROL, Boolean.class, Backlog.class);
+
+  private final NodeContext context;
+  private final ViewStore views;
+  private final LocalVoter voter;
+  private final TransferMonitor monitor;
+  private final DataLossCheck lossCheck;
+  private @Nullable MetadataLeader leader;
+
+  CommandServer(
+      NodeContext context, ViewStore views, TransferMonitor monitor, DataLossCheck lossCheck) {
+    this.context = context;
+    this.views = views;
+    this.voter = new LocalVoter(context, views);
+    this.monitor = monitor;
+    this.lossCheck = lossCheck;
+    context.rpc().register(RUN_COMMAND, (sender, command) -> runCommand(command));
+    context
+        .rpc()
+        .register(
+            GET_BACKLOG,
+            (sender, unused) -> {
+              MetadataLeader current = requireLeader();
+              return CompletableFuture.completedFuture(
+                  new Backlog(
+                      current.getView().getEpoch(),
+                      current.getPlanner().countPendingMoves(current.getView()),
+                      current.getPlanner().getProgress(current.getView())));
+            });
+  }
+
+  void start() {
+    views.addListener(voter::followView);
+    context.loop().scheduleRepeating(ROLE_POLL_INTERVAL_MS, this::followRole);
+  }
+
+  private void followRole() {
+    voter.followView();
+    MetadataLog log = voter.getLog();
+    if (leader != null && !leader.isLeading(log)) {
+      leader.stop();
+      leader = null;
+    }
+    if (leader == null && log != null && log.getRole() == RaftRole.LEADER) {
+      leader = new MetadataLeader(context, views, log, monitor);
+      leader.start();
+    }
+  }
+
+  private MetadataLeader requireLeader() {
+    if (leader == null || !leader.isReady()) {
+      throw new OperationException("node " + context.selfId() + " does not lead the metadata log");
+    }
+    return leader;
+  }
+
+  private CompletableFuture<Reply> runCommand(Command command) {
+    return CompletableFuture.completedFuture(requireLeader())
+        .thenCompose(current -> dispatchCommand(current, command))
+        .thenApply(result -> new Reply(result, null))
+        .exceptionallyCompose(
+            failure ->
+                OperationException.unwrap(failure) instanceof ClusterOperationException refusal
+                    ? CompletableFuture.completedFuture(
+                        new Reply(
+                            OperationResult.of(false, String.valueOf(refusal.getMessage())),
+                            refusal.getCode()))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<OperationResult> dispatchCommand(
+      MetadataLeader current, Command command) {
+    var membership = new MembershipCommands(context.loop(), current, monitor, lossCheck);
+    var transfers = new TransferCommands(current, monitor);
+    if (command instanceof Command.AddNodes add) {
+      return membership.addNodes(add);
+    } else if (command instanceof Command.RemoveNode remove) {
+      return membership.removeNode(remove);
+    } else if (command instanceof Command.ReplaceNode replace) {
+      return membership.replaceNode(replace);
+    } else if (command instanceof Command.UpdateNode update) {
+      return membership.updateNode(update);
+    } else if (command instanceof Command.AbortTransfer abort) {
+      return transfers.abortTransfer(abort);
+    } else if (command instanceof Command.ForceTransfer force) {
+      return transfers.forceTransfer(force);
+    } else if (command instanceof Command.AdvanceTransfer advance) {
+      return transfers.advanceTransfer(advance);
+    }
+    return transfers.setHangFault((Command.SetHangFault) command);
+  }
+}

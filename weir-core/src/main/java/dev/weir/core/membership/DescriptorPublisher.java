@@ -1,0 +1,154 @@
+package dev.weir.core.membership;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records the address and zone of a member that has restarted with other ones.
+ *
+ * <p>A moved directory looks like a copy whose original still runs. A node refuses connections from
+ * an unrecorded address while it is connected to the recorded one, so the process requests the move
+ * only when all its replication peers answer it. Quorums do not depend on that check, because a
+ * move raises the placement epochs. It keeps a copy from displacing a working original.
+ *
+ * <p>Raised epochs cannot fence two originals that still reach each other. So a peer counts only at
+ * the address at which this directory knew it as a member, and all other moves need an operator.
+ */
+final class DescriptorPublisher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DescriptorPublisher.class);
+  private static final long CHECK_INTERVAL_MS = 1_000;
+  private static final long CALL_TIMEOUT_MS = 1_000;
+
+  /** An older metadata leader neither counts replacements nor checks a move for data loss. */
+  private static final int MIN_CHECKING_PROTOCOL_VERSION = 5;
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final CommandClient client;
+  private final DataLossCheck lossCheck;
+  private final DirectoryMembership directory;
+  private @Nullable String lastFailure;
+
+  DescriptorPublisher(
+      NodeContext context, Membership membership, CommandClient client, DataLossCheck lossCheck) {
+    this.context = context;
+    this.membership = membership;
+    this.client = client;
+    this.lossCheck = lossCheck;
+    this.directory = new DirectoryMembership(context, membership);
+  }
+
+  void start() {
+    Futures.handleOutcome(
+        context.loop(),
+        publishIfChanged(),
+        unused -> finishAttempt(null),
+        failure -> finishAttempt(failure.getMessage()));
+  }
+
+  private void finishAttempt(@Nullable String failure) {
+    if (failure != null && !failure.equals(lastFailure)) {
+      LOGGER.warn("cannot record this node's new address or zone: {}", failure);
+    }
+    lastFailure = failure;
+    context.loop().scheduleMillis(CHECK_INTERVAL_MS, this::start);
+  }
+
+  private CompletableFuture<?> publishIfChanged() {
+    ClusterView view = membership.getView();
+    if (view == null || view.isBanned(context.selfId())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Member member = view.getMember(context.selfId());
+    if (member == null || member.descriptor().equals(context.self())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var command = new Command.UpdateNode(context.self(), false);
+    if (!view.hasAddressConflict(context.self())) {
+      return client.sendCommand(command);
+    }
+    if (membership.getViewStore().isAppointed) {
+      return client.sendCommand(
+          new Command.ReplaceNode(context.selfId(), context.self(), true, false));
+    }
+    if (directory.isReplaced(view)) {
+      return CompletableFuture.failedFuture(
+          new OperationException(
+              "an operator has replaced this directory; stop this process, or reverse that with `weir node replace "
+                  + context.selfId()
+                  + "`"));
+    }
+    return announceToPeers(view)
+        .thenCompose(unused -> findOlderVoter())
+        .thenCompose(
+            voter ->
+                voter.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : checkMove(view, voter.get()))
+        .thenCompose(unused -> client.sendCommand(command));
+  }
+
+  /** The call opens the connections that show the versions. A voter without one may be older. */
+  private CompletableFuture<Optional<NodeId>> findOlderVoter() {
+    List<NodeId> voters = membership.listVoters();
+    return context
+        .rpc()
+        .callAll(voters, LocalVoter.GET_STATUS, true, CALL_TIMEOUT_MS)
+        .thenApply(
+            statuses ->
+                voters.stream()
+                    .filter(
+                        it ->
+                            context.messenger().getProtocolVersion(it)
+                                < MIN_CHECKING_PROTOCOL_VERSION)
+                    .findFirst());
+  }
+
+  private CompletableFuture<Void> checkMove(ClusterView view, NodeId olderVoter) {
+    if (directory.isDisplaced(view)) {
+      throw new OperationException(
+          ("another process has had this name since, and the voter %s is older or down;"
+                  + " stop this process, or run `weir node replace %s`")
+              .formatted(olderVoter, context.selfId()));
+    }
+    return lossCheck
+        .listMoveRisks(view, context.self())
+        .thenAccept(risks -> MembershipCommands.refuseRisks(context.selfId(), risks));
+  }
+
+  /** Fails unless all peers answer, and none of them has moved too. */
+  private CompletableFuture<Void> announceToPeers(ClusterView view) {
+    List<NodeId> peers = view.getPeers(context.selfId());
+
+    return context
+        .rpc()
+        .callAll(peers, Discovery.ANNOUNCE, context.self(), CALL_TIMEOUT_MS)
+        .thenAccept(
+            replies -> {
+              var missingPeers =
+                  peers.stream()
+                      .filter(peer -> !replies.containsKey(peer) || hasMoved(view, peer))
+                      .toList();
+              if (!missingPeers.isEmpty()) {
+                throw new OperationException(
+                    ("nodes %1$s are down, have moved too, or are connected to another process named %2$s;"
+                            + " if no other such process runs, run `weir node replace %2$s`")
+                        .formatted(missingPeers, context.selfId()));
+              }
+            });
+  }
+
+  private boolean hasMoved(ClusterView view, NodeId peer) {
+    return membership.isUnrecorded(peer) || directory.hasPeerMoved(view, peer);
+  }
+}

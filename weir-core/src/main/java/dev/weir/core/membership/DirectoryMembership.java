@@ -1,0 +1,78 @@
+package dev.weir.core.membership;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.Topology;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the ring last recorded while this directory was the member. A later view cannot show that,
+ * since a process at an unrecorded address follows the ring too.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class DirectoryMembership {
+  record Saved(int replacementCount, List<NodeDescriptor> peers, @Nullable Member self) {}
+
+  private final NodeContext context;
+  private final BlobWriter<Saved> blob;
+  private @Nullable Saved saved;
+
+  DirectoryMembership(NodeContext context, Topology topology) {
+    this.context = context;
+    this.blob =
+        new BlobWriter<>(
+            context, "directory-membership", Saved.class, () -> Objects.requireNonNull(saved));
+    saved = blob.readBlob();
+    ClusterView startView = topology.getView();
+    if (saved == null && startView != null) {
+      saveMembership(startView);
+    }
+    topology.addListener(
+        () -> {
+          ClusterView view = topology.getView();
+          if (view != null && !view.hasAddressConflict(context.self())) {
+            saveMembership(view);
+          }
+        });
+  }
+
+  /** Returns whether an operator has since given this node's name to another process. */
+  boolean isReplaced(ClusterView view) {
+    return saved == null
+        || saved.replacementCount() < view.getControl().getReplacementCount(context.selfId());
+  }
+
+  /** Returns whether the ring has since recorded another address for this node's name. */
+  boolean isDisplaced(ClusterView view) {
+    Member self = saved == null ? null : saved.self();
+    return self == null || view.hasAddressConflict(self.descriptor());
+  }
+
+  /** Returns whether the ring has since recorded another address for {@code peer}. */
+  boolean hasPeerMoved(ClusterView view, NodeId peer) {
+    return saved == null
+        || saved.peers().stream()
+            .anyMatch(it -> it.id().equals(peer) && view.hasAddressConflict(it));
+  }
+
+  private void saveMembership(ClusterView view) {
+    var current =
+        new Saved(
+            view.getControl().getReplacementCount(context.selfId()),
+            view.getPeers(context.selfId()).stream()
+                .map(peer -> Objects.requireNonNull(view.getMember(peer)).descriptor())
+                .toList(),
+            view.getMember(context.selfId()));
+    if (!current.equals(saved)) {
+      saved = current;
+      blob.requestWrite();
+    }
+  }
+}
