@@ -48,6 +48,7 @@ public final class SimulatedCluster {
     private int seedNodeCount = Integer.MAX_VALUE;
     private int zoneCount;
     private int nodesPerHost = 1;
+    private boolean hasPreviousRelease;
     private KeyLimits keyLimits = KeyLimits.DEFAULT;
     private @Nullable Consumer<String> traceOutput;
 
@@ -84,6 +85,12 @@ public final class SimulatedCluster {
       return this;
     }
 
+    /** Starts the first nodes on the previous release, so that the feature gate is closed. */
+    public Builder previousRelease() {
+      hasPreviousRelease = true;
+      return this;
+    }
+
     public Builder keyLimits(KeyLimits value) {
       keyLimits = value;
       return this;
@@ -109,7 +116,7 @@ public final class SimulatedCluster {
         cluster.simulator.setTraceOutput(traceOutput);
       }
       for (int i = 0; i < nodeCount; i++) {
-        cluster.createHost();
+        cluster.createHost().setPreviousRelease(hasPreviousRelease);
       }
       cluster.hosts.forEach(SimulatedHost::start);
       return cluster;
@@ -205,6 +212,7 @@ public final class SimulatedCluster {
     network.registerClone(descriptor);
     var clone = new SimulatedHost(this, descriptor, settings);
     clones.add(clone);
+    clone.setPreviousRelease(original.hasPreviousRelease());
     clone.replaceDisk(image);
     clone.start();
     return clone;
@@ -224,6 +232,18 @@ public final class SimulatedCluster {
     var host = new SimulatedHost(this, descriptor, settings);
     hosts.add(host);
     return host;
+  }
+
+  /** Upgrades the remaining hosts, and runs until the gate of every running member is open. */
+  public void finishUpgrade() {
+    getHostsAndClones().forEach(SimulatedHost::upgrade);
+    runUntil(
+        () ->
+            hosts.stream()
+                .filter(host -> host.isRunning() && !getView().isBanned(host.getId()))
+                .filter(host -> getView().getMember(host.getId()) != null)
+                .allMatch(host -> host.getNode().getContext().features().isOpen()),
+        CONVERGENCE_TIMEOUT);
   }
 
   /** Returns the newest view that any node has held. */

@@ -1,5 +1,7 @@
 package dev.weir.sim;
 
+import dev.weir.sim.runtime.SimulatedNetwork;
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.Node;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine: a disk and a clock that persist, and at most one process with a production node. */
 public final class SimulatedHost {
+  private static final VersionRange PREVIOUS_VERSIONS =
+      new VersionRange(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.min());
+
   private final SimulatedCluster cluster;
   private final NodeDescriptor descriptor;
   private Settings settings;
@@ -24,6 +29,7 @@ public final class SimulatedHost {
 
   private int clockLossCount;
   private boolean hasOriginalDisk = true;
+  private boolean hasPreviousRelease;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
 
@@ -54,9 +60,9 @@ public final class SimulatedHost {
     if (previousLoop != null) {
       loop.continueClockOf(previousLoop);
     }
-    process =
-        SimulatedProcess.start(
-            descriptor, settings, loop, cluster.getNetwork(), disk, cluster.getSeedNodeIds());
+    SimulatedNetwork.Endpoint endpoint = cluster.getNetwork().createEndpoint(descriptor, loop);
+    endpoint.setProtocolVersions(hasPreviousRelease ? PREVIOUS_VERSIONS : VersionRange.SUPPORTED);
+    process = SimulatedProcess.start(descriptor, settings, loop, endpoint, disk, cluster.getSeedNodeIds());
     if (previousLoop != null && !process.context().lineage().isContinued()) {
       clockLossCount++;
     }
@@ -64,6 +70,29 @@ public final class SimulatedHost {
     node = started;
     started.getTopology().addListener(() -> cluster.checkView(this));
     started.start();
+  }
+
+  /**
+   * Selects the release from the next start on. The previous one is this code with the previous
+   * peer protocol, whose feature gate never opens.
+   */
+  public void setPreviousRelease(boolean isPrevious) {
+    hasPreviousRelease = isPrevious;
+  }
+
+  public boolean hasPreviousRelease() {
+    return hasPreviousRelease;
+  }
+
+  /** Installs this release instead of the previous one, and restarts the process if one runs. */
+  public void upgrade() {
+    if (hasPreviousRelease) {
+      hasPreviousRelease = false;
+      if (isRunning()) {
+        crash();
+        start();
+      }
+    }
   }
 
   /** Kills the process. Peers see their connections reset. */

@@ -29,7 +29,16 @@ public record SimulatedProcess(
       SimulatedNetwork network,
       SimulatedDisk disk,
       List<NodeId> seeds) {
-    SimulatedNetwork.Endpoint endpoint = network.createEndpoint(self, loop);
+    return start(self, settings, loop, network.createEndpoint(self, loop), disk, seeds);
+  }
+
+  static SimulatedProcess start(
+      NodeDescriptor self,
+      Settings settings,
+      SimulatedLoop loop,
+      SimulatedNetwork.Endpoint endpoint,
+      SimulatedDisk disk,
+      List<NodeId> seeds) {
     var store = new MemoryStore(loop, disk);
     DiskLineage lineage =
         disk.getEvidence()

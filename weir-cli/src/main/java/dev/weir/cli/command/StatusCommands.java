@@ -115,7 +115,7 @@ public final class StatusCommands {
           long elapsedMs = getElapsedMs(startNanos);
           JsonNode status = client.get("/v1/status");
           Set<String> codes = listBlockingCodes(status, elapsedMs);
-          if (codes.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+          if ((codes.isEmpty() && !isFinishingUpgrade(status)) || System.nanoTime() - deadlineNanos >= 0) {
             printWithLagCheck(status, elapsedMs);
             if (codes.isEmpty()) {
               return;
@@ -146,6 +146,9 @@ public final class StatusCommands {
       for (JsonNode check : health) {
         out.println("  " + check.path("code").asText() + ": " + check.path("message").asText());
       }
+      if (status.hasNonNull("upgrade")) {
+        out.println("  " + describeUpgrade(status));
+      }
       out.println();
       TaskTable.printTasks(out, status.path("tasks"));
       List<JsonNode> rows = new ArrayList<>();
@@ -166,6 +169,17 @@ public final class StatusCommands {
         out.println();
         out.println("Started but not joined: " + Table.formatCell(status.path("unjoined_nodes")));
       }
+    }
+
+    private static boolean isFinishingUpgrade(JsonNode status) {
+      return status.hasNonNull("upgrade") && status.at("/upgrade/pending_nodes").isEmpty();
+    }
+
+    private static String describeUpgrade(JsonNode status) {
+      return "The upgrade is unfinished, so this release's new features are off. "
+          + (isFinishingUpgrade(status)
+              ? "Every member is upgraded, and the metadata log is recording that"
+              : "Next: start this release on " + Table.formatCell(status.at("/upgrade/pending_nodes")));
     }
 
     private static JsonNode flattenRow(ObjectNode node) {

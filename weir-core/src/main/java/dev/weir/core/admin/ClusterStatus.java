@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param health empty for a healthy cluster
  * @param unjoinedNodes started nodes that are not members
  * @param dataLosses one per partition, until an operator acknowledges them
+ * @param upgrade null unless a rolling upgrade is unfinished
  */
 public record ClusterStatus(
     String address,
@@ -25,7 +26,8 @@ public record ClusterStatus(
     List<DataLoss> dataLosses,
     int transferCount,
     List<TaskStatus> tasks,
-    @Nullable QuorumStatus metadata) {
+    @Nullable QuorumStatus metadata,
+    @Nullable UpgradeStatus upgrade) {
 
   /** A failed check. {@code message} names the cause and the next command. */
   public record HealthCheck(HealthCode code, String message) {}

@@ -89,6 +89,7 @@ final class HealthRules {
         List.of(),
         0,
         List.of(),
+        null,
         null);
   }
 
@@ -142,7 +143,8 @@ final class HealthRules {
         dataLoss.losses(),
         transfers.size(),
         TaskStatus.listTasks(reports.values(), quorum),
-        quorum);
+        quorum,
+        UpgradeStatus.of(view, reports));
   }
 
   private NodeRow evaluateMember(Member member) {

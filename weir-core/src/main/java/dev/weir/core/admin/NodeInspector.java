@@ -97,7 +97,8 @@ final class NodeInspector {
         activity.getActivity(),
         lastCopies.getStatus(),
         credentialSource.get(),
-        RELEASE_VERSION);
+        RELEASE_VERSION,
+        context.network().getProtocolVersions().max());
   }
 
   private StoreStatus getStoreStatus() {

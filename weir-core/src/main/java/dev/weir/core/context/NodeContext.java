@@ -2,6 +2,7 @@ package dev.weir.core.context;
 
 import dev.weir.core.clock.ClusterClock;
 import dev.weir.core.clock.StampClock;
+import dev.weir.core.net.FeatureGate;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
@@ -26,6 +27,7 @@ public record NodeContext(
     Network network,
     Messenger messenger,
     Rpc rpc,
+    FeatureGate features,
     Store store,
     BlobStore blobs,
     OrphanArchive orphanArchive,
@@ -55,6 +57,7 @@ public record NodeContext(
         network,
         messenger,
         rpc,
+        new FeatureGate(),
         store,
         blobs,
         orphanArchive,

@@ -3,6 +3,7 @@ package dev.weir.core.membership;
 import static dev.weir.core.membership.ClusterOperationException.Code.INVALID;
 import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 
+import dev.weir.core.ring.ProtocolState;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
@@ -161,6 +162,13 @@ final class ClusterInitializer {
       return planCluster(responses.values().stream().map(Discovery.KnownNodes::self).toList());
     }
 
+    private ProtocolState selectProtocol() {
+      return responses.values().stream()
+              .allMatch(it -> it.protocolVersion() >= ProtocolState.CURRENT.activeVersion())
+          ? ProtocolState.CURRENT
+          : ProtocolState.PREVIOUS;
+    }
+
     private CompletableFuture<OperationResult> planCluster(List<NodeDescriptor> nodes) {
       int partitionCount =
           requestedPartitionCount > 0
@@ -174,7 +182,7 @@ final class ClusterInitializer {
       }
       var memberList = new MemberList(RingOrder.arrangeNodes(nodes), List.of());
       var control =
-          new ControlState(VoterSelector.chooseInitialVoters(memberList), 1, HangFault.NONE);
+          new ControlState(VoterSelector.chooseInitialVoters(memberList), 1, HangFault.NONE).withProtocol(selectProtocol());
       long clusterId = context.loop().getRandom().nextLong() | 1;
       return context
           .loop()

@@ -51,12 +51,15 @@ final class Discovery {
   /**
    * The responder announces itself to its {@code contacts}, and hears from the {@code unjoined}
    * nodes.
+   *
+   * @param protocolVersion the highest that the responder speaks; 0 from release 0.3.0
    */
   record KnownNodes(
       NodeDescriptor self,
       long epoch,
       List<NodeDescriptor> contacts,
-      List<NodeDescriptor> unjoined) {
+      List<NodeDescriptor> unjoined,
+      int protocolVersion) {
     List<NodeDescriptor> listNodes() {
       return Stream.concat(contacts.stream(), unjoined.stream()).toList();
     }
@@ -160,7 +163,7 @@ final class Discovery {
 
   private KnownNodes listKnownNodes() {
     return new KnownNodes(
-        context.self(), views.getEpoch(), List.copyOf(contacts.values()), getUnjoinedNodes());
+        context.self(), views.getEpoch(), List.copyOf(contacts.values()), getUnjoinedNodes(), context.network().getProtocolVersions().max());
   }
 
   private void expireAnnouncements() {

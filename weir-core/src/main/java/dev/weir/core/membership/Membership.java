@@ -1,5 +1,6 @@
 package dev.weir.core.membership;
 
+import java.util.Objects;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -50,8 +51,11 @@ public final class Membership implements Topology {
     this.discovery = new Discovery(context, views, gossip);
     addressGuard.installFilters(discovery::hasAnnounced);
     views.addListener(this::configureNetwork);
+    views.addListener(this::followProtocol);
+    UpgradeTracker.serveReports(context, views);
     context.messenger().addForeignFrameListener(this::onForeignFrame);
     configureNetwork();
+    followProtocol();
   }
 
   public void start() {
@@ -139,6 +143,18 @@ public final class Membership implements Topology {
       LOGGER.warn("node {} has been removed from the cluster for good", context.selfId());
     }
     registeredMemberList = view.getMemberList();
+  }
+
+  /** The gate follows the view that a restart recovers, and a node's first view at once. */
+  private void followProtocol() {
+    ClusterView view = getView();
+    if (view == null) {
+      return;
+    }
+    context.network().requireProtocolVersion(view.getControl().protocol().requiredVersion());
+    if (Objects.requireNonNullElse(getDurableView(), view).getControl().protocol().isUpgraded()) {
+      context.features().open();
+    }
   }
 
   private void onForeignFrame(NodeId sender, long clusterId) {

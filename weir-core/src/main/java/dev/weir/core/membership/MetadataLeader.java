@@ -51,6 +51,7 @@ final class MetadataLeader {
   private final TransferPlanner planner;
   private final DepartureTracker departures;
   private final VoterSelector voterSelector;
+  private final UpgradeTracker upgrade;
   private final List<QueuedEdit> queuedEdits = new ArrayList<>();
   private boolean ready;
   private boolean stopped;
@@ -66,6 +67,7 @@ final class MetadataLeader {
     this.planner = new TransferPlanner(context, monitor);
     this.departures = new DepartureTracker(context.loop());
     this.voterSelector = new VoterSelector(context, log);
+    this.upgrade = new UpgradeTracker(context);
   }
 
   void start() {
@@ -78,6 +80,9 @@ final class MetadataLeader {
           commitNextUpdate();
           repeatRound(this::superviseTransfers);
           repeatRound(() -> voterSelector.runRound(getView()));
+          if (!getView().getControl().protocol().isUpgraded()) {
+            repeatRound(() -> upgrade.collectReports(getView()));
+          }
         });
   }
 
@@ -144,6 +149,7 @@ final class MetadataLeader {
     editor.setVoters(voterSelector.getVoters());
     planner.planTransfers(editor);
     departures.deleteDepartedMembers(editor);
+    upgrade.advanceUpgrade(editor);
     solveIfNeeded(editor.getMemberList());
     ClusterView next = editor.buildView();
     boolean changed = next.getEpoch() > editor.getBase().getEpoch();

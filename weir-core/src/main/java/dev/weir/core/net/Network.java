@@ -25,10 +25,11 @@ public interface Network extends ContextSigner {
    */
   boolean send(NodeId destination, TrafficClass trafficClass, Consumer<ByteBuf> frameWriter);
 
-  /** Returns the version negotiated with {@code destination}, or the lowest while disconnected. */
-  default int getProtocolVersion(NodeId destination) {
-    return VersionRange.SUPPORTED.min();
-  }
+  /** Returns the peer protocol versions that this process accepts. */
+  VersionRange getProtocolVersions();
+
+  /** Closes the connections with a version below {@code version}, and refuses new ones. */
+  void requireProtocolVersion(int version);
 
   /** Sets or replaces the address at which {@code node} is dialled. */
   void registerAddress(NodeDescriptor node);

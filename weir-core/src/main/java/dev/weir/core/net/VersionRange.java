@@ -6,11 +6,16 @@ import dev.weir.core.runtime.OperationException;
  * The peer protocol versions that a node speaks, both inclusive.
  *
  * <p>A release that changes a message raises {@code max}, keeps the previous release's {@code max}
- * in its range, and sends the new form only where {@link Messenger#getProtocolVersion} permits it.
+ * as its {@code min}, and creates the new form only while the {@link FeatureGate} is open.
  * A new JSON field or message type that the receiver may ignore needs no new version.
  */
 public record VersionRange(int min, int max) {
-  public static final VersionRange SUPPORTED = new VersionRange(4, 5);
+  public static final VersionRange SUPPORTED = new VersionRange(5, 6);
+
+  /** Returns this range without the versions below {@code requiredVersion}. */
+  public VersionRange withMinimum(int requiredVersion) {
+    return new VersionRange(Math.max(min, requiredVersion), max);
+  }
 
   /** Returns the highest common version, or throws {@link OperationException}. */
   public int negotiateVersion(VersionRange remote) {
@@ -18,8 +23,9 @@ public record VersionRange(int min, int max) {
     if (version < Math.max(min, remote.min)) {
       throw new OperationException(
           ("the remote node speaks peer protocol versions %d to %d, and this node %d to %d;"
-                  + " upgrade by one release at a time")
-              .formatted(remote.min, remote.max, min, max));
+                  + " upgrade %s, by one release at a time")
+              .formatted(
+                  remote.min, remote.max, min, max, remote.max < min ? "that node" : "this node"));
     }
     return version;
   }

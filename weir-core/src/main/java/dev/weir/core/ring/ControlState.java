@@ -18,7 +18,8 @@ public record ControlState(
     long nextTransferId,
     HangFault hangFault,
     Map<String, Integer> replacementCounts,
-    Departures departures) {
+    Departures departures,
+    ProtocolState protocol) {
   /** {@code diskLossMs} is the stamp time of the latest disk loss that one of them knew. */
   public record Departures(int nodeCount, long diskLossMs) {
     static final Departures NONE = new Departures(0, -1);
@@ -28,15 +29,21 @@ public record ControlState(
 
   public ControlState {
     voters = List.copyOf(voters);
-    // These fields are absent from the views of protocol version 4.
+    // These fields are absent from the views that earlier releases stored.
     replacementCounts =
         Collections.unmodifiableMap(
             new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
     departures = Objects.requireNonNullElse(departures, Departures.NONE);
+    protocol = Objects.requireNonNullElse(protocol, ProtocolState.PREVIOUS);
   }
 
   public ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
-    this(voters, nextTransferId, hangFault, Map.of(), Departures.NONE);
+    this(voters, nextTransferId, hangFault, Map.of(), Departures.NONE, ProtocolState.CURRENT);
+  }
+
+  public ControlState withProtocol(ProtocolState newProtocol) {
+    return new ControlState(
+        voters, nextTransferId, hangFault, replacementCounts, departures, newProtocol);
   }
 
   public int getReplacementCount(NodeId node) {

@@ -26,9 +26,11 @@ public final class ViewEditor {
   private long nextTransferId;
   private HangFault hangFault;
   private ControlState.Departures departures;
+  private ProtocolState protocol;
 
   public ViewEditor(ClusterView base) {
     this.base = base;
+    this.protocol = base.getControl().protocol();
     this.departures = base.getControl().departures();
     this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
     this.memberList = base.getMemberList();
@@ -77,6 +79,10 @@ public final class ViewEditor {
     departures =
         new ControlState.Departures(
             departures.nodeCount() + 1, Math.max(departures.diskLossMs(), diskLossMs));
+  }
+
+  public void setProtocol(ProtocolState protocol) {
+    this.protocol = protocol;
   }
 
   public void setVoters(List<Voter> voters) {
@@ -189,7 +195,7 @@ public final class ViewEditor {
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
     var control =
-        new ControlState(voters, nextTransferId, hangFault, replacementCounts, departures);
+        new ControlState(voters, nextTransferId, hangFault, replacementCounts, departures, protocol);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

@@ -2,6 +2,7 @@ package dev.weir.core.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.ClusterStatus.NodeRow;
 import dev.weir.core.admin.ClusterStatus.NodeState;
@@ -87,7 +88,8 @@ class HealthRulesTest {
             new NodeActivity(0, 0, 0, 0, 0, 0, 0, NodeActivity.RequestCounts.NONE),
             new CopyStatus(0L, 0L, false, 0),
             name.equals("b") ? credentialsOfB : CredentialStatus.NONE,
-            "1.0"));
+            "1.0",
+            VersionRange.SUPPORTED.max()));
   }
 
   private ClusterStatus evaluateStatus() {

@@ -95,6 +95,7 @@ public final class PeerNetwork implements Network {
   private final PeerCounters counters = new PeerCounters();
   private final DeduplicatingLog log = new DeduplicatingLog(PeerNetwork.class);
   private final Supplier<Secret> secret;
+  private VersionRange versions = VersionRange.SUPPORTED;
   private @Nullable Messenger messenger;
   private @Nullable Long lastRefusalNanos;
   private final EvictingChannelSet unauthenticatedChannels =
@@ -174,12 +175,20 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  public int getProtocolVersion(NodeId destination) {
-    return Stream.ofNullable(peers.get(destination))
-        .flatMap(Peer::streamConnections)
-        .mapToInt(PeerConnection::getProtocolVersion)
-        .findAny()
-        .orElse(VersionRange.SUPPORTED.min());
+  public VersionRange getProtocolVersions() {
+    return versions;
+  }
+
+  @Override
+  public void requireProtocolVersion(int version) {
+    if (version > versions.min()) {
+      versions = versions.withMinimum(version);
+      peers.values().stream()
+          .flatMap(Peer::streamConnections)
+          .filter(connection -> connection.getProtocolVersion() < version)
+          .toList()
+          .forEach(connection -> connection.close("the cluster requires peer protocol " + version));
+    }
   }
 
   @Override
@@ -339,8 +348,7 @@ public final class PeerNetwork implements Network {
         getMessenger().getClusterId(),
         processId,
         trafficClass,
-        nonce,
-        VersionRange.SUPPORTED);
+        nonce, versions);
   }
 
   private void validateCluster(Hello remote) {
@@ -355,6 +363,7 @@ public final class PeerNetwork implements Network {
     if (id.equals(self.id())) {
       throw new OperationException("the remote node has this node's name, " + id);
     }
+    versions.negotiateVersion(remote.versions()); // They may have narrowed since this node's hello.
     Peer peer = peers.get(id);
     if (peer != null
         && peer.isAddressRegistered

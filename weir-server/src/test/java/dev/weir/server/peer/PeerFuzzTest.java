@@ -74,6 +74,14 @@ class PeerFuzzTest {
     public void registerAddress(NodeDescriptor node) {}
 
     @Override
+    public VersionRange getProtocolVersions() {
+      return VersionRange.SUPPORTED;
+    }
+
+    @Override
+    public void requireProtocolVersion(int version) {}
+
+    @Override
     public List<byte[]> computeMacs(byte[] message) {
       return new Secret().computeMacs(message);
     }

@@ -4,6 +4,7 @@ import static dev.weir.server.TestSupport.findFreePorts;
 import static dev.weir.server.TestSupport.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageType;
@@ -165,6 +166,28 @@ class PeerNetworkTest {
           return b.callOnLoop(b.network::getStatus).refusedHandshakeCount() > 0;
         });
     assertThat(b.received).doesNotContain("refused");
+  }
+
+  @Test
+  void closesAndRefusesConnectionsBelowTheRequiredVersion() throws Exception {
+    var a = new TestNode("a");
+    var b = new TestNode("b");
+    a.registerAddress(b.self);
+    a.sendUntilReceived(b, "before");
+
+    b.loop.execute(() -> b.network.requireProtocolVersion(VersionRange.SUPPORTED.max()));
+    b.sendUntilReceived(a, "same version");
+    assertThat(a.events).containsExactly("identified b");
+
+    b.loop.execute(() -> b.network.requireProtocolVersion(VersionRange.SUPPORTED.max() + 1));
+    waitUntil("the connection closes", () -> a.events.contains("unreachable b"));
+    waitUntil(
+        "b refuses a handshake",
+        () -> {
+          a.sendText("b", "refused");
+          return b.callOnLoop(b.network::getStatus).refusedHandshakeCount() > 0;
+        });
+    assertThat(b.received).containsExactly("before");
   }
 
   @Test

@@ -65,7 +65,7 @@ public final class SimulatedNetwork {
   private static final long RECONNECT_DELAY_MS = 100;
 
   private final Simulator simulator;
-  private int protocolVersion = VersionRange.SUPPORTED.max();
+  
   private final SplittableRandom random;
   private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
   private final Map<NodeDescriptor, NodeId> cloneAddresses = new HashMap<>();
@@ -97,11 +97,6 @@ public final class SimulatedNetwork {
 
   public NodeId getAddress(NodeDescriptor node) {
     return cloneAddresses.getOrDefault(node, node.id());
-  }
-
-  /** Makes all connections report {@code version}, as during an upgrade. */
-  public void setProtocolVersion(int version) {
-    protocolVersion = version;
   }
 
   public Conditions getConditions() {
@@ -187,6 +182,7 @@ public final class SimulatedNetwork {
     private final NodeId address;
     private final SimulatedLoop loop;
     private final Map<NodeId, Route> routes = new HashMap<>();
+    private VersionRange versions = VersionRange.SUPPORTED;
     private @Nullable Messenger messenger;
 
     private Endpoint(NodeDescriptor self, SimulatedLoop loop) {
@@ -220,8 +216,31 @@ public final class SimulatedNetwork {
     }
 
     @Override
-    public int getProtocolVersion(NodeId destination) {
-      return protocolVersion;
+    public VersionRange getProtocolVersions() {
+      return versions;
+    }
+
+    /** Call it before {@link #open}. */
+    public void setProtocolVersions(VersionRange newVersions) {
+      versions = newVersions;
+    }
+
+    @Override
+    public void requireProtocolVersion(int version) {
+      if (version > versions.min()) {
+        versions = versions.withMinimum(version);
+        for (Endpoint peer : endpoints.values()) {
+          if (isConnectedTo(peer) && !sharesVersionWith(peer)) {
+            dropConnection(peer);
+            peer.dropConnection(this);
+          }
+        }
+      }
+    }
+
+    private boolean sharesVersionWith(Endpoint peer) {
+      return Math.max(versions.min(), peer.versions.min())
+          <= Math.min(versions.max(), peer.versions.max());
     }
 
     @Override
@@ -296,10 +315,14 @@ public final class SimulatedNetwork {
         arrivalNanos += random.nextLong(conditions.maxDelayMs() * 1_000_000);
       }
       receiver.loop.scheduleArrival(
-          arrivalNanos - simulator.getNanos(), () -> receiver.receiveFrame(self.id(), frame));
+          arrivalNanos - simulator.getNanos(), () -> receiver.receiveFrame(this, frame));
     }
 
-    private void receiveFrame(NodeId sender, byte[] frame) {
+    private void receiveFrame(Endpoint source, byte[] frame) {
+      if (!sharesVersionWith(source)) {
+        return;
+      }
+      NodeId sender = source.self.id();
       deliveryListener.onDelivery(sender, self.id(), frame);
       getMessenger().receive(sender, Unpooled.wrappedBuffer(frame));
       if (getMessenger().getMalformedFrameCount() > 0) {
@@ -326,7 +349,7 @@ public final class SimulatedNetwork {
       if (isConnectedTo(peer) && peer.isConnectedTo(this)) {
         return true;
       }
-      if (refusesHandshake(peer) || peer.refusesHandshake(this)) {
+      if (!sharesVersionWith(peer) || refusesHandshake(peer) || peer.refusesHandshake(this)) {
         return false;
       }
       acceptHandshake(peer);

@@ -1,0 +1,28 @@
+package dev.weir.core.ring;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.weir.core.net.VersionRange;
+
+/**
+ * The progress of a rolling upgrade, as peer protocol versions. Both only rise, {@code
+ * requiredVersion} first.
+ *
+ * @param requiredVersion a node with this view refuses every peer with a lower version
+ * @param activeVersion every member durably requires this version, so its encodings are in use
+ */
+public record ProtocolState(int requiredVersion, int activeVersion) {
+  /** That of every view from release 0.3.0 or earlier. */
+  public static final ProtocolState PREVIOUS = of(VersionRange.SUPPORTED.min());
+
+  public static final ProtocolState CURRENT = of(VersionRange.SUPPORTED.max());
+
+  public static ProtocolState of(int version) {
+    return new ProtocolState(version, version);
+  }
+
+  /** Returns whether the feature gate of a node with this view is open. */
+  @JsonIgnore
+  public boolean isUpgraded() {
+    return activeVersion >= VersionRange.SUPPORTED.max();
+  }
+}
