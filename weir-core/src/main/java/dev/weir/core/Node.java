@@ -117,7 +117,7 @@ public final class Node {
     LossRecords losses = repair.getCatchUp().getLossRecords();
     backupReplica =
         new BackupReplica(context, topology, scheduler, replica, handoff, losses::listLossPeriods);
-    backup = new BackupCoordinator(context, topology, health::isUsable, losses::listLossPeriods);
+    backup = new BackupCoordinator(context, topology, health::isUsable);
     activity = new ActivityMonitor(context, coordinator, scheduler, health);
     admin =
         new ClusterAdmin(

@@ -1,16 +1,16 @@
 package dev.weir.sim;
 
-import dev.weir.sim.runtime.SimulatedNetwork;
-import dev.weir.core.net.VersionRange;
 import dev.weir.core.Node;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Settings;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.MemoryStore;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.runtime.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,9 @@ public final class SimulatedHost {
     }
     SimulatedNetwork.Endpoint endpoint = cluster.getNetwork().createEndpoint(descriptor, loop);
     endpoint.setProtocolVersions(hasPreviousRelease ? PREVIOUS_VERSIONS : VersionRange.SUPPORTED);
-    process = SimulatedProcess.start(descriptor, settings, loop, endpoint, disk, cluster.getSeedNodeIds());
+    process =
+        SimulatedProcess.start(
+            descriptor, settings, loop, endpoint, disk, cluster.getSeedNodeIds());
     if (previousLoop != null && !process.context().lineage().isContinued()) {
       clockLossCount++;
     }

@@ -213,16 +213,6 @@ class LargeKeyReadTest {
     assertSiblings(cluster.submitRead(coordinator, KEY, true), ReadSource.STALE, sequences);
   }
 
-  @Test
-  void peersOfProtocolVersion4SendTheWholeKey() {
-    writeSiblings();
-    cluster.getNetwork().setProtocolVersion(4);
-
-    assertSiblings(cluster.submitRead(coordinator, KEY, false), ReadSource.QUORUM, sequences);
-    assertSiblings(cluster.submitRead(replicas.get(0), KEY, false), ReadSource.QUORUM, sequences);
-    assertThat(cluster.getNetwork().getFrameCount(ReplicaProtocol.READ_VALUES.id())).isZero();
-  }
-
   /** Each request for a part arrives after its values were replaced. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, WRITER_COUNT})

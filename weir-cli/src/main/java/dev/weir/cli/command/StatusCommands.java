@@ -115,7 +115,8 @@ public final class StatusCommands {
           long elapsedMs = getElapsedMs(startNanos);
           JsonNode status = client.get("/v1/status");
           Set<String> codes = listBlockingCodes(status, elapsedMs);
-          if ((codes.isEmpty() && !isFinishingUpgrade(status)) || System.nanoTime() - deadlineNanos >= 0) {
+          if ((codes.isEmpty() && !isFinishingUpgrade(status))
+              || System.nanoTime() - deadlineNanos >= 0) {
             printWithLagCheck(status, elapsedMs);
             if (codes.isEmpty()) {
               return;
@@ -179,7 +180,8 @@ public final class StatusCommands {
       return "The upgrade is unfinished, so this release's new features are off. "
           + (isFinishingUpgrade(status)
               ? "Every member is upgraded, and the metadata log is recording that"
-              : "Next: start this release on " + Table.formatCell(status.at("/upgrade/pending_nodes")));
+              : "Next: start this release on "
+                  + Table.formatCell(status.at("/upgrade/pending_nodes")));
     }
 
     private static JsonNode flattenRow(ObjectNode node) {

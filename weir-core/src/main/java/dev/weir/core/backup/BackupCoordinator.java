@@ -10,7 +10,6 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.LossPeriod;
 import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.WriteTime;
@@ -19,7 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +31,13 @@ public final class BackupCoordinator {
   private final NodeContext context;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
-  private final IntFunction<List<LossPeriod>> lossPeriods;
+
   private final Map<Integer, CompletableFuture<Void>> latestRestores = new HashMap<>();
 
-  public BackupCoordinator(
-      NodeContext context,
-      Topology topology,
-      Predicate<NodeId> isUsable,
-      IntFunction<List<LossPeriod>> lossPeriods) {
+  public BackupCoordinator(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
-    this.lossPeriods = lossPeriods;
   }
 
   /** Returns {@link BackupSource#stampOffsetMs} for a backup that starts now. */
@@ -63,19 +56,15 @@ public final class BackupCoordinator {
   public CompletableFuture<BackupPage> readPage(
       ClusterView view, int partitionIndex, @Nullable Key afterKey) {
     Placement placement = view.getPlacement(partitionIndex);
-    List<NodeId> sources = listSources(view, placement);
-    List<NodeId> partSources = sources.stream().filter(this::sendsParts).toList();
-    boolean usesParts =
-        placement.isQuorum(partSources.stream().mapToInt(placement::getOwnerBit).sum());
-    return new PageRead(context, placement, afterKey, usesParts)
-        .readFrom((usesParts ? partSources : sources).iterator());
+    return new PageRead(context, placement, afterKey)
+        .readFrom(listSources(view, placement).iterator());
   }
 
   /** Answers {@code request} with the merged state of a quorum. */
   public CompletableFuture<KeyState> readPart(ClusterView view, PartRequest request) {
     Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
     return mergeParts(
-        listSources(view, placement).stream().filter(this::sendsParts).iterator(),
+        listSources(view, placement).iterator(),
         new ReadPartRequest(placement.partitionIndex(), placement.epoch(), request),
         new Quorum(placement),
         KeyState.EMPTY);
@@ -111,10 +100,6 @@ public final class BackupCoordinator {
         .toList();
   }
 
-  private boolean sendsParts(NodeId node) {
-    return context.messenger().getProtocolVersion(node) >= PartRequest.MIN_PROTOCOL_VERSION;
-  }
-
   /**
    * Merges the entries of {@code body}, which belong to the partition, into a quorum of its
    * replicas. Commands choose the same coordinator for a partition, where each page waits for the
@@ -122,15 +107,7 @@ public final class BackupCoordinator {
    */
   public CompletableFuture<Void> restoreEntries(
       ClusterView view, int partitionIndex, RestorePage body) {
-    var restore =
-        new PageRestore(
-            context,
-            topology,
-            isUsable,
-            view,
-            partitionIndex,
-            body,
-            lossPeriods.apply(partitionIndex));
+    var restore = new PageRestore(context, topology, isUsable, view, partitionIndex, body);
     CompletableFuture<Void> result =
         latestRestores
             .getOrDefault(partitionIndex, CompletableFuture.completedFuture(null))

@@ -68,10 +68,6 @@ final class BackupProtocol {
                   KeyPage.readOptionalKey(input),
                   METADATA.decode(input)));
 
-  /** Sends a key of any size whole, for a coordinator or a quorum of protocol version 4. */
-  static final RpcMethod<ReadRequest, BackupPage> READ =
-      new RpcMethod<>(110, "backup.read", TrafficClass.BACKGROUND, READ_REQUEST, BackupPage.CODEC);
-
   static final RpcMethod<ReadRequest, ReadResponse> READ_SMALL =
       new RpcMethod<>(
           115,
@@ -102,22 +98,6 @@ final class BackupProtocol {
           KeyStateCodec.WITH_LOADED_VALUES);
 
   /** The response is the epoch in which the copy counts, taken once the entries are durable. */
-  static final RpcMethod<WriteRequest, Long> WRITE =
-      new RpcMethod<>(
-          111,
-          "backup.write",
-          TrafficClass.BACKGROUND,
-          Codec.of(
-              (request, output) -> {
-                Wire.writeVarLong(output, request.partitionIndex());
-                BackupPage.CODEC.encode(request.page(), output.writeLong(request.horizonMs()));
-              },
-              input ->
-                  new WriteRequest(
-                      Wire.readVarInt(input), input.readLong(), BackupPage.CODEC.decode(input))),
-          EPOCH);
-
-  /** As {@link #WRITE}, but the replica derives the deltas from its own states. */
   static final RpcMethod<RestoreRequest, Long> RESTORE =
       new RpcMethod<>(113, "backup.restore", TrafficClass.BACKGROUND, RestoreRequest.CODEC, EPOCH);
 

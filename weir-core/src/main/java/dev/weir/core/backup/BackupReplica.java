@@ -80,27 +80,8 @@ public final class BackupReplica {
   }
 
   public void start() {
-    context
-        .rpc()
-        .registerQuery(
-            BackupProtocol.READ,
-            (sender, request) ->
-                readRange(sender, request, Long.MAX_VALUE).thenApply(ReadResponse::page));
-    context
-        .rpc()
-        .registerQuery(
-            BackupProtocol.READ_SMALL,
-            (sender, request) -> readRange(sender, request, ValueBudget.MAX_PART_BYTES));
+    context.rpc().registerQuery(BackupProtocol.READ_SMALL, this::readRange);
     context.rpc().registerQuery(BackupProtocol.READ_PART, this::readPart);
-    context
-        .rpc()
-        .register(
-            BackupProtocol.WRITE,
-            (sender, request) ->
-                submitStep(
-                    request.page().getCostBytes(),
-                    writeTimeoutMs,
-                    () -> writeEntries(sender, request)));
     context
         .rpc()
         .register(
@@ -127,9 +108,8 @@ public final class BackupReplica {
     return LossEntry.addPeriods(state, lossPeriods.apply(partitionIndex));
   }
 
-  /** Omits a key whose values exceed {@code maxKeyBytes}. */
-  private CompletableFuture<ReadResponse> readRange(
-      NodeId sender, ReadRequest request, long maxKeyBytes) {
+  /** Omits a key whose values exceed {@link ValueBudget#MAX_PART_BYTES}. */
+  private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
     checkReadable(sender, request);
     return scanRange(sender, request, request.afterKey())
         .thenCompose(
@@ -147,8 +127,7 @@ public final class BackupReplica {
               var page = new BackupPage(unknown, scanned.lastKey());
               return unknown.isEmpty()
                   ? CompletableFuture.completedFuture(new ReadResponse(page, false))
-                  : loadValues(
-                      sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES), maxKeyBytes);
+                  : loadValues(sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
             });
   }
 
@@ -186,15 +165,15 @@ public final class BackupReplica {
   }
 
   private CompletableFuture<ReadResponse> loadValues(
-      NodeId sender, ReadRequest request, BackupPage listed, long maxKeyBytes) {
+      NodeId sender, ReadRequest request, BackupPage listed) {
     List<Key> keys = listed.entries().stream().map(KeyEntry::key).toList();
     return submitRead(
             sender,
             request,
-            Math.min(maxKeyBytes, listed.getCostBytes() - keys.size() * BackupPage.KEY_COST_BYTES),
-            () ->
-                store.readStates(
-                    request.partitionIndex(), keys, states -> selectPrefix(states, maxKeyBytes)))
+            Math.min(
+                ValueBudget.MAX_PART_BYTES,
+                listed.getCostBytes() - keys.size() * BackupPage.KEY_COST_BYTES),
+            () -> store.readStates(request.partitionIndex(), keys, states -> selectPrefix(states)))
         .thenApply(
             states -> {
               if (states.isEmpty()) {
@@ -213,11 +192,11 @@ public final class BackupReplica {
   }
 
   /** Returns the states that fit a page. They may have grown since the scan. */
-  private static List<KeyState> selectPrefix(List<KeyState> states, long maxKeyBytes) {
+  private static List<KeyState> selectPrefix(List<KeyState> states) {
     long valueBytes = 0;
     for (int i = 0; i < states.size(); i++) {
       valueBytes += states.get(i).getValueBytes();
-      if (valueBytes > (i == 0 ? maxKeyBytes : BackupProtocol.MAX_PAGE_BYTES)) {
+      if (valueBytes > (i == 0 ? ValueBudget.MAX_PART_BYTES : BackupProtocol.MAX_PAGE_BYTES)) {
         return states.subList(0, i);
       }
     }

@@ -29,13 +29,12 @@ final class PageRead {
   private final @Nullable Key afterKey;
   private final Quorum quorum;
   private final List<KeyPage> copies = new ArrayList<>();
-  private final boolean omitsLargeKey;
+
   private @Nullable Key lastKey;
   private @Nullable Key omittedKey;
 
-  PageRead(
-      NodeContext context, Placement placement, @Nullable Key afterKey, boolean omitsLargeKey) {
-    this.omitsLargeKey = omitsLargeKey;
+  PageRead(NodeContext context, Placement placement, @Nullable Key afterKey) {
+
     this.context = context;
     this.placement = placement;
     this.afterKey = afterKey;
@@ -63,12 +62,9 @@ final class PageRead {
     var request =
         new ReadRequest(
             placement.partitionIndex(), placement.epoch(), afterKey, lastKey, knownEntries);
-    return omitsLargeKey
-        ? context.rpc().call(source, BackupProtocol.READ_SMALL, request, BackupProtocol.TIMEOUT_MS)
-        : context
-            .rpc()
-            .call(source, BackupProtocol.READ, request, BackupProtocol.TIMEOUT_MS)
-            .thenApply(page -> new ReadResponse(page, false));
+    return context
+        .rpc()
+        .call(source, BackupProtocol.READ_SMALL, request, BackupProtocol.TIMEOUT_MS);
   }
 
   private void addCopy(NodeId source, ReadResponse response) {

@@ -1,6 +1,5 @@
 package dev.weir.core.backup;
 
-import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.MetadataLookup;
@@ -13,7 +12,6 @@ import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.LossPeriod;
 import dev.weir.core.version.RestoredState;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
@@ -38,7 +36,7 @@ final class PageRestore {
   private final ClusterView view;
   private final Placement placement;
   private final RestorePage body;
-  private final List<LossPeriod> lossPeriods;
+
   private final Set<NodeId> failedNodes = new HashSet<>();
   private List<KeyEntry> remainingEntries;
 
@@ -48,15 +46,14 @@ final class PageRestore {
       Predicate<NodeId> isUsable,
       ClusterView view,
       int partitionIndex,
-      RestorePage body,
-      List<LossPeriod> lossPeriods) {
+      RestorePage body) {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
     this.view = view;
     this.placement = view.getPlacement(partitionIndex);
     this.body = body;
-    this.lossPeriods = lossPeriods;
+
     this.remainingEntries = body.page().entries();
   }
 
@@ -110,11 +107,7 @@ final class PageRestore {
   }
 
   private CompletableFuture<Long> sendPage(NodeId node, RestoreRequest request) {
-    if (context.messenger().getProtocolVersion(node) >= RestoreRequest.MIN_PROTOCOL_VERSION) {
-      return context.rpc().call(node, BackupProtocol.RESTORE, request, BackupProtocol.TIMEOUT_MS);
-    }
-    WriteRequest deltas = request.createDeltas(context, request.quorumStates(), lossPeriods);
-    return context.rpc().call(node, BackupProtocol.WRITE, deltas, BackupProtocol.TIMEOUT_MS);
+    return context.rpc().call(node, BackupProtocol.RESTORE, request, BackupProtocol.TIMEOUT_MS);
   }
 
   private void checkEpoch(NodeId node, long epoch) {

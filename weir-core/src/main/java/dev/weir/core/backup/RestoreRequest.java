@@ -31,8 +31,6 @@ record RestoreRequest(
     BackupSource source,
     BackupPage page,
     List<KeyState> quorumStates) {
-  /** An older replica gets the deltas instead. */
-  static final int MIN_PROTOCOL_VERSION = 5;
 
   static final Codec<List<KeyState>> STATES = Codec.listOf(KeyStateCodec.METADATA);
 

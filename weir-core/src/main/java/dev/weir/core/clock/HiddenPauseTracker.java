@@ -105,12 +105,8 @@ final class HiddenPauseTracker {
     currentRoundWrites.clear();
   }
 
-  /**
-   * Returns a lag without writes, which delays freeing and the horizon, and changes no read.
-   *
-   * @param allowsCheck whether all members drop the frames of a node whose check is pending
-   */
-  StampLag recordJump(long jumpMs, long newStampMs, boolean allowsCheck) {
+  /** Returns a lag without writes, which delays freeing and the horizon, and changes no read. */
+  StampLag recordJump(long jumpMs, long newStampMs) {
     previousRoundWrites.forEach(this::addReportedWrites);
     currentRoundWrites.forEach(this::addReportedWrites);
     ownReport =
@@ -123,7 +119,7 @@ final class HiddenPauseTracker {
       return StampLag.NONE;
     }
     totalJumpMs += jumpMs;
-    checkDeadlineMs = allowsCheck ? newStampMs + CHECK_TIMEOUT_MS : 0;
+    checkDeadlineMs = newStampMs + CHECK_TIMEOUT_MS;
     updateSharedLag();
     return createLag(WriteRange.ofBound(reportBoundMs));
   }

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The form of a {@link StampState} on disk.
  *
- * @param allowsLagMark whether all members have had peer protocol 5 or later
  * @param hostTime the host's clocks at {@code stampMs}; null if 0.2.0 saved it
  */
 public record SavedClock(
@@ -29,7 +28,6 @@ public record SavedClock(
     long outageEndStampMs,
     RestorePeriod restores,
     BackwardStep backwardStep,
-    boolean allowsLagMark,
     @Nullable HostTime hostTime) {
   /**
    * Processes with one {@code lineageId} ran in one boot.
@@ -60,10 +58,7 @@ public record SavedClock(
   }
 
   public static SavedClock of(
-      StampState state,
-      BackwardStep backwardStep,
-      boolean allowsLagMark,
-      @Nullable HostTime hostTime) {
+      StampState state, BackwardStep backwardStep, @Nullable HostTime hostTime) {
     return new SavedClock(
         state.stampMs(),
         state.horizonMs(),
@@ -75,7 +70,6 @@ public record SavedClock(
         state.extension().outageEndStampMs(),
         state.extension().restores(),
         backwardStep,
-        allowsLagMark,
         hostTime);
   }
 

@@ -88,7 +88,6 @@ public final class StampClock {
   private long horizonFloorMs;
   private boolean hasHeardFromPeer;
   private boolean hasSteppedForward;
-  private boolean allowsLagMark;
 
   /** Whether a step of the wall clock has ended a confirmation since the last jump. */
   private boolean wasConfirmed;
@@ -136,8 +135,7 @@ public final class StampClock {
     byte[] bytes = blobs.get(BLOB_NAME);
     SavedClock savedClock =
         bytes == null
-            ? SavedClock.of(
-                StampState.NOT_STARTED, BackwardStep.NONE, /* allowsLagMark= */ false, null)
+            ? SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null)
             : SavedClock.CODEC.fromBytes(bytes);
     SavedClock.HostTime now = readHostTime();
     StampState saved = savedClock.computeStartState(now, bytes == null ? 0 : store.getEndStampMs());
@@ -149,7 +147,7 @@ public final class StampClock {
     setMillis(saved.stampMs());
     continuousSinceMs = saved.stampMs();
     hiddenPauses.dropRecentWrites(saved.stampMs());
-    allowsLagMark = savedClock.allowsLagMark();
+
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
     savedTimeline = saved.timeline();
@@ -190,17 +188,7 @@ public final class StampClock {
    * stamps, or has met none. In a large cluster, a write can be the first frame between the two.
    */
   public boolean needsLagMark() {
-    return allowsLagMark && (lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer));
-  }
-
-  /**
-   * Records that no member runs 0.2.0, in whose merges a retry with the mark has the longer TTL.
-   */
-  public void allowLagMark() {
-    if (!allowsLagMark) {
-      allowsLagMark = true;
-      Futures.detachFuture(loop, saveState());
-    }
+    return lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer);
   }
 
   /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
@@ -569,7 +557,7 @@ public final class StampClock {
             .put(
                 BLOB_NAME,
                 SavedClock.CODEC.toBytes(
-                    SavedClock.of(state, detectBackwardStep(), allowsLagMark, readHostTime())))
+                    SavedClock.of(state, detectBackwardStep(), readHostTime())))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {
@@ -611,7 +599,7 @@ public final class StampClock {
       lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, peerPreviousId, createTimelineId());
       downtimes.discardMeasurement();
       if (isUnexplained) {
-        lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs, /* allowsCheck= */ allowsLagMark));
+        lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));
         publishSharedLag();
       } else {
         hiddenPauses.dropRecentWrites(timeMs);

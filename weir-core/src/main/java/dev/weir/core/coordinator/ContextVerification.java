@@ -4,7 +4,6 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.VersionVector;
@@ -49,28 +48,12 @@ final class ContextVerification {
     return completion;
   }
 
-  /** An owner of protocol version 4 accepts any context itself, so its reply confirms all. */
   private CompletableFuture<VersionVector> readVector(NodeId owner) {
     long timeoutMs = context.settings().get(Coordinator.TIMEOUT_MS) / 4;
-    if (supportsLookup(owner)) {
-      return context
-          .rpc()
-          .call(owner, ReplicaProtocol.READ_METADATA, operation.key, timeoutMs)
-          .thenApply(KeyState::vector);
-    }
-    var write = new KeyEntry(operation.key, operation.getDelta());
     return context
         .rpc()
-        .call(owner, ReplicaProtocol.CHECK_SEQUENCE, write, timeoutMs)
-        .thenCompose(
-            reply ->
-                supportsLookup(owner)
-                    ? readVector(owner)
-                    : CompletableFuture.completedFuture(claimed));
-  }
-
-  private boolean supportsLookup(NodeId owner) {
-    return context.messenger().getProtocolVersion(owner) >= ReplicaProtocol.CHECK_CONTEXT_VERSION;
+        .call(owner, ReplicaProtocol.READ_METADATA, operation.key, timeoutMs)
+        .thenApply(KeyState::vector);
   }
 
   /**

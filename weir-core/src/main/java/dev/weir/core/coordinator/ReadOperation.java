@@ -158,9 +158,6 @@ final class ReadOperation extends Operation<ReadResult> {
   private void recordReply(Attempt attempt, ReadReply reply) {
     NodeId node = attempt.peer.getId();
     boolean isOwner = isOwner(attempt);
-    if (values != null && reply.omittedBytes() > getMaxReadBytes()) {
-      return; // A replica of protocol version 4 sends a state only with all its values.
-    }
     KeyState state = values == null ? reply.state() : values.detachValues(node, reply.state());
     boolean isCurrent = checkEpoch(attempt, reply.epoch());
     boolean needsAllReplicas =
@@ -561,7 +558,7 @@ final class ReadOperation extends Operation<ReadResult> {
     Attempt attempt = addAttempt(peer);
     ReadTime time = null;
     List<Dot> knownDots = List.of();
-    if (values != null && ReadValues.supportsParts(dispatcher.context, peer.getId())) {
+    if (values != null) {
       time = values.time;
       knownDots = values.listDots();
     } else if (reservation != null && !reservation.tryRaiseReplyBytes(maxValueBytes)) {

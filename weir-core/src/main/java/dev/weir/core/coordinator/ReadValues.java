@@ -1,8 +1,6 @@
 package dev.weir.core.coordinator;
 
-import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -24,12 +22,6 @@ final class ReadValues {
 
   ReadValues(ReadTime time) {
     this.time = time;
-  }
-
-  /** A node of protocol version 4 sends a state only with all its values. */
-  static boolean supportsParts(NodeContext context, NodeId node) {
-    return context.messenger().getProtocolVersion(node)
-        >= ReplicaProtocol.LIVE_READ_PROTOCOL_VERSION;
   }
 
   /** Takes over the values of {@code copy}, which {@code node} sent, and returns its metadata. */

@@ -108,11 +108,10 @@ final class SequenceCheck {
                 }));
   }
 
-  /** An owner of protocol version 4 cannot check a context, and passes that round. */
   private CompletableFuture<ContextReply> sendRequest(NodeId owner) {
     long timeoutMs = context.settings().get(Coordinator.TIMEOUT_MS) / 4;
     boolean hasRefused = refusingOwners.contains(owner);
-    if ((isContextRound || hasRefused) && supportsContextCheck(owner)) {
+    if (isContextRound || hasRefused) {
       var check =
           new ContextCheck(
               write, (lacksMarker || hasRefused) && getElapsedNanos() >= REPAIR_DELAY_NANOS);
@@ -121,12 +120,7 @@ final class SequenceCheck {
     return context
         .rpc()
         .call(owner, ReplicaProtocol.CHECK_SEQUENCE, write, timeoutMs)
-        .thenApply(
-            reply -> new ContextReply(reply, !isContextRound || !supportsContextCheck(owner)));
-  }
-
-  private boolean supportsContextCheck(NodeId owner) {
-    return context.messenger().getProtocolVersion(owner) >= ReplicaProtocol.CHECK_CONTEXT_VERSION;
+        .thenApply(reply -> new ContextReply(reply, /* holdsMarkers= */ true));
   }
 
   /** Returns false if {@code owner} must be asked again. */

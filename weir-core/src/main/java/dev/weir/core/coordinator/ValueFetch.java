@@ -96,7 +96,6 @@ final class ValueFetch {
     Set<NodeId> nodes = new LinkedHashSet<>(values.getCopies().keySet());
     nodes.addAll(owners);
     nodes.forEach(node -> sources.add(new Source(node, values.getCopies().get(node), siblings)));
-    sources.removeIf(source -> !ReadValues.supportsParts(context, source.node));
     context.loop().execute(this::requestParts);
   }
 

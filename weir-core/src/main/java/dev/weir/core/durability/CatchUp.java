@@ -108,7 +108,7 @@ public final class CatchUp {
     this.diskCheck =
         new DiskCheck(
             context, this::handleNameConflict, this::handleSuspension, this::handleRollback);
-    this.lossRecords = new LossRecords(context, diskCheck);
+    this.lossRecords = new LossRecords(context);
     this.lossDetector = new DataLossDetector(context.node(), diskCheck, lossRecords);
     this.lateRollbacks = new LateRollbackDetector(context.node(), diskCheck, lossDetector);
     this.registry =

@@ -219,7 +219,7 @@ final class DiskCheck {
     context.getPeers().forEach(this::reportPosition);
   }
 
-  void reportPosition(NodeId peer) {
+  private void reportPosition(NodeId peer) {
     if (!pendingPeers.add(peer)) {
       return;
     }

@@ -9,7 +9,6 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.OperationException;
 import dev.weir.core.version.LossPeriod;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class LossRecords {
-  private static final int MIN_PROTOCOL_VERSION = 5;
   private static final long CALL_TIMEOUT_MS = 10_000;
   private static final long SEND_INTERVAL_MS = 1_000;
 
@@ -66,7 +64,7 @@ public final class LossRecords {
   private record Destination(int partitionIndex, NodeId replica) {}
 
   private final RepairContext context;
-  private final DiskCheck diskCheck;
+
   private final BlobWriter<Saved> blob;
 
   /** The lists are immutable. */
@@ -77,9 +75,9 @@ public final class LossRecords {
   private final Map<Destination, List<Entry>> lastResponses = new HashMap<>();
   private final Set<Destination> busyDestinations = new HashSet<>();
 
-  LossRecords(RepairContext context, DiskCheck diskCheck) {
+  LossRecords(RepairContext context) {
     this.context = context;
-    this.diskCheck = diskCheck;
+
     this.blob =
         new BlobWriter<>(
             context.node(),
@@ -155,16 +153,6 @@ public final class LossRecords {
 
   /** Completes when this node durably has the records that {@code peer} has of the partition. */
   public CompletableFuture<Void> exchangeRecords(int partitionIndex, NodeId peer) {
-    // Any disconnected peer has the lowest version, so its last reply must show that too.
-    if (context.node().messenger().getProtocolVersion(peer) < MIN_PROTOCOL_VERSION
-        && diskCheck.findRollbacks(peer) == null) {
-      if (diskCheck.hasClaimAt(peer)) {
-        return completedFuture(null);
-      }
-      diskCheck.reportPosition(peer); // Nothing else may connect a former replica to it.
-      return CompletableFuture.failedFuture(
-          new OperationException("the protocol version of node " + peer + " is unknown"));
-    }
     return context
         .node()
         .rpc()

@@ -29,19 +29,19 @@ final class PositionRegistry {
 
   /**
    * @param position the last one reported by another process, or null if none did
-   * @param earlierPositions those of the processes before that one; none from protocol version 4
+   * @param earlierPositions those of the processes before that one
    * @param lineagePosition the highest one that this process has received from the lineage
-   * @param viewEpoch 0 without a view, and from protocol version 4
-   * @param rollbacks those of the responder's own directory; null from protocol version 4
+   * @param viewEpoch 0 without a view
+   * @param rollbacks those of the responder's own directory
    */
   record Reply(
       @Nullable LogPosition position,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> earlierPositions,
+      List<LogPosition> earlierPositions,
       LineageClaims.Claim claim,
       LogPosition lineagePosition,
       SuspensionDetector.PeerTime time,
       long viewEpoch,
-      LateRollbackDetector.@Nullable Status rollbacks) {}
+      LateRollbackDetector.Status rollbacks) {}
 
   static final RpcMethod<Report, Reply> REPORT =
       RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);

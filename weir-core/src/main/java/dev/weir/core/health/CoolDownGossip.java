@@ -26,8 +26,6 @@ final class CoolDownGossip {
   /** Twice the diameter of the overlay of 1,000 nodes. */
   private static final int MAX_AGE_ROUNDS = 20;
 
-  private static final int MIN_PROTOCOL_VERSION = 5;
-
   /** A node that is cut off from its peers cools them all, so one report proves nothing. */
   private static final int MIN_REPORT_COUNT = 2;
 
@@ -95,9 +93,7 @@ final class CoolDownGossip {
     }
     List<Report> message = List.copyOf(reports.values());
     for (NodeId neighbour : Overlay.listNeighbours(view.getMemberList(), selfId)) {
-      if (context.messenger().getProtocolVersion(neighbour) >= MIN_PROTOCOL_VERSION) {
-        context.messenger().send(neighbour, REPORTS, message);
-      }
+      context.messenger().send(neighbour, REPORTS, message);
     }
   }
 

@@ -18,8 +18,7 @@ record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError) {
                       .writeBoolean(false),
               input -> {
                 var heartbeat = new Heartbeat(input.readLong(), input.readBoolean());
-                input.skipBytes(
-                    1); // With it, release 0.2.0 asks for a cool-down because of a backlog.
+                input.skipBytes(1); // Reserved, and required by peer protocol 5.
                 return heartbeat;
               }));
 }

@@ -3,7 +3,6 @@ package dev.weir.core.membership;
 import static dev.weir.core.membership.ClusterOperationException.Code.INVALID;
 import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 
-import dev.weir.core.ring.ProtocolState;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
@@ -16,6 +15,7 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.PlacementSolver;
+import dev.weir.core.ring.ProtocolState;
 import dev.weir.core.ring.RingOrder;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.ring.Voter;
@@ -182,7 +182,8 @@ final class ClusterInitializer {
       }
       var memberList = new MemberList(RingOrder.arrangeNodes(nodes), List.of());
       var control =
-          new ControlState(VoterSelector.chooseInitialVoters(memberList), 1, HangFault.NONE).withProtocol(selectProtocol());
+          new ControlState(VoterSelector.chooseInitialVoters(memberList), 1, HangFault.NONE)
+              .withProtocol(selectProtocol());
       long clusterId = context.loop().getRandom().nextLong() | 1;
       return context
           .loop()

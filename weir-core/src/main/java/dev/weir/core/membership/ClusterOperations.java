@@ -57,7 +57,7 @@ public final class ClusterOperations implements TransferLog {
     this.monitor = new TransferMonitor(context, membership);
     this.server = new CommandServer(context, membership.getViewStore(), monitor, lossCheck);
     this.client = new CommandClient(context, membership);
-    this.publisher = new DescriptorPublisher(context, membership, client, lossCheck);
+    this.publisher = new DescriptorPublisher(context, membership, client);
     this.admission = new SuccessorAdmission(context, membership, client, lossCheck);
   }
 

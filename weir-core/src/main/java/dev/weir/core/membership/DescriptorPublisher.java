@@ -7,7 +7,6 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,22 +28,18 @@ final class DescriptorPublisher {
   private static final long CHECK_INTERVAL_MS = 1_000;
   private static final long CALL_TIMEOUT_MS = 1_000;
 
-  /** An older metadata leader neither counts replacements nor checks a move for data loss. */
-  private static final int MIN_CHECKING_PROTOCOL_VERSION = 5;
-
   private final NodeContext context;
   private final Membership membership;
   private final CommandClient client;
-  private final DataLossCheck lossCheck;
+
   private final DirectoryMembership directory;
   private @Nullable String lastFailure;
 
-  DescriptorPublisher(
-      NodeContext context, Membership membership, CommandClient client, DataLossCheck lossCheck) {
+  DescriptorPublisher(NodeContext context, Membership membership, CommandClient client) {
     this.context = context;
     this.membership = membership;
     this.client = client;
-    this.lossCheck = lossCheck;
+
     this.directory = new DirectoryMembership(context, membership);
   }
 
@@ -88,42 +83,7 @@ final class DescriptorPublisher {
                   + context.selfId()
                   + "`"));
     }
-    return announceToPeers(view)
-        .thenCompose(unused -> findOlderVoter())
-        .thenCompose(
-            voter ->
-                voter.isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : checkMove(view, voter.get()))
-        .thenCompose(unused -> client.sendCommand(command));
-  }
-
-  /** The call opens the connections that show the versions. A voter without one may be older. */
-  private CompletableFuture<Optional<NodeId>> findOlderVoter() {
-    List<NodeId> voters = membership.listVoters();
-    return context
-        .rpc()
-        .callAll(voters, LocalVoter.GET_STATUS, true, CALL_TIMEOUT_MS)
-        .thenApply(
-            statuses ->
-                voters.stream()
-                    .filter(
-                        it ->
-                            context.messenger().getProtocolVersion(it)
-                                < MIN_CHECKING_PROTOCOL_VERSION)
-                    .findFirst());
-  }
-
-  private CompletableFuture<Void> checkMove(ClusterView view, NodeId olderVoter) {
-    if (directory.isDisplaced(view)) {
-      throw new OperationException(
-          ("another process has had this name since, and the voter %s is older or down;"
-                  + " stop this process, or run `weir node replace %s`")
-              .formatted(olderVoter, context.selfId()));
-    }
-    return lossCheck
-        .listMoveRisks(view, context.self())
-        .thenAccept(risks -> MembershipCommands.refuseRisks(context.selfId(), risks));
+    return announceToPeers(view).thenCompose(unused -> client.sendCommand(command));
   }
 
   /** Fails unless all peers answer, and none of them has moved too. */

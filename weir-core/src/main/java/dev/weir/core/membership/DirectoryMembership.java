@@ -5,7 +5,6 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Topology;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 final class DirectoryMembership {
-  record Saved(int replacementCount, List<NodeDescriptor> peers, @Nullable Member self) {}
+  record Saved(int replacementCount, List<NodeDescriptor> peers) {}
 
   private final NodeContext context;
   private final BlobWriter<Saved> blob;
@@ -49,12 +48,6 @@ final class DirectoryMembership {
         || saved.replacementCount() < view.getControl().getReplacementCount(context.selfId());
   }
 
-  /** Returns whether the ring has since recorded another address for this node's name. */
-  boolean isDisplaced(ClusterView view) {
-    Member self = saved == null ? null : saved.self();
-    return self == null || view.hasAddressConflict(self.descriptor());
-  }
-
   /** Returns whether the ring has since recorded another address for {@code peer}. */
   boolean hasPeerMoved(ClusterView view, NodeId peer) {
     return saved == null
@@ -68,8 +61,7 @@ final class DirectoryMembership {
             view.getControl().getReplacementCount(context.selfId()),
             view.getPeers(context.selfId()).stream()
                 .map(peer -> Objects.requireNonNull(view.getMember(peer)).descriptor())
-                .toList(),
-            view.getMember(context.selfId()));
+                .toList());
     if (!current.equals(saved)) {
       saved = current;
       blob.requestWrite();

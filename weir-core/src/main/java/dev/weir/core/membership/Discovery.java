@@ -39,14 +39,13 @@ final class Discovery {
 
   /**
    * @param epoch 0 if the responder is unjoined too
-   * @param movedVoters announced under a voter's name at an unrecorded address; null from protocol
-   *     version 4
+   * @param movedVoters announced under a voter's name at an unrecorded address
    */
   record AnnounceReply(
       long epoch,
       JoinStatus joinStatus,
       List<NodeDescriptor> voters,
-      @Nullable List<NodeDescriptor> movedVoters) {}
+      List<NodeDescriptor> movedVoters) {}
 
   /**
    * The responder announces itself to its {@code contacts}, and hears from the {@code unjoined}
@@ -163,7 +162,11 @@ final class Discovery {
 
   private KnownNodes listKnownNodes() {
     return new KnownNodes(
-        context.self(), views.getEpoch(), List.copyOf(contacts.values()), getUnjoinedNodes(), context.network().getProtocolVersions().max());
+        context.self(),
+        views.getEpoch(),
+        List.copyOf(contacts.values()),
+        getUnjoinedNodes(),
+        context.network().getProtocolVersions().max());
   }
 
   private void expireAnnouncements() {
@@ -244,7 +247,7 @@ final class Discovery {
 
   private void onAnnounceReply(NodeId responder, AnnounceReply reply) {
     ClusterView view = views.getView();
-    if (view != null && reply.movedVoters() != null) {
+    if (view != null) {
       redirectVoters(view, reply.movedVoters());
     }
     if (reply.epoch() == 0 || view != null) {

@@ -1,6 +1,5 @@
 package dev.weir.core.membership;
 
-import java.util.Objects;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -9,6 +8,7 @@ import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.ring.Voter;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;

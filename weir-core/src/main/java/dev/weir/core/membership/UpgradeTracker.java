@@ -36,7 +36,8 @@ final class UpgradeTracker {
 
   /** Release 0.3.0 does not answer. */
   private static final RpcMethod<Boolean, Report> GET_REPORT =
-      RpcMethod.ofJson(39, "get protocol versions", TrafficClass.CONTROL, Boolean.class, Report.class);
+      RpcMethod.ofJson(
+          39, "get protocol versions", TrafficClass.CONTROL, Boolean.class, Report.class);
 
   private final NodeContext context;
   private final Map<NodeId, Report> reports = new HashMap<>();

@@ -5,11 +5,8 @@ import dev.weir.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -37,7 +34,6 @@ public final class Messenger {
   private record Route<M>(
       MessageType<M> type, BiConsumer<NodeId, M> handler, BiConsumer<NodeId, M> dropHandler) {}
 
-  private static final int LEGACY_PROTOCOL_VERSION = 4;
   private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
 
   private final NodeId selfId;
@@ -48,7 +44,7 @@ public final class Messenger {
   private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
   private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
   private final FrameTrailer.Mode[] trailerModes = new FrameTrailer.Mode[routes.length];
-  private final Set<NodeId> legacyPeers = new HashSet<>();
+
   private final CRC32C checksum = new CRC32C();
   private final ByteBuf smallFrame = Wire.createBuffer(4096);
   private IntPredicate sendFilter = id -> true;
@@ -136,20 +132,6 @@ public final class Messenger {
               }
               output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
             });
-  }
-
-  /**
-   * Returns the version whose messages {@code destination} understands; see {@link VersionRange}.
-   */
-  public int getProtocolVersion(NodeId destination) {
-    return destination.equals(selfId)
-        ? VersionRange.SUPPORTED.max()
-        : network.getProtocolVersion(destination);
-  }
-
-  /** Returns the reachable peers with protocol version 4. */
-  public Set<NodeId> getLegacyPeers() {
-    return Collections.unmodifiableSet(legacyPeers);
   }
 
   private int computeChecksum(ByteBuf buffer, int startIndex, int endIndex) {
@@ -250,17 +232,12 @@ public final class Messenger {
 
   /** Reports a completed handshake, in either direction, with a seed or any other node. */
   public void onPeerIdentified(NodeDescriptor peer) {
-    if (getProtocolVersion(peer.id()) <= LEGACY_PROTOCOL_VERSION) {
-      legacyPeers.add(peer.id());
-    } else {
-      legacyPeers.remove(peer.id());
-    }
     identifiedListeners.forEach(listener -> listener.accept(peer));
   }
 
   /** Reports that a connection to {@code peer} failed or closed, so frames may have been lost. */
   public void onPeerUnreachable(NodeId peer) {
-    legacyPeers.remove(peer);
+
     unreachableListeners.forEach(listener -> listener.accept(peer));
   }
 

@@ -6,8 +6,8 @@ import dev.weir.core.runtime.OperationException;
  * The peer protocol versions that a node speaks, both inclusive.
  *
  * <p>A release that changes a message raises {@code max}, keeps the previous release's {@code max}
- * as its {@code min}, and creates the new form only while the {@link FeatureGate} is open.
- * A new JSON field or message type that the receiver may ignore needs no new version.
+ * as its {@code min}, and creates the new form only while the {@link FeatureGate} is open. A new
+ * JSON field or message type that the receiver may ignore needs no new version.
  */
 public record VersionRange(int min, int max) {
   public static final VersionRange SUPPORTED = new VersionRange(5, 6);

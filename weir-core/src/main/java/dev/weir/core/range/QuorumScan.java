@@ -163,15 +163,7 @@ final class QuorumScan {
 
   private void askOwner(NodeId owner) {
     pendingMask |= placement.getOwnerBit(owner);
-    boolean acceptsTagKey =
-        dependencies.context().messenger().getProtocolVersion(owner)
-            >= RangeProtocol.TAG_KEY_VERSION;
-    var request =
-        new Request(
-            placement.partitionIndex(),
-            placement.epoch(),
-            acceptsTagKey ? range : range.withTagKey(null),
-            limit);
+    var request = new Request(placement.partitionIndex(), placement.epoch(), range, limit);
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
     CompletableFuture<Response> call =
         dependencies.context().rpc().call(owner, RangeProtocol.READ, request, timeoutMs);

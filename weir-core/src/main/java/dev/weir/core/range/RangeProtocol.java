@@ -11,8 +11,6 @@ import dev.weir.core.version.Key;
 
 /** The request from a {@link QuorumScan} to a {@link RangeReplica}. */
 final class RangeProtocol {
-  /** The first peer protocol version whose requests may end with {@link KeyRange#tagKey}. */
-  static final int TAG_KEY_VERSION = 5;
 
   record Request(int partitionIndex, long placementEpoch, KeyRange range, PageLimit limit) {}
 

@@ -318,7 +318,7 @@ public final class Replica {
     if (findPlacement(coordinator, read.partitionIndex()) == null) {
       sendReadFailure(coordinator, read, ReplicaProtocol.NO_EPOCH);
     } else if (!read.allowsStale()
-        && getReadStatus(coordinator, read.partitionIndex()) == ReadStatus.NOT_CAUGHT_UP) {
+        && getReadStatus(read.partitionIndex()) == ReadStatus.NOT_CAUGHT_UP) {
       // The coordinator would discard the values, and it asks several times for each read.
       long epoch = getReplyEpoch(read.partitionIndex());
       sendReadReply(coordinator, read, epoch, ReadStatus.NOT_CAUGHT_UP, 0, KeyState.EMPTY);
@@ -328,13 +328,11 @@ public final class Replica {
     }
   }
 
-  private ReadStatus getReadStatus(NodeId coordinator, int partitionIndex) {
+  private ReadStatus getReadStatus(int partitionIndex) {
     if (isCaughtUp.test(partitionIndex)) {
       return ReadStatus.CAUGHT_UP;
     }
     return countsWithAllReplicas.test(partitionIndex)
-            && context.messenger().getProtocolVersion(coordinator)
-                >= ReplicaProtocol.ALL_REPLICAS_READ_VERSION
         ? ReadStatus.NEEDS_ALL_REPLICAS
         : ReadStatus.NOT_CAUGHT_UP;
   }
@@ -353,7 +351,7 @@ public final class Replica {
     int partitionIndex = read.partitionIndex();
     // Both conditions must hold throughout the read, or its state could predate them.
     long startEpoch = getReplyEpoch(partitionIndex);
-    ReadStatus startStatus = getReadStatus(coordinator, partitionIndex);
+    ReadStatus startStatus = getReadStatus(partitionIndex);
     long startWatermarkMs = getCompleteTimeMs(partitionIndex);
     Consumer<@Nullable KeyState> finishRead =
         state -> {
@@ -365,9 +363,7 @@ public final class Replica {
           }
           long watermarkMs = getReadWatermarkMs(partitionIndex, startWatermarkMs);
           ReadStatus status =
-              getReadStatus(coordinator, partitionIndex) == startStatus
-                  ? startStatus
-                  : ReadStatus.NOT_CAUGHT_UP;
+              getReadStatus(partitionIndex) == startStatus ? startStatus : ReadStatus.NOT_CAUGHT_UP;
           sendReadReply(coordinator, read, epoch, status, watermarkMs, state);
         };
     context

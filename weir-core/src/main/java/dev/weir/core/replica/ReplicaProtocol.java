@@ -210,9 +210,6 @@ public final class ReplicaProtocol {
     NEEDS_ALL_REPLICAS
   }
 
-  /** The first protocol version with {@link ReadStatus#NEEDS_ALL_REPLICAS}. */
-  static final int ALL_REPLICAS_READ_VERSION = 5;
-
   /**
    * The answer to a {@link Read}.
    *
@@ -271,8 +268,6 @@ public final class ReplicaProtocol {
   static final MessageType<ReadReply> LARGE_READ_REPLY =
       new MessageType<>(READ_REPLY.id(), TrafficClass.RANGE, READ_REPLY.codec());
 
-  public static final int LIVE_READ_PROTOCOL_VERSION = 5;
-
   /**
    * Asks for all metadata of a large key, and for the values that are live at the read's time. The
    * reply has none of those if they exceed the limit, and its {@code omittedBytes} is 0.
@@ -287,7 +282,7 @@ public final class ReplicaProtocol {
 
   /**
    * Returns those of the requested values that the node still holds. It says nothing about the
-   * key's state, and needs {@link #LIVE_READ_PROTOCOL_VERSION}.
+   * key's state.
    */
   public static final RpcMethod<ValueRead, KeyState> READ_VALUES =
       new RpcMethod<>(
@@ -314,9 +309,6 @@ public final class ReplicaProtocol {
           KeyEntry.METADATA_CODEC,
           Codec.of(SequenceReply::encode, SequenceReply::decode));
 
-  /** The first protocol version that has {@link #CHECK_CONTEXT} and {@link #READ_METADATA}. */
-  public static final int CHECK_CONTEXT_VERSION = 5;
-
   /**
    * As {@link #CHECK_SEQUENCE}, and also asks whether a replica holds what the context has seen.
    */
@@ -333,9 +325,7 @@ public final class ReplicaProtocol {
       new RpcMethod<>(
           11, "metadata read", TrafficClass.FOREGROUND, Key.CODEC, KeyStateCodec.METADATA);
 
-  /**
-   * Asks whether a replica refuses a write until its watermark passes. Needs protocol version 5.
-   */
+  /** Asks whether a replica refuses a write until its watermark passes. */
   public static final RpcMethod<KeyEntry, SequenceReply> CHECK_RESTART =
       new RpcMethod<>(
           12,

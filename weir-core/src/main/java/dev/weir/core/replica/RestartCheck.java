@@ -47,10 +47,6 @@ final class RestartCheck {
     List<NodeId> peers =
         placement.replicas().stream()
             .filter(node -> !node.equals(context.selfId()) && isUsable.test(node))
-            .filter(
-                node ->
-                    context.messenger().getProtocolVersion(node)
-                        >= ReplicaProtocol.CHECK_CONTEXT_VERSION)
             .toList();
     var write = new KeyEntry(key, KeyState.ofWrite(version, VersionVector.EMPTY));
     return context

@@ -4,7 +4,6 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.net.Messenger;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -14,7 +13,6 @@ import dev.weir.core.ring.Topology;
 import dev.weir.protocol.direct.Vote;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,6 @@ public final class VoteIssuer {
 
   private final NodeId selfId;
   private final StampClock stamps;
-  private final Messenger messenger;
   private final Topology topology;
   private final Replica replica;
   private @Nullable ClusterView cachedView;
@@ -48,7 +45,6 @@ public final class VoteIssuer {
     this.stamps = context.stamps();
     this.topology = topology;
     this.replica = replica;
-    this.messenger = context.messenger();
   }
 
   /** It covers the address, so that no view takes a replaced process for its successor. */
@@ -78,10 +74,8 @@ public final class VoteIssuer {
    */
   public long getReadVote(Placement placement) {
     long vote = getVote(placement.partitionIndex());
-    return Collections.disjoint(messenger.getLegacyPeers(), placement.replicas())
-        ? Vote.bindToPeriod(
-            vote, HASHER.hashLongToLong(stamps.getMillis() / StampClock.FLOOR_LAG_MS))
-        : vote;
+    return Vote.bindToPeriod(
+        vote, HASHER.hashLongToLong(stamps.getMillis() / StampClock.FLOOR_LAG_MS));
   }
 
   public long getVote(int partitionIndex) {

@@ -1,5 +1,6 @@
 package dev.weir.core.ring;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.net.NodeId;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +18,7 @@ public record ControlState(
     List<Voter> voters,
     long nextTransferId,
     HangFault hangFault,
-    Map<String, Integer> replacementCounts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> replacementCounts,
     Departures departures,
     ProtocolState protocol) {
   /** {@code diskLossMs} is the stamp time of the latest disk loss that one of them knew. */

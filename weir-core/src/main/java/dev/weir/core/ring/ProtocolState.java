@@ -1,6 +1,8 @@
 package dev.weir.core.ring;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.weir.core.net.VersionRange;
 
 /**
@@ -10,6 +12,8 @@ import dev.weir.core.net.VersionRange;
  * @param requiredVersion a node with this view refuses every peer with a lower version
  * @param activeVersion every member durably requires this version, so its encodings are in use
  */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY) // Every view update has it.
+@JsonPropertyOrder({"requiredVersion", "activeVersion"})
 public record ProtocolState(int requiredVersion, int activeVersion) {
   /** That of every view from release 0.3.0 or earlier. */
   public static final ProtocolState PREVIOUS = of(VersionRange.SUPPORTED.min());

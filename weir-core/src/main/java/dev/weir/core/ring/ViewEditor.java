@@ -195,7 +195,8 @@ public final class ViewEditor {
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
     var control =
-        new ControlState(voters, nextTransferId, hangFault, replacementCounts, departures, protocol);
+        new ControlState(
+            voters, nextTransferId, hangFault, replacementCounts, departures, protocol);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

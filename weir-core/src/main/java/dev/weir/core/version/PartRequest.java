@@ -15,8 +15,6 @@ import java.util.Set;
  * @param target empty, or the version at whose dot the selection starts
  */
 public record PartRequest(Key key, KeyState known, KeyState target) {
-  /** Older peers move a key whole. */
-  public static final int MIN_PROTOCOL_VERSION = 5;
 
   public static final Codec<PartRequest> CODEC =
       Codec.of(

@@ -2,7 +2,6 @@ package dev.weir.core.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.net.VersionRange;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.ClusterStatus.NodeRow;
 import dev.weir.core.admin.ClusterStatus.NodeState;
@@ -11,6 +10,7 @@ import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.membership.QuorumStatus;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;

@@ -343,12 +343,7 @@ public final class PeerNetwork implements Network {
   private Hello createHello(TrafficClass trafficClass) {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
-    return new Hello(
-        self,
-        getMessenger().getClusterId(),
-        processId,
-        trafficClass,
-        nonce, versions);
+    return new Hello(self, getMessenger().getClusterId(), processId, trafficClass, nonce, versions);
   }
 
   private void validateCluster(Hello remote) {

@@ -4,7 +4,6 @@ import static dev.weir.server.TestSupport.findFreePorts;
 import static dev.weir.server.TestSupport.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.net.VersionRange;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageType;
@@ -12,6 +11,7 @@ import dev.weir.core.net.Messenger;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.runtime.Settings;
 import dev.weir.protocol.HostResolver;
 import dev.weir.server.config.HostPort;

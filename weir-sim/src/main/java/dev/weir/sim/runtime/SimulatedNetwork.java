@@ -65,7 +65,7 @@ public final class SimulatedNetwork {
   private static final long RECONNECT_DELAY_MS = 100;
 
   private final Simulator simulator;
-  
+
   private final SplittableRandom random;
   private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
   private final Map<NodeDescriptor, NodeId> cloneAddresses = new HashMap<>();

@@ -125,23 +125,6 @@ class SuccessorTest {
     assertThat(cluster.getView().hasAddressConflict(replaced.getDescriptor())).isFalse();
   }
 
-  /** The ring of an older leader cannot tell a replacement from this automatic move. */
-  @Test
-  void displacedDirectoryDoesNotTakeItsNameBackAmongOlderVoters() {
-    cluster.getNetwork().setProtocolVersion(4);
-    cluster.runFor(DISCOVERY_TIME);
-    SimulatedHost displaced = cluster.getHost(2);
-    displaced.crash();
-    SimulatedHost moved = cluster.startClone(displaced, displaced.getDisk().getImage().copy());
-    cluster.runFor(DISCOVERY_TIME);
-
-    moved.crash();
-    displaced.start();
-    cluster.runFor(DISCOVERY_TIME);
-
-    assertThat(cluster.getView().hasAddressConflict(moved.getDescriptor())).isFalse();
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"FAILING", "STALLED"})
   void statusNamesTheCommandThatRemovesAReplacedNodeWithADeadDisk(Condition condition) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
@@ -295,17 +296,13 @@ class DowntimeTest {
     assertThat(readValues()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void rebootedNodesMarkWritesOnlyIfAllMembersWereUpgraded(int protocolVersion) {
+  @Test
+  void rebootedNodesMarkWrites() {
     cluster = SimulatedCluster.builder().nodeCount(5).buildUninitialized();
-    cluster.getHosts().forEach(SimulatedHost::crash);
-    cluster.getNetwork().setProtocolVersion(protocolVersion);
-    cluster.getHosts().forEach(SimulatedHost::start);
     cluster.callNode(cluster.getHost(0), node -> node.getOperations().initCluster(5, 4, false));
     cluster.runFor(Duration.ofSeconds(5));
     cluster.getHosts().forEach(SimulatedHost::cutPower);
-    cluster.getNetwork().setProtocolVersion(5);
+
     List<SimulatedHost> pair = cluster.getReplicas(KEY).subList(0, 2);
     pair.forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(3));
@@ -318,7 +315,7 @@ class DowntimeTest {
                 .getState(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY))
                 .versions())
         .singleElement()
-        .matches(version -> version.hasLagMark() == (protocolVersion == 5));
+        .matches(Version::hasLagMark);
   }
 
   @Test

@@ -83,6 +83,7 @@ class FrameFuzzTest {
     runCoolDownGossip(SimulatedCluster.builder().nodeCount(12).partitionCount(16).build());
     runLargeKey(RepairFixture.configureThreeNodes().build());
     runDelayCheck(RepairFixture.configureThreeNodes().build());
+    runUpgrade(RepairFixture.configureThreeNodes().previousRelease().build());
     SimulatedHost added = cluster.addHost();
     cluster.runFor(Duration.ofSeconds(2));
     cluster.callNode(added, node -> node.getOperations().addNodes(List.of(added.getId()), false));
@@ -118,6 +119,11 @@ class FrameFuzzTest {
           .forEach(type -> codecsByMessageId.put(type.id(), type.codec()));
     }
     assertThat(framesByMessageId.keySet()).containsAll(codecsByMessageId.keySet());
+  }
+
+  private void runUpgrade(SimulatedCluster previous) {
+    previous.getNetwork().setFrameListener(this::recordFrame);
+    previous.finishUpgrade();
   }
 
   private void runCoolDownGossip(SimulatedCluster largeCluster) {
@@ -164,7 +170,7 @@ class FrameFuzzTest {
         first, node -> node.getBackup().readPart(threeNodes.getView(), partRequest));
     threeNodes.getHost(2).start();
     threeNodes.runFor(Duration.ofSeconds(10));
-    threeNodes.getNetwork().setProtocolVersion(4);
+
     threeNodes.callNode(first, node -> node.getBackup().readPage(threeNodes.getView(), 0, null));
     var entry = new KeyEntry(Key.of("key"), RepairFixture.createWrite("writer", 1, 1));
     var body = new RestorePage(new BackupPage(List.of(entry), null), BackupSource.UNKNOWN);

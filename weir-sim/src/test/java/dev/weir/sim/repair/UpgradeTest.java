@@ -145,7 +145,7 @@ class UpgradeTest extends SingleKeyScenario {
             blobs.put(
                 "stamp-clock",
                 SavedClock.CODEC.toBytes(
-                    SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, false, null))));
+                    SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null))));
     host.cutPower();
   }
 }

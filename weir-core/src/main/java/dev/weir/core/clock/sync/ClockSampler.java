@@ -83,9 +83,6 @@ public final class ClockSampler {
   /** The latest timestamp known to be in a directory without a stamp clock, or 0. */
   private long format1TimeMs;
 
-  /** The peers that have connected with protocol 5 or later. */
-  private final Set<NodeId> upgradedPeers = new HashSet<>();
-
   private final Map<NodeId, NodeDescriptor> descriptorsByPeer = new HashMap<>();
 
   /** The peers that have connected with two descriptors, as a copied directory does. */
@@ -175,9 +172,7 @@ public final class ClockSampler {
     if (previous != null && !previous.equals(descriptor)) {
       movedPeers.add(peer);
     }
-    if (!context.messenger().getLegacyPeers().contains(peer)) {
-      upgradedPeers.add(peer);
-    }
+
     if (topology.getView() == null && initialSources.size() < MIN_SOURCE_COUNT) {
       initialSources.add(peer);
     }
@@ -324,9 +319,6 @@ public final class ClockSampler {
               movedPeers.contains(source),
               this::includesOtherMembers);
       unsampledSources.remove(source);
-    }
-    if (context.stamps().isStarted() && includesOtherMembers(upgradedPeers)) {
-      context.stamps().allowLagMark();
     }
   }
 

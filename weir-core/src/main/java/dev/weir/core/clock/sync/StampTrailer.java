@@ -38,7 +38,6 @@ public final class StampTrailer implements FrameTrailer {
   private static final RpcMethod<Boolean, Boolean> CHECK_DELAY =
       new RpcMethod<>(31, "delay check", TrafficClass.CONTROL, Codec.BOOLEAN, Codec.BOOLEAN);
 
-  private static final int CHECK_DELAY_VERSION = 5;
   private static final long CHECK_DELAY_TIMEOUT_MS = 10_000;
 
   /** The round-trip time of each slow control connection, or the least age of a message since. */
@@ -108,9 +107,8 @@ public final class StampTrailer implements FrameTrailer {
     delaysMs.computeIfPresent(sender, (peer, delayMs) -> Math.min(delayMs, ageMs));
     long lagMs = ageMs - delaysMs.getOrDefault(sender, 0L);
     // A delay that grows slowly is measured before it drops a heartbeat.
-    if (lagMs > StampClock.FLOOR_LAG_MS / 2
-        && messenger.getProtocolVersion(sender) >= CHECK_DELAY_VERSION
-        && pendingPeers.add(sender)) {
+    if (lagMs > StampClock.FLOOR_LAG_MS / 2 && pendingPeers.add(sender)) {
+
       long startNanos = context.loop().getNanos();
       Futures.handleOutcome(
           context.loop(),

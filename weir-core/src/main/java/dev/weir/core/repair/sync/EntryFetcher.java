@@ -187,9 +187,7 @@ final class EntryFetcher {
   /** Returns the number of leading entries that the source sent. */
   private CompletableFuture<Integer> fetchBatch(Target target, List<KeyEntry> batch) {
     checkStoreAccepts();
-    if (batch.get(0).state().getValueBytes() > ValueBudget.MAX_PART_BYTES
-        && context.node().messenger().getProtocolVersion(target.source().getSourceId())
-            >= PartRequest.MIN_PROTOCOL_VERSION) {
+    if (batch.get(0).state().getValueBytes() > ValueBudget.MAX_PART_BYTES) {
       return fetchInParts(target, batch.get(0));
     }
     long costBytes = computeCost(batch);

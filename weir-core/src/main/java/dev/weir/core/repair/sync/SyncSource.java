@@ -25,7 +25,6 @@ import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.PartRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,13 +83,13 @@ public final class SyncSource {
                 .checkPartition(request.partitionIndex(), sender)
                 .thenCompose(checked -> scanRange(request)));
     rpc.register(SyncProtocol.FINISH, (sender, request) -> finishPass(request));
-    rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(sender, request));
+    rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
     rpc.registerQuery(
         SyncProtocol.FETCH,
         (sender, request) ->
             orphanCheck
                 .checkPartition(request.partitionIndex(), sender)
-                .thenCompose(checked -> fetchKeys(sender, request)));
+                .thenCompose(checked -> fetchKeys(request)));
     rpc.registerQuery(
         SyncProtocol.FETCH_PART,
         (sender, request) ->
@@ -213,43 +212,21 @@ public final class SyncSource {
             });
   }
 
-  private CompletableFuture<LookupResponse> lookUpKeys(NodeId sender, KeysRequest request) {
+  private CompletableFuture<LookupResponse> lookUpKeys(KeysRequest request) {
     int partitionIndex = request.partitionIndex();
     return submitStep(
             request.workClass(),
             request.costBytes(),
-            () ->
-                acceptsParts(sender)
-                    ? store.readMetadata(partitionIndex, request.keys())
-                    : readAllMetadata(request))
+            () -> store.readMetadata(partitionIndex, request.keys()))
         .thenApply(states -> new LookupResponse(getState(partitionIndex), states));
   }
 
-  /** An older puller takes only whole keys, and the metadata of all the keys that it looks up. */
-  private boolean acceptsParts(NodeId puller) {
-    return context.node().messenger().getProtocolVersion(puller)
-        >= PartRequest.MIN_PROTOCOL_VERSION;
-  }
-
-  private CompletableFuture<List<KeyState>> readAllMetadata(KeysRequest request) {
-    List<KeyState> states = new ArrayList<>();
-    return store
-        .visitMetadata(
-            context.loop(),
-            request.partitionIndex(),
-            request.keys(),
-            (state, i) -> states.add(state))
-        .thenApply(visited -> states);
-  }
-
   /** Serves any partition, because a holder of hints is a source too. */
-  private CompletableFuture<List<KeyState>> fetchKeys(NodeId sender, KeysRequest request) {
+  private CompletableFuture<List<KeyState>> fetchKeys(KeysRequest request) {
     UnaryOperator<List<KeyState>> selector =
         states -> {
           List<KeyState> prefix = selectPrefix(request.keys(), states, request.costBytes());
-          return prefix.isEmpty()
-                  && (!acceptsParts(sender)
-                      || states.get(0).getValueBytes() <= ValueBudget.MAX_PART_BYTES)
+          return prefix.isEmpty() && states.get(0).getValueBytes() <= ValueBudget.MAX_PART_BYTES
               ? states.subList(0, 1)
               : prefix;
         };

@@ -10,15 +10,9 @@ package dev.weir.core.repair.watermark;
  * @param stampFloorMs it refuses writes with a lower stamp
  * @param horizonMs it coordinates no new write with a lower horizon
  * @param deliveredMs it refuses writes with a lower horizon, and has delivered its hints of them
- * @param upgraded it has peer protocol 5 or later. A node of 0.2.0 omits this field.
  */
 record Floors(
-    long stampFloorMs,
-    long horizonMs,
-    long deliveredMs,
-    long minViewEpoch,
-    long maxViewEpoch,
-    boolean upgraded) {
+    long stampFloorMs, long horizonMs, long deliveredMs, long minViewEpoch, long maxViewEpoch) {
   /** Returns the promises of the union of both sets of nodes. */
   Floors merge(Floors other) {
     return new Floors(
@@ -26,7 +20,6 @@ record Floors(
         Math.min(horizonMs, other.horizonMs),
         Math.min(deliveredMs, other.deliveredMs),
         Math.min(minViewEpoch, other.minViewEpoch),
-        Math.max(maxViewEpoch, other.maxViewEpoch),
-        upgraded && other.upgraded);
+        Math.max(maxViewEpoch, other.maxViewEpoch));
   }
 }

@@ -102,8 +102,7 @@ final class HorizonAggregator {
             savedState.horizonMs(),
             delivery.timeMs(),
             delivery.minViewEpoch(),
-            delivery.maxViewEpoch(),
-            /* upgraded= */ true);
+            delivery.maxViewEpoch());
     Futures.detachFuture(
         context.loop(),
         reportSubtree(view, local).whenComplete((result, failure) -> isReporting = false));
@@ -201,9 +200,7 @@ final class HorizonAggregator {
     if (floors != null) {
       clusterFloors = floors;
       stamps.recordClusterFloor(floors.stampFloorMs());
-      if (floors.upgraded()) {
-        stamps.allowLagMark();
-      }
+
       context
           .loop()
           .scheduleMillis(
