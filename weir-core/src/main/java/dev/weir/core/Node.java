@@ -82,13 +82,7 @@ public final class Node {
     lastCopies = new LastCopyTracker(context, topology, health, repair, handoff, fanOut);
     operations = new ClusterOperations(context, topology, lastCopies);
     transfers =
-        new TransferExecutor(
-            context,
-            topology,
-            repair,
-            operations,
-            lastCopies::isTrackingLoss,
-            lastCopies::findDiskLossMs);
+        new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
     hintReceiver =
         new HintReceiver(
             context,
@@ -132,7 +126,7 @@ public final class Node {
     health.start();
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();
-    repair.start(lastCopies::collectDiskLosses);
+    repair.start();
     transfers.start();
     hintReceiver.start();
     Futures.detachFuture(

@@ -10,7 +10,6 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.HostResolver;
-import dev.weir.server.backup.FileOrphanArchive;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
@@ -107,13 +106,6 @@ public final class WeirServer implements AutoCloseable {
     resources.push(loop); // Again, because the loop must stop before the stores close.
     resources.push(new DirectoryMonitor(options.dataDirectory, loop::fail));
     DiskLineage lineage = DiskEvidence.startRecording(evidenceFile, store, blobs);
-    var archive =
-        new FileOrphanArchive(
-            directory.getDiscardedDirectory(),
-            loop,
-            startThreadPool(self.id() + "-archive", 1),
-            store::getCatchUpQuotaBytes,
-            store::chargeBytes);
     EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
     preload.join();
 
@@ -131,15 +123,7 @@ public final class WeirServer implements AutoCloseable {
             () -> {
               var context =
                   NodeContext.create(
-                      self,
-                      settings,
-                      loop,
-                      network,
-                      store,
-                      blobs,
-                      archive,
-                      lineage,
-                      KeyLimits.DEFAULT);
+                      self, settings, loop, network, store, blobs, lineage, KeyLimits.DEFAULT);
               var started =
                   new NodeServices(context, credentials, loop, network, diskFaults, worker);
               network.start(context.messenger(), options.seeds);

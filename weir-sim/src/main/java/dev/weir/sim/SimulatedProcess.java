@@ -6,7 +6,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.sim.disk.MemoryBlobStore;
-import dev.weir.sim.disk.MemoryOrphanArchive;
 import dev.weir.sim.disk.MemoryStore;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
@@ -51,7 +50,6 @@ public record SimulatedProcess(
             endpoint,
             store,
             new MemoryBlobStore(loop, disk),
-            new MemoryOrphanArchive(loop, disk),
             lineage,
             disk.getKeyLimits());
     endpoint.open(context.messenger(), seeds);

@@ -16,7 +16,6 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.disk.MemoryBlobStore;
-import dev.weir.sim.disk.MemoryOrphanArchive;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.SimulatedNetwork;
@@ -428,7 +427,6 @@ class SchedulerTest {
                 new SimulatedNetwork(simulator).createEndpoint(self, loop),
                 createStore(),
                 new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
-                new MemoryOrphanArchive(loop, new SimulatedDisk(simulator.getRandom())),
                 new DiskLineage(1, false),
                 KeyLimits.DEFAULT));
     scheduler.start(() -> role, () -> 0);

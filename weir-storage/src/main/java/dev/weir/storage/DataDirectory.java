@@ -141,11 +141,6 @@ public final class DataDirectory implements AutoCloseable {
     return path.resolve("blobs");
   }
 
-  /** Returns the directory for the backups of discarded values. It exists only after a discard. */
-  public Path getDiscardedDirectory() {
-    return path.resolve("discarded");
-  }
-
   @Override
   public void close() throws IOException {
     if (lockChannel.isOpen()) {

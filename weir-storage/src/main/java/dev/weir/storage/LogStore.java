@@ -20,7 +20,6 @@ import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.store.ValueBudget.Reservation;
 import dev.weir.core.tree.HashTree;
-import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -37,8 +36,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -467,21 +464,6 @@ public final class LogStore implements Store, AutoCloseable {
         });
   }
 
-  /** It is too rare to need a log record. */
-  @Override
-  public CompletableFuture<Void> discardVersions(int partitionIndex, Map<Key, Set<Dot>> dotsByKey) {
-    List<PartitionKey> keys =
-        KeyIndex.toPartitionKeys(partitionIndex, List.copyOf(dotsByKey.keySet()));
-    List<Set<Dot>> dots = List.copyOf(dotsByKey.values());
-    return runQuery(
-            () ->
-                index.visitStates(
-                    keys,
-                    (i, state) ->
-                        index.dropVersions(keys.get(i), state, state.discardVersions(dots.get(i)))))
-        .thenCompose(unused -> writeCheckpoint());
-  }
-
   @Override
   public List<Integer> getPartitionsWithData() {
     var partitions = new TreeSet<Integer>();
@@ -571,16 +553,6 @@ public final class LogStore implements Store, AutoCloseable {
       // The replay of a damaged log would also find the loss again.
       checkpointer.requestCheckpoint();
     }
-  }
-
-  /** Returns the disk space that catch-up may still use, which can be negative. */
-  public long getCatchUpQuotaBytes() {
-    return diskSpace.getQuotaBytes(SpaceUse.CATCH_UP_VALUE);
-  }
-
-  /** Deducts a write outside the store from all quotas, until the disk is measured again. */
-  public void chargeBytes(long byteCount) {
-    diskSpace.chargeBytes(byteCount);
   }
 
   @Override

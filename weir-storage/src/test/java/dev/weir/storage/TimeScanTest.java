@@ -12,8 +12,6 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What a comparison by write time costs, and what it knows after a restart. */
@@ -81,17 +79,6 @@ final class TimeScanTest extends StoreTestBase {
         .isEqualTo(1);
 
     emptyCaches();
-
-    assertThat(readFirstBucket().addedHash()).isEqualTo(before.hash());
-  }
-
-  @Test
-  void forgetsAdditionsAtRestartAfterDiscardedVersion() throws IOException {
-    BucketDigest before = overwriteKeyOfFirstBucket();
-    var dotsByKey = Map.of(KEY, Set.of(Writes.createDot("writer", 2)));
-    fixture.loop.call(() -> fixture.store.discardVersions(0, dotsByKey));
-
-    fixture.restart();
 
     assertThat(readFirstBucket().addedHash()).isEqualTo(before.hash());
   }

@@ -18,8 +18,6 @@ import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -79,23 +77,6 @@ class WritePathTest extends StoreTestBase {
     fixture.writeCheckpoint();
     fixture.restartAfterPowerLoss();
     assertThat(fixture.read(0, KEY).isEmpty()).isTrue();
-  }
-
-  @Test
-  void discardedVersionStaysAbsentAfterPowerLoss() throws IOException {
-    KeyState orphan = createPut("writer", 2);
-    KeyState sibling = createPut("other", 1);
-    fixture.apply(KEY, orphan);
-    fixture.apply(KEY, sibling);
-
-    fixture.loop.call(
-        () ->
-            fixture.store.discardVersions(0, Map.of(KEY, Set.of(orphan.versions().get(0).dot()))));
-    fixture.restartAfterPowerLoss();
-
-    assertThat(fixture.read(0, KEY)).isEqualTo(sibling);
-    assertThat(fixture.apply(KEY, createPut("writer", 1))).isEqualTo(ApplyResult.DURABLE);
-    fixture.verifySummary(0);
   }
 
   @Test

@@ -8,8 +8,6 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.KeyPage;
-import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
@@ -19,9 +17,7 @@ import dev.weir.core.version.KeyTransfer;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.server.backup.BackupManifest;
-import dev.weir.server.backup.FileOrphanArchive;
 import dev.weir.server.backup.SlotRange;
-import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -32,8 +28,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,50 +116,6 @@ class BackupFilesTest {
     assertRefused("does not match its name and the manifest");
   }
 
-  @Test
-  void orphanArchiveIsABackupOfItsPartitionAlsoAfterAFailedAttempt() throws IOException {
-    var archive = createArchive(new AtomicLong(1_000));
-    Iterator<KeyPage> pages =
-        Stream.of(createPage("a", false), createPage("b", true))
-            .map(page -> new KeyPage(page.entries(), page.lastKey()))
-            .iterator();
-
-    assertThat(
-            archive.savePages(
-                10,
-                2,
-                1,
-                1_000,
-                () -> CompletableFuture.failedFuture(new StoreException("read error"))))
-        .isCompletedExceptionally();
-    try (Stream<Path> files = Files.walk(directory)) {
-      assertThat(files).noneMatch(file -> file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX));
-    }
-    archive
-        .savePages(10, 2, 1, 1_000, () -> CompletableFuture.completedFuture(pages.next()))
-        .join();
-
-    List<Path> backups = DurableFiles.listFiles(directory);
-    assertThat(backups).hasSize(1);
-    directory = backups.get(0);
-    assertThat(countKeys(UPPER_SLOTS)).isEqualTo(2);
-  }
-
-  @Test
-  void orphanArchiveWritesNothingBeyondItsDiskQuota() {
-    var archive = createArchive(new AtomicLong(999));
-
-    assertThat(
-            archive.savePages(
-                10,
-                2,
-                1,
-                1_000,
-                () -> CompletableFuture.completedFuture(new KeyPage(List.of(), null))))
-        .isCompletedExceptionally();
-    assertThat(directory).isEmptyDirectory();
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {1, ValueBudget.MAX_PART_BYTES, Long.MAX_VALUE})
   void everyRequestForALargeKeyHasItsWholeMetadata(long filePartBytes) throws IOException {
@@ -201,40 +151,6 @@ class BackupFilesTest {
         .containsOnlyOnce(0L)
         .endsWith(0L);
     assertThat(loadedBytes.stream().reduce(0L, Long::sum)).isEqualTo(large.getValueBytes());
-  }
-
-  @Test
-  void orphanArchivesShareOneDiskQuota() {
-    var archive = createArchive(new AtomicLong(1_000));
-    var page =
-        CompletableFuture.completedFuture(new KeyPage(createPage("a", true).entries(), null));
-
-    assertThat(archive.savePages(10, 2, 0, 1_000, () -> page)).isCompleted();
-    assertThat(archive.savePages(10, 2, 1, 1_000, () -> page)).isCompletedExceptionally();
-  }
-
-  @Test
-  void orphanArchiveStopsWhenOtherWritesTakeItsDiskQuota() {
-    var quotaBytes = new AtomicLong(1_000);
-    var page = new KeyPage(createPage("a", true).entries(), null);
-
-    assertThat(
-            createArchive(quotaBytes)
-                .savePages(
-                    10,
-                    2,
-                    1,
-                    1_000,
-                    () -> {
-                      quotaBytes.set(0);
-                      return CompletableFuture.completedFuture(page);
-                    }))
-        .isCompletedExceptionally();
-  }
-
-  private FileOrphanArchive createArchive(AtomicLong quotaBytes) {
-    return new FileOrphanArchive(
-        directory, Runnable::run, Runnable::run, quotaBytes::get, it -> quotaBytes.addAndGet(-it));
   }
 
   @Test

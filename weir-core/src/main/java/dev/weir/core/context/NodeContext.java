@@ -12,7 +12,6 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.DiskLineage;
-import dev.weir.core.store.OrphanArchive;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.Version;
@@ -30,7 +29,6 @@ public record NodeContext(
     FeatureGate features,
     Store store,
     BlobStore blobs,
-    OrphanArchive orphanArchive,
     DiskLineage lineage,
     KeyLimits keyLimits,
     PendingBlobs pendingBlobs) {
@@ -42,7 +40,6 @@ public record NodeContext(
       Network network,
       Store store,
       BlobStore blobs,
-      OrphanArchive orphanArchive,
       DiskLineage lineage,
       KeyLimits keyLimits) {
     var messenger = new Messenger(self.id(), loop, network);
@@ -60,7 +57,6 @@ public record NodeContext(
         new FeatureGate(),
         store,
         blobs,
-        orphanArchive,
         lineage,
         keyLimits,
         new PendingBlobs());

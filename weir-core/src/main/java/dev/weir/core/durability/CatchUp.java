@@ -183,23 +183,6 @@ public final class CatchUp {
     diskCheck.addRollbackListener(listener);
   }
 
-  /** Returns whether every peer has compared this directory with its records. */
-  public boolean isDiskChecked() {
-    return diskCheck.isChecked();
-  }
-
-  /** See {@link DiskCheck#hasStartedEmpty}. */
-  public boolean hasStartedEmpty() {
-    return diskCheck.hasStartedEmpty();
-  }
-
-  /**
-   * Returns the process of {@code node} that last checked this directory, or null if it is no peer.
-   */
-  public @Nullable Long findCheckingIncarnation(NodeId node) {
-    return context.getPeers().contains(node) ? diskCheck.getAnsweringIncarnation(node) : null;
-  }
-
   public RecoveredPositions getRecoveredPositions() {
     return diskCheck.getPositions();
   }

@@ -163,20 +163,9 @@ final class DiskCheck {
     return reply != null && reply.claim().firstIncarnation() <= incarnation;
   }
 
-  /** Returns whether all peers have answered this process, at some time. */
-  boolean isChecked() {
-    return isChecked;
-  }
-
   /** Returns whether the directory began empty, and no earlier process has heard from all peers. */
   boolean hasStartedEmpty() {
     return !wasChecked && positions.hasStartedEmpty();
-  }
-
-  /** Returns the process of {@code peer} that answered last, or 0 if none has. */
-  long getAnsweringIncarnation(NodeId peer) {
-    Reply reply = replies.get(peer);
-    return reply == null ? 0 : reply.time().incarnation();
   }
 
   /** Returns what the last answer of {@code peer} told of its own directory. */

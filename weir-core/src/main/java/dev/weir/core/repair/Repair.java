@@ -7,8 +7,6 @@ import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.exchange.Exchange;
 import dev.weir.core.repair.sync.Backfill;
-import dev.weir.core.repair.sync.DiskLosses;
-import dev.weir.core.repair.sync.OrphanCheck;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
@@ -26,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * A node's anti-entropy: the continuous exchange, catch-up, the watermark and operator repairs.
@@ -38,7 +35,6 @@ public final class Repair {
       List.of(StampClock.GRACE, StampClock.COUNT_DOWNTIME, Exchange.FAR_BEHIND_KEY_COUNT);
 
   private final RepairContext context;
-  private final OrphanCheck orphanCheck;
   private final PartitionSync sync;
   private final CatchUp catchUp;
   private final Watermarks watermarks;
@@ -61,8 +57,7 @@ public final class Repair {
             isPeerUsable,
             new PartitionStates(node, topology),
             new RepairCounters());
-    orphanCheck = new OrphanCheck(context);
-    sync = new PartitionSync(context, orphanCheck);
+    sync = new PartitionSync(context);
     catchUp = new CatchUp(context, sync);
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
@@ -71,12 +66,9 @@ public final class Repair {
   }
 
   /** Must run before any component that deletes the data of a partition that the node has left. */
-  public void start(Supplier<CompletableFuture<DiskLosses>> diskLossQuery) {
+  public void start() {
     context.partitions().start();
-    orphanCheck.start(catchUp.getLossRecords()::hasLoss, diskLossQuery);
-    new SyncSource(
-            context, orphanCheck, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced)
-        .start();
+    new SyncSource(context, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced).start();
     sync.start();
     catchUp.start();
     context

@@ -2,6 +2,7 @@ package dev.weir.core.replica;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
 import java.util.List;
 
 /**
@@ -19,6 +20,10 @@ public record ReplicaCopy(NodeId node, KeyState state, long watermarkMs) {
     KeyState merged = KeyState.EMPTY;
     for (ReplicaCopy copy : copies) {
       merged = merged.merge(copy.state);
+    }
+    for (ReplicaCopy copy : copies) {
+      KeyState preserved = LateMarkers.preserveValues(copy.state, copy.watermarkMs, merged);
+      merged = preserved.isEmpty() ? merged : merged.merge(preserved);
     }
     return merged;
   }

@@ -12,19 +12,13 @@ import java.util.TreeMap;
  * The part of a view that only ring changes use.
  *
  * @param replacementCounts by name: how often an operator has given it to another process
- * @param departures the members that left after handing over their data
  */
 public record ControlState(
     List<Voter> voters,
     long nextTransferId,
     HangFault hangFault,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> replacementCounts,
-    Departures departures,
     ProtocolState protocol) {
-  /** {@code diskLossMs} is the stamp time of the latest disk loss that one of them knew. */
-  public record Departures(int nodeCount, long diskLossMs) {
-    static final Departures NONE = new Departures(0, -1);
-  }
 
   public static final ControlState EMPTY = new ControlState(List.of(), 1, HangFault.NONE);
 
@@ -34,17 +28,15 @@ public record ControlState(
     replacementCounts =
         Collections.unmodifiableMap(
             new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
-    departures = Objects.requireNonNullElse(departures, Departures.NONE);
     protocol = Objects.requireNonNullElse(protocol, ProtocolState.PREVIOUS);
   }
 
   public ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
-    this(voters, nextTransferId, hangFault, Map.of(), Departures.NONE, ProtocolState.CURRENT);
+    this(voters, nextTransferId, hangFault, Map.of(), ProtocolState.CURRENT);
   }
 
   public ControlState withProtocol(ProtocolState newProtocol) {
-    return new ControlState(
-        voters, nextTransferId, hangFault, replacementCounts, departures, newProtocol);
+    return new ControlState(voters, nextTransferId, hangFault, replacementCounts, newProtocol);
   }
 
   public int getReplacementCount(NodeId node) {

@@ -25,13 +25,11 @@ public final class ViewEditor {
   private List<Voter> voters;
   private long nextTransferId;
   private HangFault hangFault;
-  private ControlState.Departures departures;
   private ProtocolState protocol;
 
   public ViewEditor(ClusterView base) {
     this.base = base;
     this.protocol = base.getControl().protocol();
-    this.departures = base.getControl().departures();
     this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
     this.memberList = base.getMemberList();
     this.voters = base.getControl().voters();
@@ -73,12 +71,6 @@ public final class ViewEditor {
 
   public void recordReplacement(NodeId node) {
     replacementCounts.merge(node.name(), 1, Integer::sum);
-  }
-
-  public void recordDeparture(long diskLossMs) {
-    departures =
-        new ControlState.Departures(
-            departures.nodeCount() + 1, Math.max(departures.diskLossMs(), diskLossMs));
   }
 
   public void setProtocol(ProtocolState protocol) {
@@ -194,9 +186,7 @@ public final class ViewEditor {
 
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
-    var control =
-        new ControlState(
-            voters, nextTransferId, hangFault, replacementCounts, departures, protocol);
+    var control = new ControlState(voters, nextTransferId, hangFault, replacementCounts, protocol);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

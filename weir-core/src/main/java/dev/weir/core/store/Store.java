@@ -3,7 +3,6 @@ package dev.weir.core.store;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.tree.HashTree;
-import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
@@ -13,8 +12,6 @@ import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -217,9 +214,6 @@ public interface Store {
    * @return the number of keys removed
    */
   CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries);
-
-  /** Applies {@link KeyState#discardVersions} to each key. Completes when that is durable. */
-  CompletableFuture<Void> discardVersions(int partitionIndex, Map<Key, Set<Dot>> dotsByKey);
 
   /** Returns, in ascending order, the partitions with a key as of the last completed operation. */
   List<Integer> getPartitionsWithData();

@@ -37,7 +37,6 @@ public final class DepartureTracker {
 
   private final Map<NodeId, Long> emptySinceNanos = new HashMap<>();
   private final Set<NodeId> drainedNodes = new TreeSet<>();
-  private final Map<NodeId, Long> diskLossTimesMs = new HashMap<>();
 
   public DepartureTracker(EventLoop loop) {
     this.loop = loop;
@@ -80,9 +79,6 @@ public final class DepartureTracker {
           }
           if (view.isBanned(node) || now - emptySinceNanos.getOrDefault(node, now) >= QUIET_NANOS) {
             drainedNodes.add(node);
-            if (report != null && report.diskLossMs() != null) {
-              diskLossTimesMs.put(node, report.diskLossMs());
-            }
           }
         });
   }
@@ -96,13 +92,8 @@ public final class DepartureTracker {
     drainedNodes.retainAll(findUnnamedMembers(editor.buildView()));
     for (NodeId node : drainedNodes) {
       LOGGER.info("node {} has left the cluster and is banned", node);
-      Long diskLossMs = diskLossTimesMs.get(node);
-      if (diskLossMs != null && !editor.getMemberList().isBanned(node)) {
-        editor.recordDeparture(diskLossMs);
-      }
       editor.setMemberList(editor.getMemberList().withoutMember(node));
     }
     drainedNodes.clear();
-    diskLossTimesMs.clear();
   }
 }

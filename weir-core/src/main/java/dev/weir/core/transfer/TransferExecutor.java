@@ -9,11 +9,9 @@ import dev.weir.core.ring.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Runs the transfers of which this node is the target. It keeps no durable state: the view says
@@ -27,7 +25,6 @@ public final class TransferExecutor {
   private final Repair repair;
   private final TransferLog log;
   private final BooleanSupplier isTrackingLoss;
-  private final Supplier<Optional<Long>> diskLossMs;
   private final Map<Long, TransferAttempt> attempts = new TreeMap<>();
 
   public TransferExecutor(
@@ -35,9 +32,7 @@ public final class TransferExecutor {
       Topology topology,
       Repair repair,
       TransferLog log,
-      BooleanSupplier isTrackingLoss,
-      Supplier<Optional<Long>> diskLossMs) {
-    this.diskLossMs = diskLossMs;
+      BooleanSupplier isTrackingLoss) {
     this.context = context;
     this.topology = topology;
     this.repair = repair;
@@ -114,7 +109,6 @@ public final class TransferExecutor {
         durableView == null ? 0 : durableView.getEpoch(),
         !context.store().getPartitionsWithData().isEmpty() || isTrackingLoss.getAsBoolean(),
         partitionIndex >= 0 && repair.getCatchUp().isCaughtUp(partitionIndex),
-        attempts.values().stream().map(TransferAttempt::getProgress).toList(),
-        diskLossMs.get().orElse(null));
+        attempts.values().stream().map(TransferAttempt::getProgress).toList());
   }
 }

@@ -3,7 +3,6 @@ package dev.weir.core.transfer;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells whoever watches transfers.
@@ -12,15 +11,9 @@ import org.jspecify.annotations.Nullable;
  *     copies
  * @param caughtUp whether it is caught up on the partition in the request
  * @param transfers the transfers of which it is the target
- * @param diskLossMs the stamp time of the latest disk loss that it knows, or null if that is
- *     unknown
  */
 public record TransferReport(
-    long durableEpoch,
-    boolean holdsData,
-    boolean caughtUp,
-    List<Progress> transfers,
-    @Nullable Long diskLossMs) {
+    long durableEpoch, boolean holdsData, boolean caughtUp, List<Progress> transfers) {
   /** The target's account of one transfer. */
   public record Progress(long transferId, long copiedKeyCount, long idleMs) {}
 

@@ -1,10 +1,8 @@
 package dev.weir.sim.disk;
 
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,7 +14,6 @@ public final class DiskImage {
   final NavigableMap<Integer, NavigableMap<Key, KeyState>> partitions = new TreeMap<>();
   final Map<Integer, Long> watermarksMs = new TreeMap<>();
   final Map<String, byte[]> blobs = new TreeMap<>();
-  final List<KeyEntry> archivedEntries = new ArrayList<>();
   LogPosition position = LogPosition.EMPTY;
 
   /** Shared by the copies of a directory, like the salt of a real store. */
@@ -30,7 +27,6 @@ public final class DiskImage {
     partitions.forEach((index, states) -> copy.partitions.put(index, new TreeMap<>(states)));
     copy.watermarksMs.putAll(watermarksMs);
     copy.blobs.putAll(blobs);
-    copy.archivedEntries.addAll(archivedEntries);
     copy.position = position;
     copy.storeIdentity = storeIdentity;
     copy.isCorrupt = isCorrupt;
@@ -52,11 +48,6 @@ public final class DiskImage {
 
   public LogPosition getPosition() {
     return position;
-  }
-
-  /** Returns the keys that nodes have saved before discarding values. */
-  public List<KeyEntry> getArchivedEntries() {
-    return List.copyOf(archivedEntries);
   }
 
   public List<String> getBlobNames() {

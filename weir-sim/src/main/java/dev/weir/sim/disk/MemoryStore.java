@@ -17,7 +17,6 @@ import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.tree.HashTree;
-import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -28,7 +27,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -317,13 +315,6 @@ public final class MemoryStore implements Store {
           }
           return previousCount - partition.states.size();
         });
-  }
-
-  @Override
-  public CompletableFuture<Void> discardVersions(int partitionIndex, Map<Key, Set<Dot>> dotsByKey) {
-    dotsByKey.forEach(
-        (key, dots) -> pruneKey(partitionIndex, key, state -> state.discardVersions(dots)));
-    return log.sync();
   }
 
   private void pruneKey(int partitionIndex, Key key, UnaryOperator<KeyState> pruning) {

@@ -301,7 +301,7 @@ class CatchUpTest {
   }
 
   @ParameterizedTest
-  @CsvSource({", false", "disk-loss-time, true", "repair-caught-up, true"})
+  @CsvSource({", false", "last-copies, true", "repair-caught-up, true"})
   void restartRepeatsARepairedCorruptionOnlyUntilItsRecordsAreDurable(
       String stalledBlobPrefix, boolean isLossExpected) {
     storeAcknowledgedWrite();

@@ -26,7 +26,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
 class OldWriteTest extends SingleKeyScenario {
   private static final int CORRECTION_MESSAGE_ID = 57;
-  private static final int HOLD_MESSAGE_ID = 62;
 
   OldWriteTest() {
     super(5);
@@ -108,10 +107,13 @@ class OldWriteTest extends SingleKeyScenario {
     assertReplicasHold();
   }
 
-  /** The disk is replaced before it has sent the write, and returns after the key has forgotten. */
+  /**
+   * The disk is replaced before it has sent the write, and returns after the key has forgotten the
+   * successor. The write then takes effect as a late request does, with its context.
+   */
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void oldDiskDoesNotReturnItsOnlyCopyOfAReplacedWrite(boolean isReplica, boolean isDelete) {
+  void onlyCopyOfAWriteReturnsOnceItsSuccessorIsForgotten(boolean isReplica, boolean isDelete) {
     SimulatedHost restored = isReplica ? first : fallbacks.get(0);
     writeKey(second, "other", 1, "other:1", null, 0).getResult();
     byte[] context = readContext(second);
@@ -138,7 +140,7 @@ class OldWriteTest extends SingleKeyScenario {
     restored.replaceDisk(oldImage);
     restored.start();
 
-    assertReplicasHold("other:1");
+    assertReplicasHold("writer:1");
   }
 
   @Test
@@ -159,34 +161,6 @@ class OldWriteTest extends SingleKeyScenario {
     first.start();
 
     assertReplicasHold("writer:1");
-  }
-
-  /** The replicas have the promises of the disk in between, but have not acted on them yet. */
-  @Test
-  void watermarkWaitsForAnOldDiskThatHasPassedItsCheck() {
-    SimulatedHost restored = fallbacks.get(0);
-    waitUntilWatermarkPassesNow();
-    cluster.isolateHost(restored);
-    assertThat(putSequence(restored, 1, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-    DiskImage oldImage = restored.getDisk().getImage().copy();
-    restored.replaceDisk(new DiskImage());
-    cluster.getNetwork().heal();
-    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
-    restored.start();
-    fixture.storeExpiringDelete(KEY, 2, replicas);
-    fixture.runSeconds(25);
-    dropMessages(
-        RepairFixture.DESCRIBE_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
-    restored.replaceDisk(oldImage);
-    restored.start();
-    fixture.runSeconds(2);
-
-    dropMessages(HORIZON_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
-    fixture.runSeconds(30);
-    assertThat(fixture.getValues(restored, KEY)).containsExactly("writer:1");
-    cluster.getNetwork().heal();
-
-    assertReplicasHold();
   }
 
   /** The first attempt of sequence 2 has a horizon that the delete covers, and ends its retry. */
@@ -354,28 +328,6 @@ class OldWriteTest extends SingleKeyScenario {
     replicas.forEach(host -> host.getDisk().setCondition(Condition.HEALTHY));
     fixture.waitUntil(
         () -> replicas.stream().noneMatch(host -> fixture.getValues(host, KEY).isEmpty()), TIMEOUT);
-  }
-
-  @Test
-  void restartedNodeSendsNoValueToAReplicaThatHasNotAnsweredItsCheck() {
-    second.crash();
-    third.crash();
-    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), first);
-    fixture.runSeconds(1);
-    first.crash();
-    cluster
-        .getNetwork()
-        .setFrameFilter(
-            (from, to, id) ->
-                !(id == HOLD_MESSAGE_ID && to.equals(second.getId()))
-                    && !(from.equals(third.getId()) && to.equals(second.getId())));
-    replicas.forEach(SimulatedHost::start);
-    fixture.runSeconds(15);
-
-    assertThat(fixture.getValues(third, KEY)).containsExactly("writer:1");
-    assertThat(fixture.getValues(second, KEY)).isEmpty();
-    cluster.getNetwork().heal();
-    assertReplicasHold("writer:1");
   }
 
   /** The marker has no version above the watermark, and the exchange's correction is lost. */

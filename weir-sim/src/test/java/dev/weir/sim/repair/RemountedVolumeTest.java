@@ -2,10 +2,7 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.RestorePage;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -17,8 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both disks of an acknowledged write are away while the watermark passes it, and then return. */
 class RemountedVolumeTest extends SingleKeyScenario {
@@ -55,7 +50,6 @@ class RemountedVolumeTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("ME-1: a rollback that no directory has recorded looks like a reboot")
   void acknowledgedWriteReturnsWithOneVolumeAfterAnUnobservedRollbackOfTheOther() {
     unmountOneVolumeAndRollBackTheOther(0);
 
@@ -70,57 +64,6 @@ class RemountedVolumeTest extends SingleKeyScenario {
     unmountOneVolumeAndRollBackTheOther(0);
 
     mountVolume(first);
-
-    assertReplicasHold("writer:1");
-  }
-
-  @Test
-  @ExpectedToFail("ME-1: release 0.2.0 kept no record of a repaired disk loss")
-  void acknowledgedWriteReturnsWithVolumesThatWereUnmountedBeforeTheUpgrade() {
-    runWithoutVolumes(1);
-    fixture.runSeconds(10);
-    for (SimulatedHost host : volumes.keySet()) {
-      host.crash();
-      host.replaceDisk(host.getDisk().getImage().withoutBlob("disk-loss-time"));
-      host.start();
-      fixture.runSeconds(15);
-    }
-
-    mountVolume(first);
-
-    assertReplicasHold("writer:1");
-  }
-
-  @Test
-  @ExpectedToFail("ME-1: the lost disk may have had the second copy of the value")
-  void orphanIsDiscardedDespiteALaterLoss() {
-    createOrphanOnUnmountedVolume();
-    fallbacks.get(0).replaceDisk(new DiskImage());
-    fallbacks.get(0).start();
-    fixture.runSeconds(15);
-
-    mountVolume(first);
-    cluster.waitUntilConverged();
-
-    assertThat(cluster.readValues(third, KEY)).isEmpty();
-  }
-
-  @Test
-  void discardedWriteIsRestoredFromTheArchive() {
-    unmountOneVolumeAndRollBackTheOther(0);
-    mountVolume(first);
-    cluster.waitUntilConverged();
-    waitUntilWatermarkPassesNow();
-    var body =
-        new RestorePage(
-            new BackupPage(first.getDisk().getImage().getArchivedEntries(), null),
-            new BackupSource(cluster.getView().getClusterId(), fixture.getNowMs(), false));
-
-    cluster.callNode(
-        third,
-        node ->
-            node.getBackup()
-                .restoreEntries(cluster.getView(), fixture.getPartitionIndex(KEY), body));
 
     assertReplicasHold("writer:1");
   }
@@ -176,30 +119,9 @@ class RemountedVolumeTest extends SingleKeyScenario {
     waitUntilWatermarkPassesNow();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void orphanIsDiscardedDespiteAnEarlierLossOrALaterDeparture(boolean isDeparture) {
-    SimulatedHost unrelated = fallbacks.get(0);
-    if (!isDeparture) {
-      unrelated.replaceDisk(new DiskImage());
-      unrelated.start();
-      fixture.runSeconds(15);
-    }
-    createOrphanOnUnmountedVolume();
-    if (isDeparture) {
-      cluster.callNode(
-          third, node -> node.getOperations().removeNode(unrelated.getId(), false, false));
-      cluster.runUntil(() -> cluster.getView().isBanned(unrelated.getId()), TIMEOUT);
-    }
-    mountVolume(first);
-
-    cluster.waitUntilConverged();
-    assertThat(cluster.readValues(third, KEY)).isEmpty();
-  }
-
   /** The members cannot tell this history from that of the unobserved rollback. */
   @Test
-  void orphanIsDiscardedDespiteALaterReboot() {
+  void orphanWhoseSuccessorIsForgottenStaysUntilItsWriterReplacesIt() {
     createOrphanOnUnmountedVolume();
     second.cutPower();
     second.start();
@@ -207,29 +129,9 @@ class RemountedVolumeTest extends SingleKeyScenario {
 
     mountVolume(first);
 
-    cluster.waitUntilConverged();
-    assertThat(cluster.readValues(third, KEY)).isEmpty();
-  }
-
-  @Test
-  void addedNodeDoesNotCountAnEarlierForcedRemovalAsANewLoss() {
-    SimulatedHost removed = fallbacks.get(0);
-    removed.crash();
-    fixture.runSeconds(15);
-    cluster.callNode(
-        third, node -> node.getOperations().removeNode(removed.getId(), true, true, false));
-    cluster.runUntil(() -> cluster.getView().getMember(removed.getId()) == null, TIMEOUT);
-    fixture.runSeconds(15);
-    createOrphanOnUnmountedVolume();
-    SimulatedHost added = cluster.addHost();
-    fixture.runSeconds(2);
-    cluster.callNode(third, node -> node.getOperations().addNodes(List.of(added.getId()), false));
-    fixture.runSeconds(30);
-    assertThat(cluster.getReplicas(KEY)).contains(first);
-    mountVolume(first);
-
-    fixture.runSeconds(60);
-    assertThat(cluster.readValues(third, KEY)).isEmpty();
+    assertReplicasHold("writer:1");
+    putSequence(third, 3, 0).getResult();
+    assertReplicasHold("writer:3");
   }
 
   @Test

@@ -37,8 +37,7 @@ class RestoredDiskTest {
     INSERT(List.of(List.of("unique"))),
     OVERWRITE(List.of(List.of("unique"))),
     DELETE(List.of(List.of())),
-    /** It is discarded as a whole if a replica is complete beyond it. */
-    NEXT_SEQUENCE(List.of(List.of("writer:1"), List.of("writer:2")));
+    NEXT_SEQUENCE(List.of(List.of("writer:2")));
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     final List<List<String>> validOutcomes;

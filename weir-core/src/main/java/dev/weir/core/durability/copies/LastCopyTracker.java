@@ -15,7 +15,6 @@ import dev.weir.core.relay.FanOut;
 import dev.weir.core.relay.FanOut.Command;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.sync.BlobWriter;
-import dev.weir.core.repair.sync.DiskLosses;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
@@ -29,9 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,8 +56,11 @@ public final class LastCopyTracker implements DataLossCheck {
   private static final long MIN_POLL_INTERVAL_MS = 250;
   private static final int MAX_REMEMBERED_LOSS_COUNT = 10_000;
 
-  /** {@code confirmedLineageId} is null while a member is unconfirmed. */
-  record Saved(@Nullable Long confirmedLineageId) {}
+  /**
+   * @param confirmedLineageId null while a member is unconfirmed
+   * @param disksIntact see {@link Loss#areDisksIntact}; absent from directory format 3
+   */
+  record Saved(@Nullable Long confirmedLineageId, boolean disksIntact) {}
 
   private record Holders(List<NodeId> nodes, long viewEpoch) {}
 
@@ -68,17 +68,8 @@ public final class LastCopyTracker implements DataLossCheck {
    * The reasons why the node in the request may hold a last copy.
    *
    * @param diskFailing whether the responder has failed its {@link DiskProbe}
-   * @param diskUnchecked whether its peers may still reveal a rollback of its directory
-   * @param diskLossMs its {@link DiskLossTime}, or null from protocol version 4
-   * @param checkingIncarnation see {@link CatchUp#findCheckingIncarnation}
    */
-  private record Risks(
-      int notCaughtUpPartitionCount,
-      boolean unconfirmed,
-      boolean diskFailing,
-      boolean diskUnchecked,
-      @Nullable Long diskLossMs,
-      @Nullable Long checkingIncarnation) {}
+  private record Risks(int notCaughtUpPartitionCount, boolean unconfirmed, boolean diskFailing) {}
 
   /**
    * {@code peerPosition} is the last one that the node in the request reported to {@code self}. It
@@ -104,9 +95,14 @@ public final class LastCopyTracker implements DataLossCheck {
   private static final class Loss {
     final long id;
     final long nanos;
+
+    /** Whether the only causes are reboots and moves, after which no record is known to be lost. */
+    final boolean areDisksIntact;
+
     final Set<NodeId> confirmedNodes = new HashSet<>();
 
-    Loss(long id, long nanos) {
+    Loss(long id, long nanos, boolean areDisksIntact) {
+      this.areDisksIntact = areDisksIntact;
       this.id = id;
       this.nanos = nanos;
     }
@@ -118,7 +114,6 @@ public final class LastCopyTracker implements DataLossCheck {
   private final FanOut fanOut;
   private final HintAge hintAge;
   private final SyncAge syncAge;
-  private final DiskLossTime diskLossTime;
   private final BlobWriter<Saved> blob;
   private final Map<Long, Long> firstQueryNanosByLossId = new HashMap<>();
   private @Nullable Loss loss;
@@ -137,19 +132,17 @@ public final class LastCopyTracker implements DataLossCheck {
     this.fanOut = fanOut;
     this.hintAge = new HintAge(context.loop(), handoff);
     this.syncAge = new SyncAge(context, membership, health, repair);
-    this.diskLossTime = new DiskLossTime(context, membership, repair.getCatchUp());
     this.blob =
         new BlobWriter<>(
             context,
             "last-copies",
             Saved.class,
-            () -> new Saved(loss == null ? context.lineage().id() : null));
+            () -> new Saved(loss == null ? context.lineage().id() : null, !hasLostDisk()));
   }
 
   public void start() {
     hintAge.start();
     syncAge.start();
-    diskLossTime.start();
     fanOut.registerCommand(LIST_HOLDERS, lossId -> completedFuture(listHolders(lossId)));
     fanOut.registerCommand(GET_RISKS, this::answerRiskQuery);
     fanOut.registerCommand(
@@ -157,8 +150,8 @@ public final class LastCopyTracker implements DataLossCheck {
         node ->
             DiskProbe.probeDisk(context.loop(), context.store())
                 .thenApply(isWorking -> getPositions(node, isWorking)));
-    repair.getCatchUp().addRollbackListener(this::recordLoss);
-    context.store().addDataLossListener(partitionIndex -> recordLoss());
+    repair.getCatchUp().addRollbackListener(() -> recordLoss(/* isDiskLost= */ true));
+    context.store().addDataLossListener(partitionIndex -> recordLoss(/* isDiskLost= */ true));
     membership.addListener(this::followView);
     followView();
     pollMembers();
@@ -169,9 +162,8 @@ public final class LastCopyTracker implements DataLossCheck {
     return loss != null;
   }
 
-  /** Returns the {@link DiskLossTime}, which is unknown until a loss has been repaired. */
-  public Optional<Long> findDiskLossMs() {
-    return Optional.of(diskLossTime.getLossMs()).filter(it -> it != DiskLossTime.UNKNOWN_MS);
+  private boolean hasLostDisk() {
+    return loss != null && !loss.areDisksIntact;
   }
 
   public CopyStatus getStatus() {
@@ -238,36 +230,7 @@ public final class LastCopyTracker implements DataLossCheck {
         context.self(),
         catchUp.getRecoveredPositions(),
         catchUp.findPeerPosition(node),
-        !isDiskWorking || findDiskLossMs().isEmpty());
-  }
-
-  /** Asks the other members, any of which may have acknowledged a write together with this node. */
-  public CompletableFuture<DiskLosses> collectDiskLosses() {
-    NodeId self = context.selfId();
-    return fanOut
-        .callMembers(requireView(), GET_RISKS, self, QUERY_TIMEOUT_MS)
-        .thenApply(
-            result -> {
-              Map<NodeId, Risks> others = new TreeMap<>(result.responses());
-              others.remove(self);
-              return new DiskLosses(
-                  others.values().stream()
-                      .mapToLong(
-                          it ->
-                              Objects.requireNonNullElse(it.diskLossMs(), DiskLossTime.UNKNOWN_MS))
-                      .reduce(requireView().getControl().departures().diskLossMs(), Math::max),
-                  result.unreachableNodes().stream().allMatch(self::equals)
-                      && others.values().stream().allMatch(this::hasVerifiedDisk));
-            });
-  }
-
-  /** This directory may have the only record of a position that the responder has lost. */
-  private boolean hasVerifiedDisk(Risks risks) {
-    Long incarnation = risks.checkingIncarnation();
-    return !risks.diskFailing()
-        && !risks.diskUnchecked()
-        && (incarnation == null
-            || incarnation == context.store().getDurablePosition().incarnation());
+        !isDiskWorking || hasLostDisk());
   }
 
   private static List<String> describeRisks(NodeId node, FanOut.Result<Risks> result) {
@@ -325,10 +288,7 @@ public final class LastCopyTracker implements DataLossCheck {
     return new Risks(
         (int) notCaughtUpCount,
         loss != null && !loss.confirmedNodes.contains(node),
-        !isDiskWorking,
-        !repair.getCatchUp().isDiskChecked(),
-        diskLossTime.getLossMs(),
-        repair.getCatchUp().findCheckingIncarnation(node));
+        !isDiskWorking);
   }
 
   /** Counts from the first query: an age from another node's clock would ignore a suspension. */
@@ -388,12 +348,20 @@ public final class LastCopyTracker implements DataLossCheck {
           view.getMemberList().getMembers(MemberState.LOST).stream()
               .anyMatch(member -> !previous.isBanned(member.id()));
       if (hasMoved || (isVoter && hasNewBan)) {
-        recordLoss();
+        recordLoss(/* isDiskLost= */ hasNewBan);
       }
     } else if (membership.isNewMember()) {
       blob.requestWrite();
-    } else if (!new Saved(context.lineage().id()).equals(blob.readBlob())) {
-      recordLoss();
+    } else {
+      resumeTracking(blob.readBlob());
+    }
+  }
+
+  private void resumeTracking(@Nullable Saved saved) {
+    if (saved == null || context.store().getRecoveredPosition().equals(LogPosition.EMPTY)) {
+      recordLoss(/* isDiskLost= */ true);
+    } else if (!Objects.equals(saved.confirmedLineageId(), context.lineage().id())) {
+      recordLoss(/* isDiskLost= */ saved.confirmedLineageId() == null && !saved.disksIntact());
     }
   }
 
@@ -403,15 +371,16 @@ public final class LastCopyTracker implements DataLossCheck {
         || before.isTransferTarget(self) != after.isTransferTarget(self);
   }
 
-  private void recordLoss() {
-    loss = new Loss(context.loop().getRandom().nextLong(), context.loop().getNanos());
+  private void recordLoss(boolean isDiskLost) {
+    loss =
+        new Loss(
+            context.loop().getRandom().nextLong(),
+            context.loop().getNanos(),
+            !isDiskLost && !hasLostDisk());
     blob.requestWrite();
   }
 
   private void pollMembers() {
-    if (loss == null) {
-      diskLossTime.resolveUnknownTime();
-    }
     ClusterView view = membership.getView();
     long intervalMs =
         MIN_POLL_INTERVAL_MS

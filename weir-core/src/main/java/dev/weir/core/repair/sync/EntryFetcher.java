@@ -39,6 +39,7 @@ final class EntryFetcher {
 
   private final RepairContext context;
   private final Store store;
+  private final LateMarkerGuard lateMarkers;
 
   private long unstoredBytes;
   private boolean isBackingOff;
@@ -46,6 +47,7 @@ final class EntryFetcher {
   EntryFetcher(RepairContext context) {
     this.context = context;
     this.store = context.store();
+    this.lateMarkers = new LateMarkerGuard(context);
   }
 
   /** Splits {@code items} into pages of one scheduler step each. */
@@ -266,7 +268,10 @@ final class EntryFetcher {
     int keyCount = deltas.size(); // A step that waits for the scheduler must not retain the values.
     unstoredBytes += costBytes;
     // The values have arrived, so the rate limit delays the next request and not their storage.
-    CompletableFuture<Void> durable = storeDeltas(target, deltas);
+    CompletableFuture<Void> durable =
+        lateMarkers
+            .addPreservedValues(target.partitionIndex(), deltas)
+            .thenCompose(complete -> storeDeltas(target, complete));
     return context
         .scheduler()
         .submit(target.workClass(), costBytes, () -> durable)

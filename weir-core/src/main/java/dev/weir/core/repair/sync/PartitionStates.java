@@ -1,6 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +39,6 @@ public final class PartitionStates {
 
   private record TreeIdentity(HashTree tree, long id) {}
 
-  private static final String HOLD_BLOB_NAME = "complete-time-hold";
-  private static final Codec<Long> HOLD_CODEC = Codec.json(Long.class);
-
   private final NodeContext context;
   private final Store store;
   private final Topology topology;
@@ -55,9 +50,6 @@ public final class PartitionStates {
 
   private long backfillRequestCount;
   private final Map<Integer, Long> syncedTimesMs = new HashMap<>();
-
-  private long holdMs;
-  private CompletableFuture<Void> holdWrite = CompletableFuture.completedFuture(null);
 
   /** By partition: the peers that were once not ahead of this generation, or caused a backfill. */
   private final Map<Integer, Set<NodeId>> matchedPeers = new HashMap<>();
@@ -77,8 +69,6 @@ public final class PartitionStates {
     this.store = context.store();
     this.topology = topology;
     this.blob = new BlobWriter<>(context, "complete-times", Saved.class, this::createSaved);
-    byte[] hold = context.blobs().get(HOLD_BLOB_NAME);
-    holdMs = hold == null ? 0 : HOLD_CODEC.fromBytes(hold);
     Saved saved = blob.readBlob();
     LogPosition recovered = store.getRecoveredPosition();
     if (saved != null && saved.position().compareTo(recovered) <= 0) {
@@ -140,26 +130,6 @@ public final class PartitionStates {
   public long getCompleteTimeMs(int partitionIndex) {
     return Math.max(
         completeTimesMs.getOrDefault(partitionIndex, 0L), store.getWatermarkMs(partitionIndex));
-  }
-
-  /**
-   * Makes the next complete time exceed the current horizon. No member has promised more than that
-   * horizon yet, so the next one includes the directories on which the members run now.
-   */
-  CompletableFuture<Void> holdCompleteTimes() {
-    long horizonMs = context.stamps().getState().horizonMs();
-    if (horizonMs > holdMs || holdWrite.isCompletedExceptionally()) {
-      holdMs = Math.max(holdMs, horizonMs);
-      holdWrite = context.blobs().put(HOLD_BLOB_NAME, HOLD_CODEC.toBytes(holdMs));
-    }
-    return holdWrite;
-  }
-
-  /**
-   * Returns whether a copy must stay at its complete time rather than advance to {@code timeMs}.
-   */
-  public boolean isHeld(long timeMs) {
-    return timeMs <= holdMs;
   }
 
   /** The data must be durable already, and the partition not reset since it was fetched. */
@@ -248,7 +218,7 @@ public final class PartitionStates {
     appliedView = view;
   }
 
-  void resetPartition(int partitionIndex) {
+  private void resetPartition(int partitionIndex) {
     clearTimes(partitionIndex);
     resetPartitions.set(partitionIndex);
     matchedPeers.remove(partitionIndex);

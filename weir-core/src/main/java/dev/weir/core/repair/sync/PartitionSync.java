@@ -70,7 +70,6 @@ public final class PartitionSync {
   }
 
   private final RepairContext context;
-  private final OrphanCheck orphanCheck;
   private final Puller recoveryPuller;
   private final Puller routinePuller;
   private final Puller watermarkPuller;
@@ -80,8 +79,7 @@ public final class PartitionSync {
       new EnumMap<>(WorkClass.class);
   private long interruptionExpiryNanos;
 
-  public PartitionSync(RepairContext context, OrphanCheck orphanCheck) {
-    this.orphanCheck = orphanCheck;
+  public PartitionSync(RepairContext context) {
     this.context = context;
     this.recoveryPuller = new Puller(RECOVERY_WINDOW_BYTES);
     this.routinePuller = new Puller(ROUTINE_WINDOW_BYTES);
@@ -110,9 +108,7 @@ public final class PartitionSync {
     Scope scope = options.comparesLeaves() ? Scope.LEAVES : Scope.ALL_BUCKETS;
     var goal =
         new SyncGoal(source, scope, options, session -> new SyncRun(session, fetcher).runSync());
-    return orphanCheck
-        .checkPartition(partitionIndex, source)
-        .thenCompose(checked -> addGoal(partitionIndex, goal));
+    return addGoal(partitionIndex, goal);
   }
 
   /**

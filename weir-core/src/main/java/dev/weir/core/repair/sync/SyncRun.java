@@ -15,6 +15,7 @@ import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.Version;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -68,12 +69,10 @@ final class SyncRun {
                   .thenApply(
                       result -> {
                         session.checkLocalState();
-                        if (isBehindWatermark(source)
-                            || !context.partitions().isHeld(source.completeTimeMs())) {
-                          context
-                              .partitions()
-                              .raiseCompleteTime(partitionIndex, source.completeTimeMs());
-                        }
+
+                        context
+                            .partitions()
+                            .raiseCompleteTime(partitionIndex, source.completeTimeMs());
                         context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
                         return createResult(source);
                       });
@@ -268,6 +267,18 @@ final class SyncRun {
   }
 
   /**
+   * Records the keys that the source must get before this sync ends. If a marker of this copy is
+   * late for the source, only the source can preserve the values that it covers.
+   */
+  private void recordCorrection(KeyEntry entry, KeyState local) {
+    if (LateMarkers.coversValue(entry.state(), session.getSourceCompleteTimeMs(), local)) {
+      corrections.add(entry.key());
+    } else {
+      recordMissingMarker(entry, local);
+    }
+  }
+
+  /**
    * Records a value that only a marker without a recent version replaces. The source finds no such
    * marker by time, so it must get it before the watermark passes the value.
    */
@@ -323,10 +334,10 @@ final class SyncRun {
   }
 
   private PagePuller createPuller() {
-    return new PagePuller(session, fetcher, this::recordMissingMarker);
+    return new PagePuller(session, fetcher, this::recordCorrection);
   }
 
   private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {
-    return fetcher.fetchMissing(session.target, entries, this::recordMissingMarker);
+    return fetcher.fetchMissing(session.target, entries, this::recordCorrection);
   }
 }

@@ -114,6 +114,11 @@ final class SyncSession {
         });
   }
 
+  /** Returns the source's complete time in its first answer, or 0 before that. */
+  long getSourceCompleteTimeMs() {
+    return firstSourceState == null ? 0 : firstSourceState.completeTimeMs();
+  }
+
   long getLocalWatermarkMs() {
     return context.store().getWatermarkMs(partitionIndex);
   }

@@ -3,6 +3,8 @@ package dev.weir.core.repair.sync;
 import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FetchPartRequest;
@@ -39,6 +41,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class SyncSource {
+  /**
+   * A restarted node of protocol version 5 syncs a partition with a replica only after this call,
+   * which takes the partition index. Any other answer than {@link #KEEP_ORPHANS} lets it discard
+   * the values that only it holds.
+   */
+  public static final RpcMethod<Integer, Long> ORPHAN_CHECK =
+      RpcMethod.ofJson(62, "repair.hold", TrafficClass.CONTROL, Integer.class, Long.class);
+
+  private static final long KEEP_ORPHANS = -1;
+
   private record TreeSnapshot(
       HashTree liveTree,
       long overwriteSequence,
@@ -50,19 +62,16 @@ public final class SyncSource {
 
   private final RepairContext context;
   private final Store store;
-  private final OrphanCheck orphanCheck;
   private final IntPredicate isCaughtUp;
   private final IntPredicate isCopyLost;
   private final IntPredicate isSynced;
 
   public SyncSource(
       RepairContext context,
-      OrphanCheck orphanCheck,
       IntPredicate isCaughtUp,
       IntPredicate isCopyLost,
       IntPredicate isSynced) {
     this.context = context;
-    this.orphanCheck = orphanCheck;
     this.store = context.store();
     this.isCaughtUp = isCaughtUp;
     this.isCopyLost = isCopyLost;
@@ -76,26 +85,13 @@ public final class SyncSource {
     }
     Rpc rpc = context.node().rpc();
     rpc.register(SyncProtocol.DESCRIBE, this::describeTree);
-    rpc.registerQuery(
-        SyncProtocol.SCAN,
-        (sender, request) ->
-            orphanCheck
-                .checkPartition(request.partitionIndex(), sender)
-                .thenCompose(checked -> scanRange(request)));
+    rpc.register(
+        ORPHAN_CHECK, (sender, partitionIndex) -> CompletableFuture.completedFuture(KEEP_ORPHANS));
+    rpc.registerQuery(SyncProtocol.SCAN, (sender, request) -> scanRange(request));
     rpc.register(SyncProtocol.FINISH, (sender, request) -> finishPass(request));
     rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
-    rpc.registerQuery(
-        SyncProtocol.FETCH,
-        (sender, request) ->
-            orphanCheck
-                .checkPartition(request.partitionIndex(), sender)
-                .thenCompose(checked -> fetchKeys(request)));
-    rpc.registerQuery(
-        SyncProtocol.FETCH_PART,
-        (sender, request) ->
-            orphanCheck
-                .checkPartition(request.partitionIndex(), sender)
-                .thenCompose(checked -> fetchPart(request)));
+    rpc.registerQuery(SyncProtocol.FETCH, (sender, request) -> fetchKeys(request));
+    rpc.registerQuery(SyncProtocol.FETCH_PART, (sender, request) -> fetchPart(request));
   }
 
   private CompletableFuture<Description> describeTree(NodeId sender, DescribeRequest request) {

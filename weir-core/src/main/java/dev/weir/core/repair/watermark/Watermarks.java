@@ -145,16 +145,14 @@ public final class Watermarks {
     }
     partitions.raiseWatermark(partitionIndex, watermarkMs);
     long targetMs = getDeliveredMs(view, ownership) / stepMs * stepMs;
-    if (targetMs > completeMs
-        && !partitions.isHeld(targetMs)
-        && syncingPartitions.add(partitionIndex)) {
+    if (targetMs > completeMs && syncingPartitions.add(partitionIndex)) {
       Futures.detachFuture(
           context.loop(),
           syncFromReplicas(ownership)
               .thenCompose(synced -> pinSurvivingRanges(ownership, targetMs))
               .thenRun(
                   () -> {
-                    if (isCurrent(ownership) && !partitions.isHeld(targetMs)) {
+                    if (isCurrent(ownership)) {
                       partitions.raiseCompleteTime(partitionIndex, targetMs);
                     }
                   })

@@ -1,0 +1,93 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies {@link LateMarkers} to fetched states, before the store merges them.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class LateMarkerGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LateMarkerGuard.class);
+
+  private final RepairContext context;
+
+  LateMarkerGuard(RepairContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns {@code deltas}, each with the local values that its late markers would remove. It
+   * completes at once unless one has a marker below this copy's complete time.
+   */
+  CompletableFuture<List<KeyEntry>> addPreservedValues(int partitionIndex, List<KeyEntry> deltas) {
+    long completeMs = context.partitions().getCompleteTimeMs(partitionIndex);
+    List<Integer> oldIndexes =
+        IntStream.range(0, deltas.size())
+            .filter(index -> LateMarkers.hasMarkerBefore(deltas.get(index).state(), completeMs))
+            .boxed()
+            .toList();
+    if (oldIndexes.isEmpty()) {
+      return CompletableFuture.completedFuture(deltas);
+    }
+    List<Integer> coveringIndexes = new ArrayList<>();
+    List<KeyEntry> extended = new ArrayList<>(deltas);
+    return context
+        .store()
+        .visitMetadata(
+            context.loop(),
+            partitionIndex,
+            oldIndexes.stream().map(index -> deltas.get(index).key()).toList(),
+            (local, i) -> {
+              int index = oldIndexes.get(i);
+              if (LateMarkers.coversValue(local, completeMs, deltas.get(index).state())) {
+                coveringIndexes.add(index);
+              }
+            })
+        .thenCompose(
+            visited ->
+                Futures.forEachItem(
+                    context.loop(),
+                    coveringIndexes,
+                    1,
+                    index ->
+                        extendDelta(partitionIndex, completeMs, deltas.get(index))
+                            .thenAccept(delta -> extended.set(index, delta))))
+        .thenApply(
+            loaded -> {
+              if (!coveringIndexes.isEmpty()) {
+                LOGGER.warn(
+                    "an old disk has brought higher sequences for keyCount={} in partitionIndex={};"
+                        + " the later values stay as siblings, and their writers need a higher EPOCH",
+                    coveringIndexes.size(),
+                    partitionIndex);
+              }
+              return extended;
+            });
+  }
+
+  private CompletableFuture<KeyEntry> extendDelta(
+      int partitionIndex, long completeMs, KeyEntry delta) {
+    KeyState remote = delta.state();
+    return context
+        .store()
+        .readStates(
+            partitionIndex,
+            List.of(delta.key()),
+            states -> List.of(LateMarkers.selectCoveredValues(states.get(0), completeMs, remote)))
+        .thenApply(
+            states ->
+                new KeyEntry(
+                    delta.key(),
+                    remote.merge(LateMarkers.preserveValues(states.get(0), completeMs, remote))));
+  }
+}

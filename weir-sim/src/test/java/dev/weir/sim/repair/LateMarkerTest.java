@@ -1,0 +1,153 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.repair.sync.SyncSource;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk returns with the only copy of sequence 50, after the writer has restarted below it. */
+class LateMarkerTest extends SingleKeyScenario {
+  enum Orphan {
+    VALUE,
+    DELETE,
+    /** Sequence 60 has replaced the value on the old disk, and has expired. */
+    MARKER
+  }
+
+  LateMarkerTest() {
+    super(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, VALUE",
+    "true, DELETE",
+    "true, MARKER",
+    "false, VALUE",
+    "false, DELETE",
+    "false, MARKER"
+  })
+  void everyQuorumReadReturnsTheRestartedSequence(boolean isReplica, Orphan orphan) {
+    SimulatedHost restored = isReplica ? first : fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, orphan);
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+
+    restored.replaceDisk(oldImage);
+    restored.start();
+
+    for (int i = 0; i < 200; i++) {
+      fixture.runSeconds(0.05);
+      assertThat(cluster.readValues(replicas.get(1 + i % 2), KEY)).containsOnlyOnce("writer:1");
+    }
+    if (orphan == Orphan.VALUE) {
+      assertReplicasHold("writer:1", "writer:50");
+    } else {
+      assertReplicasHold("writer:1");
+    }
+    assertThat(putSequence(second, 2, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    writeKey(second, null, 0, "merged", readContext(second), 0).getResult();
+    assertReplicasHold("merged");
+  }
+
+  /** Range reads and backups merge copies as they are. */
+  @Test
+  void oldReplicaCountsOnlyOnceTheOthersHavePreservedTheValue() {
+    DiskImage oldImage = createOrphan(first, Orphan.VALUE);
+    putSequence(second, 1, 0).getResult();
+    dropMessages(RepairFixture.HINT_OFFER_MESSAGE_ID);
+    first.replaceDisk(oldImage);
+    first.start();
+
+    for (int i = 0; i < 1_000 && !fixture.isCaughtUp(first, KEY); i++) {
+      fixture.runSeconds(0.02);
+      if (i == 500) {
+        cluster.getNetwork().heal();
+      }
+    }
+
+    assertThat(fixture.isCaughtUp(first, KEY)).isTrue();
+    assertThat(List.of(second, third))
+        .allMatch(host -> getState(first).merge(getState(host)).versions().size() == 2);
+  }
+
+  /** The replica that gets the orphan lacks the restart, and the other gets it by read repair. */
+  @Test
+  void readOfAReplicaThatMissedTheRestartKeepsIt() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    cluster.isolateHost(third);
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    first.crash();
+    restored.crash();
+    fallbacks.get(1).crash();
+    fixture.storeState(KEY, oldImage.getState(fixture.getPartitionIndex(KEY), Key.of(KEY)), third);
+    cluster.getNetwork().heal();
+    dropMessages(RepairFixture.FETCH_MESSAGE_ID);
+    fixture.runSeconds(3);
+
+    assertThat(cluster.readValues(second, KEY)).containsExactlyInAnyOrder("writer:1", "writer:50");
+    fixture.runSeconds(1);
+    assertThat(cluster.getDurableValues(second, KEY))
+        .containsExactlyInAnyOrder("writer:1", "writer:50");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orphanReplacesTheSequenceThatPrecededIt(boolean isReplica) {
+    SimulatedHost restored = isReplica ? first : fallbacks.get(0);
+    putSequence(second, 49, 0).getResult();
+    DiskImage oldImage = unmountOrphan(restored, Orphan.VALUE);
+    waitUntilWatermarkPassesNow();
+
+    restored.replaceDisk(oldImage);
+    restored.start();
+
+    assertReplicasHold("writer:50");
+  }
+
+  @Test
+  void orphanCheckOfThePreviousReleaseIsToldToKeepItsValues() {
+    long answer =
+        cluster.callNode(
+            first,
+            node ->
+                node.getContext().rpc().call(second.getId(), SyncSource.ORPHAN_CHECK, 0, 1_000));
+
+    assertThat(answer).as("that release's answer for a partition with DATA_LOSS").isEqualTo(-1);
+  }
+
+  /** Returns the old disk, once the key has forgotten sequence 100. */
+  private DiskImage createOrphan(SimulatedHost host, Orphan orphan) {
+    DiskImage oldImage = unmountOrphan(host, orphan);
+    putSequence(second, 100, 1).getResult();
+    fixture.runSeconds(1);
+    waitUntilCollected(replicas);
+    return oldImage;
+  }
+
+  private DiskImage unmountOrphan(SimulatedHost host, Orphan orphan) {
+    waitUntilWatermarkPassesNow();
+    cluster.isolateHost(host);
+    String value = orphan == Orphan.DELETE ? null : "writer:50";
+    assertThat(writeKey(host, "writer", 50, value, null, 0).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    if (orphan == Orphan.MARKER) {
+      fixture.storeExpiringDelete(KEY, 60, List.of(host));
+      fixture.runSeconds(0.1);
+    }
+    DiskImage oldImage = host.getDisk().getImage().copy();
+    host.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    host.start();
+    return oldImage;
+  }
+}
