@@ -2,6 +2,9 @@ package dev.weir.bench;
 
 import dev.weir.bench.history.KeySpace;
 import dev.weir.bench.history.WriteLog;
+import dev.weir.bench.payload.JsonPayload;
+import dev.weir.bench.payload.Payload;
+import dev.weir.bench.payload.RandomPayload;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.Slots;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -33,6 +36,14 @@ public final class BenchConfig {
   public enum Distribution {
     UNIFORM,
     ZIPF
+  }
+
+  /** What the values are. */
+  public enum PayloadFormat {
+    /** Vehicle telemetry of about 1 KB, which compresses as real reports do. */
+    JSON,
+    /** Incompressible bytes. */
+    RANDOM
   }
 
   private static final int WRITE_RATE_PER_THREAD = 300_000;
@@ -67,7 +78,10 @@ public final class BenchConfig {
   @Option(names = "--vehicles", description = "Number of vehicles.")
   public int vehicleCount = 100_000;
 
-  @Option(names = "--value-size", description = "Bytes per value.")
+  @Option(names = "--payload", description = "The values: json telemetry of 1 KB, or random bytes.")
+  public PayloadFormat payload = PayloadFormat.RANDOM;
+
+  @Option(names = "--value-size", description = "Bytes per random value.")
   public int valueSize = 1024;
 
   @Option(names = "--ttl", description = "TTL of history keys, in seconds.")
@@ -169,7 +183,14 @@ public final class BenchConfig {
           "--vehicles=%d leaves no vehicle for thread %d of generator %d"
               .formatted(vehicleCount, workerIndex, generatorIndex));
     }
-    return new KeySpace(runId, ids.toIntArray(), valueSize);
+    return new KeySpace(runId, ids.toIntArray(), createPayload(runId, ids.size()));
+  }
+
+  private Payload createPayload(String runId, int workerVehicleCount) {
+    return switch (payload) {
+      case JSON -> new JsonPayload((long) runId.hashCode() << Integer.SIZE, workerVehicleCount);
+      case RANDOM -> new RandomPayload(valueSize);
+    };
   }
 
   public boolean isClosedLoop() {
@@ -184,7 +205,12 @@ public final class BenchConfig {
     requireRange("--read-rate", readRate, 0, 100_000_000);
     requireRange("--read-batch-size", readBatchSize, 1, Limits.MAX_MGET_KEY_COUNT);
     requireRange("--single-read-share", singleReadShare, 0, 1);
-    requireRange("--value-size", valueSize, KeySpace.MIN_VALUE_SIZE, Limits.MAX_VALUE_BYTES);
+    requireRange("--value-size", valueSize, RandomPayload.MIN_VALUE_SIZE, Limits.MAX_VALUE_BYTES);
+    if (payload == PayloadFormat.JSON && valueSize != JsonPayload.NOMINAL_SIZE) {
+      throw new IllegalArgumentException(
+          "--value-size=%d needs --payload random; JSON reports have about 1 KB"
+              .formatted(valueSize));
+    }
     requireRange("--ttl", ttlSeconds, 1, Integer.MAX_VALUE);
     requireRange("--duplicate-share", duplicateShare, 0, 1);
     requireRange("--reorder-share", reorderShare, 0, 1);

@@ -46,7 +46,7 @@ class KeySpaceTest {
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();
     try (DeflaterOutputStream deflater = new DeflaterOutputStream(compressed)) {
       for (int index = 0; index < 100; index++) {
-        deflater.write(keySpace.createValue(keySpace.getKey(KeyKind.LATEST, 0, index), index));
+        deflater.write(keySpace.createValue(0, keySpace.getKey(KeyKind.LATEST, 0, index), index));
       }
     }
     assertThat(compressed.size()).isGreaterThan(99 * config.valueSize);

@@ -80,7 +80,7 @@ public final class History {
     byte[] key = keySpace.getKey(kind, vehicleIndex, writeIndex);
     return new DataOperations.Write(
         key,
-        keySpace.createValue(key, writeIndex),
+        keySpace.createValue(vehicleIndex, key, writeIndex),
         keySpace.getWriter(vehicleIndex),
         writeIndex,
         null,
@@ -97,11 +97,12 @@ public final class History {
     long writeIndex = log.append(KeyKind.SHARED, vehicleIndex, nowMs);
     log.updateEntry(writeIndex, WriteLog.SENT, nowMs);
     byte[] key = keySpace.getKey(KeyKind.SHARED, vehicleIndex, writeIndex);
-    long[] seenIndexes = basis == null ? null : decodeWriteIndexes(key, basis.siblings());
+    long[] seenIndexes =
+        basis == null ? null : decodeWriteIndexes(vehicleIndex, key, basis.siblings());
     getSharedKey(vehicleIndex).addWrite(writeIndex, writer, seenIndexes, delete);
     return new DataOperations.Write(
         key,
-        delete ? null : keySpace.createValue(key, writeIndex),
+        delete ? null : keySpace.createValue(vehicleIndex, key, writeIndex),
         writer,
         writeIndex,
         basis == null || basis.context().isEmpty() ? null : basis.context(),
@@ -188,7 +189,7 @@ public final class History {
    */
   public synchronized @Nullable Discrepancy findDiscrepancy(
       Read read, List<Sibling> siblings, boolean requireHinted, long nowMs) {
-    long[] visibleIndexes = decodeWriteIndexes(read.key, siblings);
+    long[] visibleIndexes = decodeWriteIndexes(read.vehicleIndex, read.key, siblings);
     for (int index = 0; index < visibleIndexes.length; index++) {
       if (!wasSent(read, visibleIndexes[index], siblings.get(index))) {
         return Discrepancy.INVALID;
@@ -256,9 +257,10 @@ public final class History {
             || keySpace.getWriter(read.vehicleIndex).equals(sibling.writer()));
   }
 
-  private long[] decodeWriteIndexes(byte[] key, List<Sibling> siblings) {
+  private long[] decodeWriteIndexes(int vehicleIndex, byte[] key, List<Sibling> siblings) {
     long[] writeIndexes = new long[siblings.size()];
-    Arrays.setAll(writeIndexes, i -> keySpace.decodeWriteIndex(key, siblings.get(i).value()));
+    Arrays.setAll(
+        writeIndexes, i -> keySpace.decodeWriteIndex(vehicleIndex, key, siblings.get(i).value()));
     return writeIndexes;
   }
 

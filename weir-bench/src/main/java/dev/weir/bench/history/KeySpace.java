@@ -3,31 +3,26 @@ package dev.weir.bench.history;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.bench.payload.Payload;
 import dev.weir.protocol.Slots;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.SplittableRandom;
 
 /**
  * One worker's vehicles, and the keys and values derived from them. Immutable.
  *
- * <p>Every key of a vehicle has the vehicle id as its hash tag. A value is 8 bytes of masked write
- * index followed by a pseudo-random stream seeded from the key and that index, so it identifies its
- * write and can be verified without being stored. The key contains the run id.
+ * <p>Every key of a vehicle has the vehicle id as its hash tag. It also contains the run id.
  */
 public final class KeySpace {
-  public static final int MIN_VALUE_SIZE = 16;
   private static final int INDEX_DIGIT_COUNT = 10;
 
   private final String keyPrefix;
-  private final int valueSize;
+  private final Payload payload;
   private final int[] vehicleIds;
   private final char[] slots;
 
-  public KeySpace(String runId, int[] vehicleIds, int valueSize) {
+  public KeySpace(String runId, int[] vehicleIds, Payload payload) {
     keyPrefix = "bench:" + runId + ":{";
-    this.valueSize = valueSize;
+    this.payload = payload;
     this.vehicleIds = vehicleIds.clone();
     slots = new char[vehicleIds.length];
     for (int index = 0; index < slots.length; index++) {
@@ -40,7 +35,7 @@ public final class KeySpace {
   }
 
   public int getValueSize() {
-    return valueSize;
+    return payload.getNominalSize();
   }
 
   public int getVehicleCount() {
@@ -73,27 +68,16 @@ public final class KeySpace {
     return "v" + vehicleIds[vehicleIndex];
   }
 
-  public byte[] createValue(byte[] key, long writeIndex) {
-    long keyHash = hashKey(key);
-    ByteBuffer value = ByteBuffer.allocate(valueSize).putLong(writeIndex ^ keyHash);
-    SplittableRandom random = new SplittableRandom(HashCommon.murmurHash3(keyHash + writeIndex));
-    // SplittableRandom.nextBytes stores one byte at a time.
-    while (value.remaining() >= Long.BYTES) {
-      value.putLong(random.nextLong());
-    }
-    while (value.hasRemaining()) {
-      value.put((byte) random.nextInt());
-    }
-    return value.array();
+  public byte[] createValue(int vehicleIndex, byte[] key, long writeIndex) {
+    return payload.createValue(vehicleIds[vehicleIndex], hashKey(key), writeIndex);
   }
 
   /** Returns the write index in {@code value}, or -1 if it is not an intact value of this key. */
-  long decodeWriteIndex(byte[] key, byte[] value) {
-    if (value.length != valueSize) {
-      return -1;
-    }
-    long writeIndex = ByteBuffer.wrap(value).getLong() ^ hashKey(key);
-    return writeIndex >= 0 && Arrays.equals(value, createValue(key, writeIndex)) ? writeIndex : -1;
+  long decodeWriteIndex(int vehicleIndex, byte[] key, byte[] value) {
+    long writeIndex = payload.parseWriteIndex(hashKey(key), value);
+    return writeIndex >= 0 && Arrays.equals(value, createValue(vehicleIndex, key, writeIndex))
+        ? writeIndex
+        : -1;
   }
 
   private static long hashKey(byte[] key) {

@@ -64,10 +64,14 @@ class BenchCommandTest {
     assertThat(runCommand("merge DIR/0 DIR/0").err).contains("generator 0 is given twice");
   }
 
-  @Test
-  void verifiesRecordedHistoryLater() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"JSON", "RANDOM"})
+  void verifiesRecordedHistoryLater(String payload) throws IOException {
     store.faultShare = 0.1;
-    runCommand(SHORT_RUN + " --threads 2 --skip-read-back --output-directory DIR/run");
+    runCommand(
+        SHORT_RUN
+            + " --threads 2 --skip-read-back --output-directory DIR/run --payload "
+            + payload);
     Result intact = runCommand("verify DIR/run --convergence");
     assertThat(intact.out).contains("promise 1: PASS", "promise 2: PASS", "promise 3: PASS");
     assertThat(intact.exitCode).isZero();
@@ -89,6 +93,7 @@ class BenchCommandTest {
         "--rate -1 | --rate must be between 0 and",
         "--rate NaN | --rate must be between 0 and",
         "--value-size 8 | --value-size must be between 16 and 1048576, but is 8",
+        "--payload JSON --value-size 512 | --value-size=512 needs --payload random",
         "--generator-index 2 --generator-count 2 | --generator-index must be between 0 and 1",
         "--phase healthy | --phase must be NAME:SECONDS",
         "--phase a:1 --phase a:1 | --phase a is given twice",

@@ -8,6 +8,7 @@ import static dev.weir.bench.findings.Violations.Type.UNJUSTIFIED_SUPERSEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.bench.findings.Violations;
+import dev.weir.bench.payload.RandomPayload;
 import dev.weir.bench.store.DataOperations;
 import dev.weir.bench.store.DataOperations.ReadResult;
 import dev.weir.bench.store.DataOperations.Sibling;
@@ -174,7 +175,10 @@ class HistoryTest {
   }
 
   private static History createHistory() {
-    return new History(TTL_SECONDS, new KeySpace("test", new int[] {0, 1}, 1024), new WriteLog(0));
+    return new History(
+        TTL_SECONDS,
+        new KeySpace("test", new int[] {0, 1}, new RandomPayload(1024)),
+        new WriteLog(0));
   }
 
   private Write sendReport(KeyKind kind, String code) {
@@ -214,7 +218,10 @@ class HistoryTest {
 
   private Sibling createSibling(Write target, long writeIndex) {
     return new Sibling(
-        history.keySpace.createValue(target.key(), writeIndex), target.writer(), writeIndex);
+        history.keySpace.createValue(
+            history.log.getVehicleIndex(target.sequence()), target.key(), writeIndex),
+        target.writer(),
+        writeIndex);
   }
 
   private static List<Sibling> toSiblings(Write... writes) {

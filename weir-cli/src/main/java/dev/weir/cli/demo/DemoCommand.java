@@ -77,6 +77,9 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--distribution", description = "Of writes: uniform (the default) or zipf.")
   BenchConfig.Distribution distribution = BenchConfig.Distribution.UNIFORM;
 
+  @Option(names = "--payload", description = "The values: json or random (the default).")
+  BenchConfig.PayloadFormat payload = BenchConfig.PayloadFormat.RANDOM;
+
   @Option(
       names = "--fault",
       description = "The degraded host: slow (the default), stalled, intermittent or paused.")
@@ -142,9 +145,10 @@ public final class DemoCommand implements Callable<Integer> {
     progress.println("Weir demo on " + sizing.describe());
     progress.printf(
         Locale.ROOT,
-        "%,.0f writes/s of 1 KB (%s) from %,d vehicles, %,.0f reads/s; data in %s%n",
+        "%,.0f writes/s of 1 KB (%s, %s) from %,d vehicles, %,.0f reads/s; data in %s%n",
         config.writeRate,
         workload.name().toLowerCase(Locale.ROOT),
+        payload.name().toLowerCase(Locale.ROOT),
         config.vehicleCount,
         config.readRate,
         directory);
@@ -177,6 +181,7 @@ public final class DemoCommand implements Callable<Integer> {
     config.vehicleCount = requireNonNullElse(vehicleCount, writeRate * REPORT_INTERVAL_SECONDS);
     config.workload = workload;
     config.distribution = distribution;
+    config.payload = payload;
     config.convergenceRate = Math.max(MIN_LOCAL_READ_RATE, writeRate * LOCAL_READS_PER_WRITE);
     config.convergenceShare = Math.max(0.01, Math.min(1, MAX_CHECKED_WRITE_RATE / writeRate));
     config.validate();
