@@ -17,23 +17,19 @@ import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HintReceiver;
 import dev.weir.core.membership.ClusterOperations;
 import dev.weir.core.membership.Membership;
-import dev.weir.core.net.Rpc;
 import dev.weir.core.range.RangeCoordinator;
 import dev.weir.core.range.RangeReplica;
 import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
-import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.QuorumRole;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.transfer.TransferExecutor;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -119,7 +115,7 @@ public final class Node {
   }
 
   public void start() {
-    new StampTrailer(context, listSafeMessageIds()).start();
+    new StampTrailer(context).start();
     topology.start();
     operations.start();
     scheduler.start(this::getQuorumRole, health::getSlowLatencyNanos);
@@ -213,28 +209,5 @@ public final class Node {
 
   public Coordinator getCoordinator() {
     return coordinator;
-  }
-
-  /** Returns the messages that client requests wait for, and that deliver no stored version. */
-  private static Set<Integer> listSafeMessageIds() {
-    Set<Integer> ids =
-        new HashSet<>(
-            List.of(
-                ReplicaProtocol.WRITE.id(),
-                ReplicaProtocol.WRITE_REPLY.id(),
-                ReplicaProtocol.READ.id(),
-                ReplicaProtocol.LIVE_READ.id(),
-                RangeReplica.REQUEST_ID));
-    for (int requestId :
-        List.of(
-            ClockSampler.REQUEST_ID,
-            ReplicaProtocol.CHECK_SEQUENCE.id(),
-            ReplicaProtocol.CHECK_CONTEXT.id(),
-            ReplicaProtocol.CHECK_RESTART.id(),
-            ReplicaProtocol.READ_METADATA.id())) {
-      ids.add(requestId);
-      ids.add(requestId + Rpc.RESPONSE_ID_OFFSET);
-    }
-    return ids;
   }
 }

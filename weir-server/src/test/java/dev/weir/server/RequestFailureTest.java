@@ -7,6 +7,7 @@ import dev.weir.core.Node;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -56,7 +57,14 @@ class RequestFailureTest extends SharedCluster {
 
   private static RpcMethod<Boolean, Boolean> createMethod(
       int id, Codec<Boolean> requestCodec, Codec<Boolean> responseCodec) {
-    return new RpcMethod<>(id, "test " + id, TrafficClass.FOREGROUND, requestCodec, responseCodec);
+    return new RpcMethod<>(
+        id,
+        "test " + id,
+        TrafficClass.FOREGROUND,
+        MessageSafety.CONTROL,
+        MessageSafety.CONTROL,
+        requestCodec,
+        responseCodec);
   }
 
   private void runOnNode(int nodeIndex, Consumer<Node> action) {

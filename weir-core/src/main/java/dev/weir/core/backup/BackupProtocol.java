@@ -2,6 +2,7 @@ package dev.weir.core.backup;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyEntry;
@@ -73,6 +74,8 @@ final class BackupProtocol {
           115,
           "backup.read_small",
           TrafficClass.BACKGROUND,
+          MessageSafety.CONTROL,
+          MessageSafety.REPLICA_DATA,
           READ_REQUEST,
           Codec.of(
               (response, output) -> {
@@ -86,6 +89,8 @@ final class BackupProtocol {
           116,
           "backup.read_part",
           TrafficClass.BACKGROUND,
+          MessageSafety.CONTROL,
+          MessageSafety.REPLICA_DATA,
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
@@ -99,7 +104,14 @@ final class BackupProtocol {
 
   /** The response is the epoch in which the copy counts, taken once the entries are durable. */
   static final RpcMethod<RestoreRequest, Long> RESTORE =
-      new RpcMethod<>(113, "backup.restore", TrafficClass.BACKGROUND, RestoreRequest.CODEC, EPOCH);
+      new RpcMethod<>(
+          113,
+          "backup.restore",
+          TrafficClass.BACKGROUND,
+          MessageSafety.CONTROL,
+          MessageSafety.REPLICA_DATA,
+          RestoreRequest.CODEC,
+          EPOCH);
 
   private BackupProtocol() {}
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.Peer;
 import dev.weir.core.health.PeerHealth;
-import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
@@ -59,10 +58,6 @@ final class Dispatcher {
   }
 
   void start() {
-    context.messenger().setTrailerMode(ReplicaProtocol.READ_REPLY.id(), FrameTrailer.Mode.QUORUM);
-    context
-        .messenger()
-        .setTrailerMode(ReplicaProtocol.LIVE_READ_REPLY.id(), FrameTrailer.Mode.QUORUM);
     context.messenger().register(ReplicaProtocol.WRITE_REPLY, this::handleWriteReply);
     context
         .messenger()

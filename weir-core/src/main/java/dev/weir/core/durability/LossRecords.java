@@ -3,6 +3,7 @@ package dev.weir.core.durability;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.weir.core.clock.StampClock;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -58,6 +59,8 @@ public final class LossRecords {
           63,
           "repair.exchange_losses",
           TrafficClass.CONTROL,
+          MessageSafety.REPAIR,
+          MessageSafety.REPAIR,
           PartitionEntries.class,
           PartitionEntries.class);
 

@@ -3,6 +3,7 @@ package dev.weir.core.durability;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -44,7 +45,14 @@ final class PositionRegistry {
       LateRollbackDetector.Status rollbacks) {}
 
   static final RpcMethod<Report, Reply> REPORT =
-      RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
+      RpcMethod.ofJson(
+          60,
+          "repair.position",
+          TrafficClass.CONTROL,
+          MessageSafety.REPAIR,
+          MessageSafety.REPAIR,
+          Report.class,
+          Reply.class);
 
   /** The last position of each process, most recent report first. */
   record History(

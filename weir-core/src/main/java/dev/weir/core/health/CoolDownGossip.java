@@ -4,6 +4,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.membership.Overlay;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
@@ -47,7 +48,8 @@ final class CoolDownGossip {
           input ->
               new Report(ID_CODEC.decode(input), Wire.readVarInt(input), IDS_CODEC.decode(input)));
   private static final MessageType<List<Report>> REPORTS =
-      new MessageType<>(17, TrafficClass.CONTROL, Codec.listOf(REPORT_CODEC));
+      new MessageType<>(
+          17, TrafficClass.CONTROL, MessageSafety.CONTROL, Codec.listOf(REPORT_CODEC));
 
   private final NodeContext context;
   private final Map<NodeId, Report> reports = new LinkedHashMap<>();

@@ -1,6 +1,7 @@
 package dev.weir.core.health;
 
 import dev.weir.core.codec.Codec;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.TrafficClass;
 
@@ -10,6 +11,7 @@ record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError) {
       new MessageType<>(
           6,
           TrafficClass.FOREGROUND,
+          MessageSafety.CONTROL,
           Codec.of(
               (heartbeat, output) ->
                   output

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -59,7 +60,14 @@ public final class PeerHealth {
 
   /** The response follows a disk sync. */
   private static final RpcMethod<Boolean, Boolean> PROBE =
-      new RpcMethod<>(7, "probe", TrafficClass.FOREGROUND, Codec.BOOLEAN, Codec.BOOLEAN);
+      new RpcMethod<>(
+          7,
+          "probe",
+          TrafficClass.FOREGROUND,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          Codec.BOOLEAN,
+          Codec.BOOLEAN);
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerHealth.class);
   private static final long INTERVAL_MS = 100;

@@ -2,6 +2,7 @@ package dev.weir.core.hint;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyEntry;
@@ -36,6 +37,8 @@ public record HintOffer(int partitionIndex, List<KeyEntry> entries, Deferral def
           80,
           "hint offer",
           TrafficClass.BACKGROUND,
+          MessageSafety.REPAIR,
+          MessageSafety.REPAIR,
           Codec.of(
               (offer, output) -> {
                 Wire.writeVarLong(output, offer.partitionIndex);

@@ -1,9 +1,9 @@
 package dev.weir.core.membership;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.AddressRule;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.net.Rpc;
 import dev.weir.core.ring.ClusterView;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,18 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class AddressGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(AddressGuard.class);
-  private static final int TRANSFER_REPORT_MESSAGE_ID = 29;
-
-  /** Their senders count for the quorum of a write or a read. */
-  private static final int WRITE_REPLY_MESSAGE_ID = 2;
-
-  private static final int READ_REPLY_MESSAGE_ID = 4;
-  private static final int LIVE_READ_REPLY_MESSAGE_ID = 14;
-
-  /** The messages of repair, catch-up, the watermark and handoff. */
-  private static final int FIRST_REPAIR_MESSAGE_ID = 50;
-
-  private static final int LAST_REPAIR_MESSAGE_ID = 89;
 
   private final NodeContext context;
 
@@ -63,11 +51,11 @@ final class AddressGuard {
     context
         .messenger()
         .setFilters(
-            id -> problem == null || !isRepairMessage(id),
-            (sender, id) ->
-                (problem == null || !(isRepairMessage(id) || id == TRANSFER_REPORT_MESSAGE_ID))
+            rule -> problem == null || rule != AddressRule.RECORDED_BOTH,
+            (sender, rule) ->
+                (problem == null || acceptsWhileUnrecorded(rule))
                     && (!isUnrecorded(sender)
-                        || acceptsFromUnrecordedPeer(sender, id, hasAnnounced)));
+                        || acceptsFromUnrecordedPeer(sender, rule, hasAnnounced)));
   }
 
   /**
@@ -77,19 +65,21 @@ final class AddressGuard {
     return !unrecordedPeers.isEmpty() && unrecordedPeers.contains(peer);
   }
 
-  /**
-   * A moved voter may be needed to record its own address, but a copied cluster's log is foreign.
-   */
+  private static boolean acceptsWhileUnrecorded(AddressRule rule) {
+    return switch (rule) {
+      case ANY, RECORDED_SENDER, ANNOUNCED_SENDER -> true;
+      case RECORDED_RECEIVER, RECORDED_BOTH -> false;
+    };
+  }
+
   private boolean acceptsFromUnrecordedPeer(
-      NodeId sender, int messageId, Predicate<NodeDescriptor> hasAnnounced) {
-    int requestId = messageId % Rpc.RESPONSE_ID_OFFSET;
-    if (requestId == MetadataLog.RAFT_MESSAGE.id() || requestId == VoterRecovery.GET_REPORT.id()) {
-      return hasAnnounced.test(Objects.requireNonNull(connectedProcesses.get(sender)));
-    }
-    return !isRepairMessage(requestId)
-        && messageId != WRITE_REPLY_MESSAGE_ID
-        && messageId != READ_REPLY_MESSAGE_ID
-        && messageId != LIVE_READ_REPLY_MESSAGE_ID;
+      NodeId sender, AddressRule rule, Predicate<NodeDescriptor> hasAnnounced) {
+    return switch (rule) {
+      case ANY, RECORDED_RECEIVER -> true;
+      case RECORDED_SENDER, RECORDED_BOTH -> false;
+      case ANNOUNCED_SENDER ->
+          hasAnnounced.test(Objects.requireNonNull(connectedProcesses.get(sender)));
+    };
   }
 
   private void classifyPeer(NodeDescriptor peer) {
@@ -98,10 +88,6 @@ final class AddressGuard {
     } else {
       unrecordedPeers.remove(peer.id());
     }
-  }
-
-  private static boolean isRepairMessage(int id) {
-    return id >= FIRST_REPAIR_MESSAGE_ID && id <= LAST_REPAIR_MESSAGE_ID;
   }
 
   /** Returns null unless the process is restricted. */

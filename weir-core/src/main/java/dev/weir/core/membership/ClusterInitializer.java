@@ -4,6 +4,7 @@ import static dev.weir.core.membership.ClusterOperationException.Code.INVALID;
 import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
@@ -50,7 +51,14 @@ final class ClusterInitializer {
   private static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final RpcMethod<Boolean, Boolean> RESERVE =
-      RpcMethod.ofJson(24, "reserve node", TrafficClass.CONTROL, Boolean.class, Boolean.class);
+      RpcMethod.ofJson(
+          24,
+          "reserve node",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          Boolean.class,
+          Boolean.class);
 
   private final NodeContext context;
   private final ViewStore views;

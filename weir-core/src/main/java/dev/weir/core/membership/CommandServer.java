@@ -1,6 +1,7 @@
 package dev.weir.core.membership;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.runtime.OperationException;
@@ -19,13 +20,27 @@ final class CommandServer {
 
   /** A failed call, unlike a refusal, may be retried on any voter. */
   static final RpcMethod<Command, Reply> RUN_COMMAND =
-      RpcMethod.ofJson(28, "change ring", TrafficClass.CONTROL, Command.class, Reply.class);
+      RpcMethod.ofJson(
+          28,
+          "change ring",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          Command.class,
+          Reply.class);
 
   record Backlog(long epoch, int pendingMoveCount, @Nullable WorkProgress rebalance) {}
 
   /** Only a working leader answers. */
   static final RpcMethod<Boolean, Backlog> GET_BACKLOG =
-      RpcMethod.ofJson(30, "get pending moves", TrafficClass.CONTROL, Boolean.class, Backlog.class);
+      RpcMethod.ofJson(
+          30,
+          "get pending moves",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          Boolean.class,
+          Backlog.class);
 
   private final NodeContext context;
   private final ViewStore views;

@@ -1,6 +1,7 @@
 package dev.weir.core.membership;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
@@ -68,9 +69,22 @@ final class Discovery {
 
   static final RpcMethod<NodeDescriptor, AnnounceReply> ANNOUNCE =
       RpcMethod.ofJson(
-          22, "announce node", TrafficClass.CONTROL, NodeDescriptor.class, AnnounceReply.class);
+          22,
+          "announce node",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          NodeDescriptor.class,
+          AnnounceReply.class);
   static final RpcMethod<Boolean, KnownNodes> LIST_KNOWN_NODES =
-      RpcMethod.ofJson(23, "list nodes", TrafficClass.CONTROL, Boolean.class, KnownNodes.class);
+      RpcMethod.ofJson(
+          23,
+          "list nodes",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          Boolean.class,
+          KnownNodes.class);
 
   private final NodeContext context;
   private final ViewStore views;

@@ -1,7 +1,7 @@
 package dev.weir.core.membership;
 
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.net.FrameTrailer;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
@@ -27,7 +27,14 @@ final class LocalVoter {
       @Nullable RaftRole role, long durableEpoch, boolean hasRecentLeader, boolean appointed) {}
 
   static final RpcMethod<Boolean, Status> GET_STATUS =
-      RpcMethod.ofJson(27, "get voter status", TrafficClass.CONTROL, Boolean.class, Status.class);
+      RpcMethod.ofJson(
+          27,
+          "get voter status",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          Boolean.class,
+          Status.class);
 
   private final NodeContext context;
   private final ViewStore views;
@@ -48,9 +55,6 @@ final class LocalVoter {
     this.numbers = new RecoveryNumbers(context);
     this.recovery = new VoterRecovery(context, storage, fences, numbers, views);
     context.stamps().addSuspensionListener(this::restartRecovery);
-    context
-        .messenger()
-        .setTrailerMode(MetadataLog.RAFT_MESSAGE.id(), FrameTrailer.Mode.CONTROL_QUORUM);
     context
         .messenger()
         .register(

@@ -2,8 +2,11 @@ package dev.weir.core.membership;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.membership.RaftJson.ViewUpdate;
+import dev.weir.core.net.AddressRule;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ViewCodec;
@@ -48,7 +51,11 @@ final class MetadataLog {
       Voter recipient, long fenceId, Map<String, Long> recoveryNumbers, RaftMessage message) {}
 
   static final MessageType<Envelope> RAFT_MESSAGE =
-      new MessageType<>(25, TrafficClass.CONTROL, RaftJson.createCodec(Envelope.class));
+      new MessageType<>(
+          25,
+          TrafficClass.CONTROL,
+          new MessageSafety(AddressRule.ANNOUNCED_SENDER, StampRule.CONTROL_QUORUM),
+          RaftJson.createCodec(Envelope.class));
 
   private static final String GROUP_ID = "metadata";
 

@@ -3,6 +3,7 @@ package dev.weir.core.membership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
@@ -26,7 +27,13 @@ final class SuccessorAdmission {
   /** Any other node forwards it, because only the voters may be connected to the successor. */
   private static final RpcMethod<NodeDescriptor, Boolean> APPOINT =
       RpcMethod.ofJson(
-          38, "appoint successor", TrafficClass.CONTROL, NodeDescriptor.class, Boolean.class);
+          38,
+          "appoint successor",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          NodeDescriptor.class,
+          Boolean.class);
 
   private final NodeContext context;
   private final Membership membership;

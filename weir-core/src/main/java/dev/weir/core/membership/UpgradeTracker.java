@@ -1,8 +1,11 @@
 package dev.weir.core.membership;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.AddressRule;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.net.VersionRange;
 import dev.weir.core.ring.ClusterView;
@@ -37,7 +40,13 @@ final class UpgradeTracker {
   /** Release 0.3.0 does not answer. */
   private static final RpcMethod<Boolean, Report> GET_REPORT =
       RpcMethod.ofJson(
-          39, "get protocol versions", TrafficClass.CONTROL, Boolean.class, Report.class);
+          39,
+          "get protocol versions",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          new MessageSafety(AddressRule.RECORDED_SENDER, StampRule.CHECKED),
+          Boolean.class,
+          Report.class);
 
   private final NodeContext context;
   private final Map<NodeId, Report> reports = new HashMap<>();

@@ -3,6 +3,7 @@ package dev.weir.core.membership;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
@@ -41,9 +42,16 @@ final class ViewGossip {
   private static final Codec<Long> EPOCH_CODEC =
       Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong);
   private static final MessageType<Long> ANNOUNCE =
-      new MessageType<>(20, TrafficClass.CONTROL, EPOCH_CODEC);
+      new MessageType<>(20, TrafficClass.CONTROL, MessageSafety.CONTROL, EPOCH_CODEC);
   private static final RpcMethod<Long, List<byte[]>> PULL =
-      new RpcMethod<>(21, "pull ring", TrafficClass.CONTROL, EPOCH_CODEC, ViewStore.UPDATES_CODEC);
+      new RpcMethod<>(
+          21,
+          "pull ring",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          EPOCH_CODEC,
+          ViewStore.UPDATES_CODEC);
 
   private final NodeContext context;
   private final ViewStore views;

@@ -2,9 +2,12 @@ package dev.weir.core.membership;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.AddressRule;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Voter;
@@ -50,6 +53,8 @@ final class VoterRecovery {
           26,
           "get metadata log",
           TrafficClass.CONTROL,
+          new MessageSafety(AddressRule.ANNOUNCED_SENDER, StampRule.CHECKED),
+          new MessageSafety(AddressRule.ANNOUNCED_SENDER, StampRule.CHECKED),
           Codec.json(Request.class),
           RaftJson.createCodec(Report.class));
 

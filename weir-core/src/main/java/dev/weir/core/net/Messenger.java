@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +28,7 @@ public final class Messenger {
   /** Decides which frames from other nodes reach their handlers. */
   @FunctionalInterface
   public interface ReceiveFilter {
-    boolean acceptsFrame(NodeId sender, int messageId);
+    boolean acceptsFrame(NodeId sender, AddressRule rule);
   }
 
   private record Route<M>(
@@ -43,12 +43,11 @@ public final class Messenger {
   private final List<Consumer<NodeDescriptor>> identifiedListeners = new ArrayList<>();
   private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
   private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
-  private final FrameTrailer.Mode[] trailerModes = new FrameTrailer.Mode[routes.length];
 
   private final CRC32C checksum = new CRC32C();
   private final ByteBuf smallFrame = Wire.createBuffer(4096);
-  private IntPredicate sendFilter = id -> true;
-  private ReceiveFilter receiveFilter = (sender, id) -> true;
+  private Predicate<AddressRule> sendFilter = rule -> true;
+  private ReceiveFilter receiveFilter = (sender, rule) -> true;
   private @Nullable FrameTrailer trailer;
   private long clusterId;
   private long foreignFrameCount;
@@ -58,7 +57,6 @@ public final class Messenger {
     this.selfId = selfId;
     this.loop = loop;
     this.network = network;
-    Arrays.fill(trailerModes, FrameTrailer.Mode.OPTIONAL);
   }
 
   /** From now on, frames of any other cluster are dropped. */
@@ -71,18 +69,10 @@ public final class Messenger {
     return clusterId;
   }
 
-  /** From now on, drops the frames to and from other nodes whose message id a filter rejects. */
-  public void setFilters(IntPredicate sendFilter, ReceiveFilter receiveFilter) {
+  /** From now on, drops the frames to and from other nodes whose rule a filter rejects. */
+  public void setFilters(Predicate<AddressRule> sendFilter, ReceiveFilter receiveFilter) {
     this.sendFilter = sendFilter;
     this.receiveFilter = receiveFilter;
-  }
-
-  public void setTrailerMode(int messageId, FrameTrailer.Mode mode) {
-    trailerModes[messageId] = mode;
-  }
-
-  public FrameTrailer.Mode getTrailerMode(int messageId) {
-    return trailerModes[messageId];
   }
 
   public void setTrailer(FrameTrailer trailer) {
@@ -120,7 +110,7 @@ public final class Messenger {
       loop.execute(() -> route.handler().accept(selfId, message));
       return true;
     }
-    return sendFilter.test(type.id())
+    return sendFilter.test(type.safety().address())
         && network.send(
             destination,
             type.trafficClass(),
@@ -128,7 +118,7 @@ public final class Messenger {
               int startIndex = output.writerIndex();
               type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId));
               if (trailer != null) {
-                trailer.writeTrailer(type.id(), output);
+                trailer.writeTrailer(type.safety().stamps(), output);
               }
               output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
             });
@@ -171,7 +161,8 @@ public final class Messenger {
       LOG.debug("ignored unknown message id={} from node {}", typeId, sender);
       return;
     }
-    if (!reportIfForeign(sender, frame.readLong()) && receiveFilter.acceptsFrame(sender, typeId)) {
+    if (!reportIfForeign(sender, frame.readLong())
+        && receiveFilter.acceptsFrame(sender, route.type().safety().address())) {
       dispatchFrame(route, sender, frame);
     }
   }
@@ -192,7 +183,7 @@ public final class Messenger {
       message = route.type().codec().decode(body);
       if (body.isReadable()
           && trailer != null
-          && !trailer.handleTrailer(sender, route.type().id(), body)) {
+          && !trailer.handleTrailer(sender, route.type().safety().stamps(), body)) {
         route.dropHandler().accept(sender, message);
         return;
       }

@@ -106,7 +106,7 @@ public final class Rpc {
   }
 
   private static <T> MessageType<Envelope<T>> createEnvelopeType(
-      int id, TrafficClass trafficClass, Codec<T> bodyCodec) {
+      int id, TrafficClass trafficClass, MessageSafety safety, Codec<T> bodyCodec) {
     Codec<Envelope<T>> codec =
         Codec.of(
             (envelope, output) -> {
@@ -124,7 +124,7 @@ public final class Rpc {
                   ? new Envelope<>(callId, bodyCodec.decode(input), null)
                   : new Envelope<>(callId, null, Wire.readString(input));
             });
-    return new MessageType<>(id, trafficClass, codec);
+    return new MessageType<>(id, trafficClass, safety, codec);
   }
 
   private final class Endpoint<Q, R> {
@@ -135,10 +135,15 @@ public final class Rpc {
 
     Endpoint(RpcMethod<Q, R> method) {
       name = method.name();
-      requestType = createEnvelopeType(method.id(), method.trafficClass(), method.requestCodec());
+      requestType =
+          createEnvelopeType(
+              method.id(), method.trafficClass(), method.requestSafety(), method.requestCodec());
       responseType =
           createEnvelopeType(
-              method.id() + RESPONSE_ID_OFFSET, method.trafficClass(), method.responseCodec());
+              method.id() + RESPONSE_ID_OFFSET,
+              method.trafficClass(),
+              method.responseSafety(),
+              method.responseCodec());
       messenger.register(responseType, (sender, response) -> completeCall(response));
       orderedEndpoints.add(this);
     }

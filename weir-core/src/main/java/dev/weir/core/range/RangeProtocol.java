@@ -2,6 +2,7 @@ package dev.weir.core.range;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyPage;
@@ -26,6 +27,8 @@ final class RangeProtocol {
           112,
           "range.read",
           TrafficClass.RANGE,
+          MessageSafety.CLIENT_REQUEST,
+          MessageSafety.READ_QUORUM,
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());

@@ -1,9 +1,7 @@
 package dev.weir.core.range;
 
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.net.Rpc;
 import dev.weir.core.range.RangeProtocol.Request;
 import dev.weir.core.range.RangeProtocol.Response;
 import dev.weir.core.replica.CopyGuard;
@@ -16,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Serves pages of range reads from the local store. Thread ownership: the event loop. */
 public final class RangeReplica {
-  public static final int REQUEST_ID = RangeProtocol.READ.id();
 
   /** Bounds the pages that can queue ahead of a write on the event loop. */
   private static final int MAX_RUNNING_COUNT = 2;
@@ -34,9 +31,6 @@ public final class RangeReplica {
   }
 
   public void start() {
-    context
-        .messenger()
-        .setTrailerMode(RangeProtocol.READ.id() + Rpc.RESPONSE_ID_OFFSET, FrameTrailer.Mode.QUORUM);
     context
         .rpc()
         .registerQuery(

@@ -2,6 +2,7 @@ package dev.weir.core.relay;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -60,11 +61,25 @@ final class RelayProtocol {
                   input.readBoolean() ? Wire.readBytes(input) : null));
 
   static final RpcMethod<Request, List<Outcome>> RELAY =
-      new RpcMethod<>(90, "relay query", TrafficClass.CONTROL, REQUEST, Codec.listOf(OUTCOME));
+      new RpcMethod<>(
+          90,
+          "relay query",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          REQUEST,
+          Codec.listOf(OUTCOME));
 
   /** Tells a relay that has stopped from one that is waiting for its descendants. */
   static final RpcMethod<Boolean, Boolean> PING =
-      new RpcMethod<>(91, "ping relay", TrafficClass.CONTROL, Codec.BOOLEAN, Codec.BOOLEAN);
+      new RpcMethod<>(
+          91,
+          "ping relay",
+          TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          Codec.BOOLEAN,
+          Codec.BOOLEAN);
 
   private RelayProtocol() {}
 }

@@ -3,6 +3,7 @@ package dev.weir.core.replica;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -250,23 +251,37 @@ public final class ReplicaProtocol {
   }
 
   public static final MessageType<Write> WRITE =
-      new MessageType<>(1, TrafficClass.FOREGROUND, Codec.of(Write::encode, Write::decode));
+      new MessageType<>(
+          1,
+          TrafficClass.FOREGROUND,
+          MessageSafety.CLIENT_REQUEST,
+          Codec.of(Write::encode, Write::decode));
 
   public static final MessageType<WriteReply> WRITE_REPLY =
       new MessageType<>(
-          2, TrafficClass.FOREGROUND, Codec.of(WriteReply::encode, WriteReply::decode));
+          2,
+          TrafficClass.FOREGROUND,
+          MessageSafety.REPLICA_ACKNOWLEDGEMENT,
+          Codec.of(WriteReply::encode, WriteReply::decode));
 
   public static final MessageType<Read> READ =
       new MessageType<>(
-          3, TrafficClass.FOREGROUND, Codec.of(Read::encode, input -> Read.decode(input, false)));
+          3,
+          TrafficClass.FOREGROUND,
+          MessageSafety.CLIENT_REQUEST,
+          Codec.of(Read::encode, input -> Read.decode(input, false)));
 
   public static final MessageType<ReadReply> READ_REPLY =
       new MessageType<>(
-          4, TrafficClass.FOREGROUND, ReadReply.createCodec(KeyStateCodec.WITH_VALUES));
+          4,
+          TrafficClass.FOREGROUND,
+          MessageSafety.READ_QUORUM,
+          ReadReply.createCodec(KeyStateCodec.WITH_VALUES));
 
   /** {@link #READ_REPLY} on a connection where it cannot fill the send buffer of the writes. */
   static final MessageType<ReadReply> LARGE_READ_REPLY =
-      new MessageType<>(READ_REPLY.id(), TrafficClass.RANGE, READ_REPLY.codec());
+      new MessageType<>(
+          READ_REPLY.id(), TrafficClass.RANGE, READ_REPLY.safety(), READ_REPLY.codec());
 
   /**
    * Asks for all metadata of a large key, and for the values that are live at the read's time. The
@@ -274,11 +289,17 @@ public final class ReplicaProtocol {
    */
   public static final MessageType<Read> LIVE_READ =
       new MessageType<>(
-          13, TrafficClass.FOREGROUND, Codec.of(Read::encode, input -> Read.decode(input, true)));
+          13,
+          TrafficClass.FOREGROUND,
+          MessageSafety.CLIENT_REQUEST,
+          Codec.of(Read::encode, input -> Read.decode(input, true)));
 
   public static final MessageType<ReadReply> LIVE_READ_REPLY =
       new MessageType<>(
-          14, TrafficClass.RANGE, ReadReply.createCodec(KeyStateCodec.WITH_LOADED_VALUES));
+          14,
+          TrafficClass.RANGE,
+          MessageSafety.READ_QUORUM,
+          ReadReply.createCodec(KeyStateCodec.WITH_LOADED_VALUES));
 
   /**
    * Returns those of the requested values that the node still holds. It says nothing about the
@@ -289,6 +310,8 @@ public final class ReplicaProtocol {
           15,
           "value read",
           TrafficClass.RANGE,
+          MessageSafety.CONTROL,
+          MessageSafety.REPLICA_DATA,
           Codec.of(ValueRead::encode, ValueRead::decode),
           KeyStateCodec.WITH_VALUES);
 
@@ -298,7 +321,13 @@ public final class ReplicaProtocol {
   /** The response says whether the state was stored. */
   public static final RpcMethod<KeyEntry, Boolean> READ_REPAIR =
       new RpcMethod<>(
-          5, "read repair", TrafficClass.BACKGROUND, KeyEntry.VALUES_CODEC, Codec.BOOLEAN);
+          5,
+          "read repair",
+          TrafficClass.BACKGROUND,
+          MessageSafety.CONTROL,
+          MessageSafety.CONTROL,
+          KeyEntry.VALUES_CODEC,
+          Codec.BOOLEAN);
 
   /** Asks whether a replica has replaced a write, without storing it. The request has no value. */
   public static final RpcMethod<KeyEntry, SequenceReply> CHECK_SEQUENCE =
@@ -306,6 +335,8 @@ public final class ReplicaProtocol {
           9,
           "sequence check",
           TrafficClass.FOREGROUND,
+          MessageSafety.CLIENT_REQUEST,
+          MessageSafety.REPLICA_ACKNOWLEDGEMENT,
           KeyEntry.METADATA_CODEC,
           Codec.of(SequenceReply::encode, SequenceReply::decode));
 
@@ -317,13 +348,21 @@ public final class ReplicaProtocol {
           10,
           "context check",
           TrafficClass.FOREGROUND,
+          MessageSafety.CLIENT_REQUEST,
+          MessageSafety.REPLICA_ACKNOWLEDGEMENT,
           Codec.of(ContextCheck::encode, ContextCheck::decode),
           Codec.of(ContextReply::encode, ContextReply::decode));
 
   /** Returns an owner's state of a key, without values. */
   public static final RpcMethod<Key, KeyState> READ_METADATA =
       new RpcMethod<>(
-          11, "metadata read", TrafficClass.FOREGROUND, Key.CODEC, KeyStateCodec.METADATA);
+          11,
+          "metadata read",
+          TrafficClass.FOREGROUND,
+          MessageSafety.CLIENT_REQUEST,
+          MessageSafety.REPLICA_ACKNOWLEDGEMENT,
+          Key.CODEC,
+          KeyStateCodec.METADATA);
 
   /** Asks whether a replica refuses a write until its watermark passes. */
   public static final RpcMethod<KeyEntry, SequenceReply> CHECK_RESTART =
@@ -331,6 +370,8 @@ public final class ReplicaProtocol {
           12,
           "restart check",
           TrafficClass.FOREGROUND,
+          MessageSafety.CLIENT_REQUEST,
+          MessageSafety.REPLICA_ACKNOWLEDGEMENT,
           KeyEntry.METADATA_CODEC,
           Codec.of(SequenceReply::encode, SequenceReply::decode));
 

@@ -1,6 +1,9 @@
 package dev.weir.core.transfer;
 
+import dev.weir.core.net.AddressRule;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import java.util.List;
 
@@ -22,5 +25,11 @@ public record TransferReport(
   /** The request is a partition index, or {@link #NO_PARTITION}. */
   static final RpcMethod<Integer, TransferReport> GET_REPORT =
       RpcMethod.ofJson(
-          29, "get transfer report", TrafficClass.CONTROL, Integer.class, TransferReport.class);
+          29,
+          "get transfer report",
+          TrafficClass.CONTROL,
+          new MessageSafety(AddressRule.RECORDED_RECEIVER, StampRule.CHECKED),
+          MessageSafety.CONTROL,
+          Integer.class,
+          TransferReport.class);
 }

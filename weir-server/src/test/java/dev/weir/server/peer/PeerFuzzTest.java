@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Fuzzer;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
@@ -39,6 +40,7 @@ class PeerFuzzTest {
       new MessageType<>(
           1,
           TrafficClass.CONTROL,
+          MessageSafety.CONTROL,
           Codec.of((text, output) -> Wire.writeString(output, text), Wire::readString));
 
   private final PeerCounters counters = new PeerCounters();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.NodeDescriptor;
@@ -40,6 +41,7 @@ class PeerNetworkTest {
       new MessageType<>(
           1,
           TrafficClass.FOREGROUND,
+          MessageSafety.CONTROL,
           Codec.of((text, output) -> Wire.writeString(output, text), Wire::readString));
 
   /** Every host name has these addresses. Nothing listens on the first. */
@@ -195,7 +197,7 @@ class PeerNetworkTest {
     var a = new TestNode("a");
     var b = new TestNode("b");
     a.registerAddress(b.self);
-    var unknownType = new MessageType<>(255, TEXT.trafficClass(), TEXT.codec());
+    var unknownType = new MessageType<>(255, TEXT.trafficClass(), TEXT.safety(), TEXT.codec());
     assertThat(a.callOnLoop(() -> a.messenger.send(b.self.id(), unknownType, "unknown"))).isTrue();
     a.sendUntilReceived(b, "known");
 

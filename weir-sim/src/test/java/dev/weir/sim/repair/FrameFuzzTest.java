@@ -12,6 +12,7 @@ import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.repair.sync.SyncSource;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
@@ -123,6 +124,12 @@ class FrameFuzzTest {
 
   private void runUpgrade(SimulatedCluster previous) {
     previous.getNetwork().setFrameListener(this::recordFrame);
+    previous.callNode(
+        previous.getHost(0),
+        node ->
+            node.getContext()
+                .rpc()
+                .call(previous.getHost(1).getId(), SyncSource.ORPHAN_CHECK, 0, 1_000));
     previous.finishUpgrade();
   }
 

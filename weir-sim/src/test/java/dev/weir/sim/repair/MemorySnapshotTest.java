@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.clock.sync.StampTrailer;
 import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.net.StampRule;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.replica.ReplicaProtocol;
@@ -125,12 +126,18 @@ class MemorySnapshotTest extends SingleKeyScenario {
   @ValueSource(ints = {1, SNAPSHOT_AGE_SECONDS})
   void dropsRaftMessageOfAResumedVoter(int ageSeconds) {
     resumeFromSnapshot(List.of(), ageSeconds);
+    StampRule rule =
+        second.getNode().getContext().messenger().getRegisteredTypes().stream()
+            .filter(type -> type.id() == RAFT_MESSAGE_ID)
+            .findFirst()
+            .orElseThrow()
+            .safety()
+            .stamps();
     ByteBuf trailer = Unpooled.buffer();
-    new StampTrailer(first.getNode().getContext(), Set.of()).writeTrailer(RAFT_MESSAGE_ID, trailer);
+    new StampTrailer(first.getNode().getContext()).writeTrailer(rule, trailer);
 
     boolean isAccepted =
-        new StampTrailer(second.getNode().getContext(), Set.of())
-            .handleTrailer(first.getId(), RAFT_MESSAGE_ID, trailer);
+        new StampTrailer(second.getNode().getContext()).handleTrailer(first.getId(), rule, trailer);
 
     assertThat(isAccepted).isEqualTo(ageSeconds == 1);
   }

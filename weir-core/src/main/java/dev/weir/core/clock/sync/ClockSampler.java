@@ -8,9 +8,12 @@ import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.AddressRule;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
@@ -49,12 +52,16 @@ public final class ClockSampler {
       long format1TimeMs,
       Format1Guard.@Nullable PartitionWatermarks format1Partitions) {}
 
-  public static final int REQUEST_ID = 19;
-
   /** The request says whether it needs {@link Sample#format1Partitions}. */
   private static final RpcMethod<Boolean, Sample> GET_TIME =
       new RpcMethod<>(
-          REQUEST_ID, "get time", TrafficClass.FOREGROUND, Codec.BOOLEAN, Codec.json(Sample.class));
+          19,
+          "get time",
+          TrafficClass.FOREGROUND,
+          new MessageSafety(AddressRule.ANY, StampRule.EXEMPT),
+          new MessageSafety(AddressRule.ANY, StampRule.EXEMPT),
+          Codec.BOOLEAN,
+          Codec.json(Sample.class));
 
   private static final long TICK_MS = 100;
   private static final int VERIFIED_INTERVAL_TICKS = 20;

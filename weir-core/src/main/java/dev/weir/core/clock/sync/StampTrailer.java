@@ -4,11 +4,14 @@ import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.AddressRule;
 import dev.weir.core.net.FrameTrailer;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.runtime.Futures;
 import io.netty.buffer.ByteBuf;
@@ -32,11 +35,22 @@ import java.util.concurrent.TimeUnit;
  */
 public final class StampTrailer implements FrameTrailer {
   private static final MessageType<StampState> STATE =
-      new MessageType<>(18, TrafficClass.FOREGROUND, StampState.CODEC);
+      new MessageType<>(
+          18,
+          TrafficClass.FOREGROUND,
+          new MessageSafety(AddressRule.ANY, StampRule.EXEMPT),
+          StampState.CODEC);
 
   /** The request gives its recipient this node's clock, so no later message from it lags. */
   private static final RpcMethod<Boolean, Boolean> CHECK_DELAY =
-      new RpcMethod<>(31, "delay check", TrafficClass.CONTROL, Codec.BOOLEAN, Codec.BOOLEAN);
+      new RpcMethod<>(
+          31,
+          "delay check",
+          TrafficClass.CONTROL,
+          new MessageSafety(AddressRule.ANY, StampRule.REQUIRED),
+          MessageSafety.CONTROL,
+          Codec.BOOLEAN,
+          Codec.BOOLEAN);
 
   private static final long CHECK_DELAY_TIMEOUT_MS = 10_000;
 
@@ -47,13 +61,8 @@ public final class StampTrailer implements FrameTrailer {
   private final NodeContext context;
   private final StampClock stamps;
   private final Messenger messenger;
-  private final Set<Integer> safeMessageIds;
 
-  /**
-   * {@code safeMessageIds} are never dropped, because they deliver no version with an old stamp.
-   */
-  public StampTrailer(NodeContext context, Set<Integer> safeMessageIds) {
-    this.safeMessageIds = safeMessageIds;
+  public StampTrailer(NodeContext context) {
     this.context = context;
     stamps = context.stamps();
     messenger = context.messenger();
@@ -62,7 +71,7 @@ public final class StampTrailer implements FrameTrailer {
   public void start() {
     messenger.register(STATE, (sender, state) -> stamps.adoptState(state));
     messenger.setTrailer(this);
-    messenger.setTrailerMode(CHECK_DELAY.id(), Mode.REQUIRED);
+
     messenger.addPeerUnreachableListener(delaysMs::remove);
     context
         .rpc()
@@ -70,9 +79,9 @@ public final class StampTrailer implements FrameTrailer {
   }
 
   @Override
-  public void writeTrailer(int messageId, ByteBuf output) {
+  public void writeTrailer(StampRule rule, ByteBuf output) {
     StampState state =
-        stamps.isStarted() && messenger.getTrailerMode(messageId) != Mode.OPTIONAL
+        stamps.isStarted() && rule != StampRule.EXEMPT && rule != StampRule.CHECKED
             ? stamps.getState()
             : stamps.getStateIfLagging();
     if (state != null) {
@@ -82,21 +91,19 @@ public final class StampTrailer implements FrameTrailer {
 
   /** Only a sample starts a clock, because its sender checks that this node is a member. */
   @Override
-  public boolean handleTrailer(NodeId sender, int messageId, ByteBuf input) {
+  public boolean handleTrailer(NodeId sender, StampRule rule, ByteBuf input) {
     StampState state = StampState.TRAILING_CODEC.decode(input);
     if (!stamps.isStarted()) {
       return true;
     }
     long ageMs = Math.max(0, stamps.getMillis() - state.stampMs());
     boolean isOutdated =
-        switch (messenger.getTrailerMode(messageId)) {
-          case OPTIONAL, REQUIRED -> false;
+        switch (rule) {
+          case EXEMPT, CHECKED, REQUIRED -> false;
           case QUORUM -> ageMs > StampClock.FLOOR_LAG_MS;
           case CONTROL_QUORUM -> !tryAcceptDelay(sender, ageMs);
         };
-    if ((stamps.adoptState(state) && !isOutdated)
-        || safeMessageIds.contains(messageId)
-        || messageId == STATE.id()) {
+    if ((stamps.adoptState(state) && !isOutdated) || rule == StampRule.EXEMPT) {
       return true;
     }
     messenger.send(sender, STATE, stamps.getState());

@@ -2,6 +2,7 @@ package dev.weir.core.repair.exchange;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -71,6 +72,8 @@ final class ExchangeProtocol {
           56,
           "repair.summarize",
           TrafficClass.BACKGROUND,
+          MessageSafety.REPAIR,
+          MessageSafety.REPAIR,
           Codec.listOf(CURSOR),
           Codec.listOf(SUMMARY));
 
@@ -78,6 +81,7 @@ final class ExchangeProtocol {
       new MessageType<>(
           57,
           TrafficClass.BACKGROUND,
+          MessageSafety.REPAIR,
           Codec.of(
               (correction, output) -> {
                 Wire.writeVarLong(output, correction.partitionIndex());

@@ -2,7 +2,10 @@ package dev.weir.core.repair.sync;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.AddressRule;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
@@ -142,6 +145,7 @@ final class SyncProtocol {
       createMethod(
           50,
           "repair.describe",
+          MessageSafety.REPAIR,
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
@@ -163,6 +167,7 @@ final class SyncProtocol {
       createMethod(
           51,
           "repair.scan",
+          MessageSafety.REPAIR,
           Codec.of(SyncProtocol::writeScanRequest, SyncProtocol::readScanRequest),
           Codec.of(
               (page, output) -> {
@@ -175,6 +180,7 @@ final class SyncProtocol {
       createMethod(
           52,
           "repair.finish",
+          MessageSafety.REPAIR,
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
@@ -204,6 +210,7 @@ final class SyncProtocol {
       createMethod(
           53,
           "repair.lookup",
+          MessageSafety.REPAIR,
           KEYS_REQUEST,
           Codec.of(
               (response, output) -> {
@@ -216,13 +223,18 @@ final class SyncProtocol {
    * Answers with the states of a prefix of the keys: at most the cost, or else the first state. The
    * prefix is empty if that state needs {@link #FETCH_PART}.
    */
+  /** The source must learn of a hidden pause before it sends a value that it stamped after it. */
+  private static final MessageSafety FETCH_SAFETY =
+      new MessageSafety(AddressRule.RECORDED_BOTH, StampRule.REQUIRED);
+
   static final RpcMethod<KeysRequest, List<KeyState>> FETCH =
-      createMethod(54, "repair.fetch", KEYS_REQUEST, VALUES);
+      createMethod(54, "repair.fetch", FETCH_SAFETY, KEYS_REQUEST, VALUES);
 
   static final RpcMethod<FetchPartRequest, KeyState> FETCH_PART =
       createMethod(
           55,
           "repair.fetch_part",
+          FETCH_SAFETY,
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
@@ -257,8 +269,19 @@ final class SyncProtocol {
   }
 
   private static <Q, R> RpcMethod<Q, R> createMethod(
-      int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
-    return new RpcMethod<>(id, name, TrafficClass.BACKGROUND, requestCodec, responseCodec);
+      int id,
+      String name,
+      MessageSafety requestSafety,
+      Codec<Q> requestCodec,
+      Codec<R> responseCodec) {
+    return new RpcMethod<>(
+        id,
+        name,
+        TrafficClass.BACKGROUND,
+        requestSafety,
+        MessageSafety.REPAIR,
+        requestCodec,
+        responseCodec);
   }
 
   private static void writeScanRequest(ScanRequest request, ByteBuf output) {

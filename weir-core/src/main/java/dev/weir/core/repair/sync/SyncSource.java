@@ -1,6 +1,6 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.net.FrameTrailer;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.net.RpcMethod;
@@ -47,7 +47,14 @@ public final class SyncSource {
    * the values that only it holds.
    */
   public static final RpcMethod<Integer, Long> ORPHAN_CHECK =
-      RpcMethod.ofJson(62, "repair.hold", TrafficClass.CONTROL, Integer.class, Long.class);
+      RpcMethod.ofJson(
+          62,
+          "repair.hold",
+          TrafficClass.CONTROL,
+          MessageSafety.REPAIR,
+          MessageSafety.REPAIR,
+          Integer.class,
+          Long.class);
 
   private static final long KEEP_ORPHANS = -1;
 
@@ -79,10 +86,6 @@ public final class SyncSource {
   }
 
   public void start() {
-    // This node must learn of a hidden pause before it hands out a value that it stamped after it.
-    for (int id : List.of(SyncProtocol.FETCH.id(), SyncProtocol.FETCH_PART.id())) {
-      context.node().messenger().setTrailerMode(id, FrameTrailer.Mode.REQUIRED);
-    }
     Rpc rpc = context.node().rpc();
     rpc.register(SyncProtocol.DESCRIBE, this::describeTree);
     rpc.register(

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.hint.Handoff;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -40,7 +41,14 @@ final class HorizonAggregator {
   private record Delivery(long timeMs, long minViewEpoch, long maxViewEpoch) {}
 
   private static final RpcMethod<Report, Answer> REPORT =
-      RpcMethod.ofJson(65, "repair.horizon", TrafficClass.BACKGROUND, Report.class, Answer.class);
+      RpcMethod.ofJson(
+          65,
+          "repair.horizon",
+          TrafficClass.BACKGROUND,
+          MessageSafety.REPAIR,
+          MessageSafety.REPAIR,
+          Report.class,
+          Answer.class);
 
   private static final int FAN_OUT = 8;
   private static final long TIMEOUT_MS = 2_000;

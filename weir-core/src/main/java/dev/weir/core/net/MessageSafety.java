@@ -1,0 +1,27 @@
+package dev.weir.core.net;
+
+/** The guards that apply to a message. It has no default, so that each new type selects them. */
+public record MessageSafety(AddressRule address, StampRule stamps) {
+  /** Says nothing about the data that a member holds. */
+  public static final MessageSafety CONTROL = new MessageSafety(AddressRule.ANY, StampRule.CHECKED);
+
+  /** Repair, catch-up, the watermark and handoff, where both sides stand for a member's copy. */
+  public static final MessageSafety REPAIR =
+      new MessageSafety(AddressRule.RECORDED_BOTH, StampRule.CHECKED);
+
+  /** A coordinator's message on the path of a client request. Any process may coordinate. */
+  public static final MessageSafety CLIENT_REQUEST =
+      new MessageSafety(AddressRule.ANY, StampRule.EXEMPT);
+
+  /** A replica's reply that counts for its copy, and whose versions the receiver does not keep. */
+  public static final MessageSafety REPLICA_ACKNOWLEDGEMENT =
+      new MessageSafety(AddressRule.RECORDED_SENDER, StampRule.EXEMPT);
+
+  /** A replica's reply that counts for its copy, outside the quorum of a client's read. */
+  public static final MessageSafety REPLICA_DATA =
+      new MessageSafety(AddressRule.RECORDED_SENDER, StampRule.CHECKED);
+
+  /** A replica's reply that counts for the quorum of a client's read. */
+  public static final MessageSafety READ_QUORUM =
+      new MessageSafety(AddressRule.RECORDED_SENDER, StampRule.QUORUM);
+}
