@@ -218,6 +218,47 @@ class KeyOracleTest {
     assertThat(checkRead()).get().asString().contains("missing: put a");
   }
 
+  @Test
+  void excusesReplacedValueOnlyIfAnOldDiskHadItAndItsSuccessorIsForgotten() {
+    sendPut("a", "first", 1, Set.of(), 0);
+    acknowledgeWrite(sendPut("b", "first", 2, Set.of(), 1), WriteOutcome.OK);
+    nowNanos += 30 * SECOND_NANOS;
+    oracle.recordOldDisk(Set.of("a"));
+    assertThat(checkRead("a")).isPresent();
+
+    nowNanos += 35 * SECOND_NANOS;
+    assertThat(checkRead("a")).isEmpty();
+    acknowledgeWrite(sendDelete(3), WriteOutcome.OK);
+    assertThat(checkRead("a")).isPresent();
+  }
+
+  @Test
+  void excusesNoAcknowledgedValueOnAnOldDiskAndNoValueThatItLacked() {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
+    sendPut("b", "first", 2, Set.of(), 0);
+    acknowledgeWrite(sendPut("c", "first", 3, Set.of(), 1), WriteOutcome.OK);
+    nowNanos += 65 * SECOND_NANOS;
+    oracle.recordOldDisk(Set.of("a"));
+
+    assertThat(checkRead("a")).isPresent();
+    assertThat(checkRead("b")).isPresent();
+  }
+
+  @Test
+  void acceptsValueWithoutItsWriterOnlyBelowAnEarlierWriteOfAnOldDisk() {
+    acknowledgeWrite(sendPut("earlier", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    sendPut("orphan", "first", 9, Set.of(), 0);
+    acknowledgeWrite(sendPut("later", "first", 2, Set.of(), 0), WriteOutcome.OK);
+    assertThat(oracle.checkValueWithoutWriter("later")).isPresent();
+
+    oracle.recordOldDisk(Set.of("orphan"));
+
+    assertThat(oracle.checkValueWithoutWriter("earlier")).isPresent();
+    assertThat(checkRead("orphan", "later")).isPresent();
+    assertThat(oracle.checkValueWithoutWriter("later")).isEmpty();
+    assertThat(checkRead("orphan", "later")).isEmpty();
+  }
+
   private WriteAttempt sendPut(
       String value, String writer, long sequence, Set<String> context, long ttlSeconds) {
     return sendWrite(

@@ -54,6 +54,15 @@ public final class KeyOracle {
   /** By value, the latest start of a quorum read that returned it. */
   private final Map<String, Long> lastShownNanos = new HashMap<>();
 
+  /** The writes that were unacknowledged when a disk that may hold them returned to service. */
+  private final Set<String> orphanCandidates = new HashSet<>();
+
+  /** The values that such a disk was seen to hold. */
+  private final Set<String> orphans = new HashSet<>();
+
+  /** The values of writers that Weir has returned without their writer. */
+  private final Set<String> preservedValues = new HashSet<>();
+
   /** {@code hasPermanentDeletes} is false for the deletes of release 0.2.0. */
   public KeyOracle(Duration gracePeriod, boolean hasPermanentDeletes) {
     this.graceNanos = gracePeriod.toNanos();
@@ -65,6 +74,45 @@ public final class KeyOracle {
     attempts.add(attempt);
     attemptsByName.computeIfAbsent(write.name(), name -> new ArrayList<>()).add(attempt);
     return attempt;
+  }
+
+  /** Records that an old disk with {@code values}, among other writes, has returned to service. */
+  public void recordOldDisk(Set<String> values) {
+    attemptsByName.forEach(
+        (name, sends) -> {
+          if (sends.stream().allMatch(it -> it.outcome == null)) {
+            orphanCandidates.add(name);
+          }
+        });
+    values.stream().filter(orphanCandidates::contains).forEach(orphans::add);
+  }
+
+  /** A value loses its writer only if an old disk has brought an earlier, higher sequence. */
+  public Optional<String> checkValueWithoutWriter(String value) {
+    List<WriteAttempt> sends = getAttempts(value);
+    if (sends.isEmpty() || getWrite(value).writer() == null) {
+      return Optional.empty();
+    }
+    long lastSendNanos = sends.get(sends.size() - 1).interval.startNanos;
+    if (attempts.stream()
+        .filter(it -> orphanCandidates.contains(it.write.name()))
+        .noneMatch(
+            it ->
+                it.write.followsInSequence(getWrite(value))
+                    && it.interval.startNanos < lastSendNanos)) {
+      return Optional.of("value " + value + " has lost its writer");
+    }
+    preservedValues.add(value);
+    return Optional.empty();
+  }
+
+  /** An old disk brings back an unacknowledged value once the key has forgotten its successor. */
+  private boolean mayOutlast(WriteRecord write, WriteRecord successor, RequestInterval read) {
+    return orphans.contains(write.name())
+        && successor.followsInSequence(write)
+        && !isPermanent(successor)
+        && read.endNanos - getAttempts(successor.name()).get(0).interval.startNanos
+            > getRetentionNanos(successor);
   }
 
   /** Any read returns only values that were written, and none beside one that replaces it. */
@@ -245,6 +293,7 @@ public final class KeyOracle {
                       other -> "(" + attempt + ") is visible although replaced by (" + other + ")");
       if (violation.isEmpty()
           && attempt.isSuperseded
+          && attempts.stream().noneMatch(it -> mayOutlast(attempt.write, it.write, read))
           && (attempt.interval.endNanos < read.startNanos
               || areAllReplacersRequired(attempt, required))) {
         violation = Optional.of("superseded value is visible: " + attempt);
@@ -275,7 +324,11 @@ public final class KeyOracle {
 
   private boolean mustReplace(WriteAttempt replacer, WriteAttempt attempt, RequestInterval read) {
     WriteRecord write = attempt.write;
+    if (preservedValues.contains(write.name())) {
+      return false; // Only a context that has seen it without its writer replaces it.
+    }
     if (replacer.write.followsInSequence(write)
+        && !mayOutlast(write, replacer.write, read)
         && (attempt.interval.endNanos < replacer.interval.startNanos
             || mustBeRemembered(replacer.write, attempt, read))) {
       return true;
@@ -284,7 +337,9 @@ public final class KeyOracle {
       WriteRecord seen = getWrite(seenValue);
       boolean isSeen = seenValue.equals(write.name());
       if ((isSeen && getAttempts(seenValue).size() == 1)
-          || ((isSeen || seen.followsInSequence(write)) && mustBeRemembered(seen, attempt, read))) {
+          || ((isSeen || seen.followsInSequence(write))
+              && !mayOutlast(write, seen, read)
+              && mustBeRemembered(seen, attempt, read))) {
         return true;
       }
     }

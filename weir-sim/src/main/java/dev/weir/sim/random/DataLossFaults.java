@@ -177,6 +177,9 @@ final class DataLossFaults {
         random.nextLong(random.nextBoolean() ? 4_000 : 20_000),
         () -> {
           started.crash();
+          if (!cluster.getView().hasAddressConflict(started.getDescriptor())) {
+            dataLosses.recordOldDisk(host.getDisk().getImage());
+          }
           onStop.run();
         });
     return true;
@@ -215,6 +218,7 @@ final class DataLossFaults {
     cluster
         .getSimulator()
         .trace(() -> "disk of " + host + " is rolled back to " + backup.timeMs() + " ms");
+    dataLosses.recordOldDisk(backup.image());
     replaceDisk(host, backup.image().copy());
   }
 

@@ -8,6 +8,7 @@ import dev.weir.core.range.RangeQuery;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
@@ -18,6 +19,7 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.check.KeyOracle;
 import dev.weir.sim.check.KeyOracle.DiskContent;
 import dev.weir.sim.check.WriteAttempt;
+import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.random.KeyClients.Write;
 import dev.weir.sim.random.RequestSender.Request;
 import dev.weir.sim.runtime.Simulator;
@@ -80,6 +82,23 @@ final class Workload {
     for (int i = addsKeys ? random.nextInt(2, 12) : 1; i > 0; i--) {
       addKey();
     }
+    dataLosses.addOldDiskListener(this::recordOldDisk);
+  }
+
+  private void recordOldDisk(DiskImage image) {
+    for (TrackedKey tracked : keys) {
+      KeyState state = image.getState(tracked.partitionIndex, tracked.key);
+      tracked.oracle.recordOldDisk(getValueNames(state.versions()));
+    }
+  }
+
+  /** Returns the names of {@code versions}, after the oracle has judged those without a writer. */
+  private Set<String> observeValues(TrackedKey tracked, List<Version> versions) {
+    for (String value :
+        getValueNames(versions.stream().filter(it -> !it.dot().actor().isWriter()).toList())) {
+      reportViolation(tracked, versions::toString, tracked.oracle.checkValueWithoutWriter(value));
+    }
+    return getValueNames(versions);
   }
 
   void start(long meanIntervalMs) {
@@ -118,13 +137,14 @@ final class Workload {
             tracked,
             replica,
             "converged replica " + replica + " holds ",
-            getValueNames(ConvergenceChecker.getLiveVersions(replica, state)));
+            observeValues(tracked, ConvergenceChecker.getLiveVersions(replica, state)));
       }
       checkConvergedValues(
           tracked,
           replicas.get(0),
           "read after convergence returned ",
-          getValueNames(
+          observeValues(
+              tracked,
               cluster
                   .waitForResponse(cluster.submitRead(replicas.get(0), name, false))
                   .getResult()
@@ -355,7 +375,7 @@ final class Workload {
   }
 
   private void handleRead(TrackedKey tracked, Request request, ReadResult result) {
-    checkRead(tracked, request, result.source(), getValueNames(result.siblings()));
+    checkRead(tracked, request, result.source(), observeValues(tracked, result.siblings()));
     tracked.clients.recordRead(result);
   }
 
