@@ -27,7 +27,7 @@ record LimitRule(
     boolean lowersSiblingCount = countSiblings(merged) < countSiblings(current);
     return hasTooManyMarkers(lowersSiblingCount)
         || (entryCount > current.countMetadataEntries()
-            && entryCount - countExemptMarkers() > limits.maxEntryCount()
+            && entryCount - countExemptEntries() > limits.maxEntryCount()
             && !lowersSiblingCount
             && !isReplacing());
   }
@@ -44,24 +44,26 @@ record LimitRule(
   }
 
   /**
-   * Counts the markers of replaced writes beyond {@code retainedWriterCount}. No context reduces
-   * them, so they would refuse every write without one for ever.
+   * Counts the frozen ranges, and the markers of replaced writes beyond {@code
+   * retainedWriterCount}. No context reduces them, so they would refuse every write without one for
+   * ever.
    */
-  private long countExemptMarkers() {
+  private long countExemptEntries() {
     long heldCount = current.versions().stream().filter(it -> it.dot().actor().isWriter()).count();
-    return Math.max(0, current.vector().countMarkers() - heldCount - limits.retainedWriterCount());
+    return current.vector().countFrozenRanges()
+        + Math.max(0, current.vector().countMarkers() - heldCount - limits.retainedWriterCount());
   }
 
   /** The last case is the current context of a key that has only expired values. */
   private boolean isReplacing() {
     return current.vector().isSuccessor(write.dot())
         || current.versions().stream().anyMatch(it -> merged.findVersion(it.dot()) == null)
-        || current.versions().stream()
+        || current.selectVisibleVersions(0).versions().stream()
             .noneMatch(it -> it.kind() == Version.Kind.TOMBSTONE || isSibling(it));
   }
 
   private long countSiblings(KeyState state) {
-    return state.versions().stream().filter(this::isSibling).count();
+    return state.selectVisibleVersions(0).versions().stream().filter(this::isSibling).count();
   }
 
   /** Counts exactly what reads show, because no context covers a value that they hide. */

@@ -1,10 +1,12 @@
 package dev.weir.core.store;
 
 import dev.weir.core.version.Bounds;
+import dev.weir.core.version.CrossOriginRule;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Marker;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -58,7 +60,7 @@ public final class WriteRule {
    * @return {@code current} if {@code delta} adds nothing
    */
   public static KeyState mergeUnchecked(KeyState current, KeyState delta) {
-    KeyState merged = current.merge(delta);
+    KeyState merged = CrossOriginRule.freeVersions(current.merge(delta));
     Version superseded = findSupersededWrite(delta, current, merged);
     if (superseded == null) {
       superseded = findSupersededWrite(current, delta, merged);
@@ -66,9 +68,13 @@ public final class WriteRule {
     if (superseded == null) {
       return merged;
     }
+    long horizonMs =
+        superseded.dot().actor().origin().isForeign()
+            ? superseded.timestampMs()
+            : superseded.horizonMs();
     Version tombstone =
         Version.ofTombstone(DotGenerator.deriveDot(superseded), superseded.writtenAtMs())
-            .withStamp(superseded.timestampMs(), superseded.horizonMs());
+            .withStamp(superseded.timestampMs(), horizonMs);
     return merged.merge(KeyState.ofWrite(tombstone, tombstone.timestampMs(), VersionVector.EMPTY));
   }
 
@@ -113,7 +119,22 @@ public final class WriteRule {
   public static @Nullable ApplyResult findRefusal(KeyState state, Version version) {
     Dot coveringDot =
         state.findVersion(version.dot()) == null ? state.vector().findCoveringDot(version) : null;
-    return coveringDot == null ? null : createRefusal(state, version, coveringDot);
+    return coveringDot == null
+        ? findCrossOriginRefusal(state, version)
+        : createRefusal(state, version, coveringDot);
+  }
+
+  /** An earlier attempt has an earlier wall time, so the same marker hides it. */
+  private static @Nullable ApplyResult findCrossOriginRefusal(KeyState state, Version version) {
+    Marker marker = CrossOriginRule.findHidingMarker(state, version);
+    if (marker == null) {
+      return null;
+    }
+    boolean isPermanent = CrossOriginRule.getExpiryTimeMs(state, marker) == Version.NEVER_EXPIRES;
+    return ApplyResult.ofSuperseded(
+        marker.dot().epoch(),
+        marker.dot().sequence(),
+        isPermanent ? SupersededTerm.PERMANENT : SupersededTerm.TEMPORARY);
   }
 
   /**
@@ -152,7 +173,12 @@ public final class WriteRule {
     // A floor would drop a passed marker together with those of the sequence that restarted below
     // it.
     KeyState base = write.vector().hasWriterFloor() ? current.collect(watermarkMs) : current;
-    Decision decision = acceptDelta(base, write, base.merge(write));
+    KeyState joined = base.merge(write);
+    ApplyResult crossOriginRefusal = findCrossOriginRefusal(joined, version);
+    if (crossOriginRefusal != null) {
+      return new Decision(crossOriginRefusal, current, null);
+    }
+    Decision decision = acceptDelta(base, write, CrossOriginRule.freeVersions(joined));
     KeyState merged = decision.state();
     Dot coveringDot =
         merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;

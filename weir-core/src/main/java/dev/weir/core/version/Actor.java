@@ -7,24 +7,39 @@ import java.util.HexFormat;
 
 /**
  * A source of dots for one key: a client's writer id, or a random id that a coordinator generated
- * for writes without a writer. {@code id} is never modified.
+ * for writes without a writer. {@code id} is never modified. The origins of one id are adjacent in
+ * the order of actors.
  */
-public record Actor(boolean isWriter, byte[] id) implements Comparable<Actor> {
-  long getHash() {
-    return Key.HASHER.hashBytesToLong(id) + (isWriter ? 1 : 0);
+public record Actor(boolean isWriter, byte[] id, ClusterOrigin origin)
+    implements Comparable<Actor> {
+  public Actor(boolean isWriter, byte[] id) {
+    this(isWriter, id, ClusterOrigin.LOCAL);
+  }
+
+  public Actor withOrigin(ClusterOrigin newOrigin) {
+    return newOrigin.equals(origin) ? this : new Actor(isWriter, id, newOrigin);
+  }
+
+  boolean hasSameId(Actor other) {
+    return isWriter == other.isWriter && Arrays.equals(id, other.id);
+  }
+
+  public long getHash() {
+    return Key.HASHER.hashBytesToLong(id) + (isWriter ? 1 : 0) + origin.getHash();
   }
 
   @Override
   public int compareTo(Actor other) {
     int order = Boolean.compare(isWriter, other.isWriter);
-    return order != 0 ? order : Arrays.compareUnsigned(id, other.id);
+    if (order == 0) {
+      order = Arrays.compareUnsigned(id, other.id);
+    }
+    return order != 0 ? order : origin.compareTo(other.origin);
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Actor actor
-        && isWriter == actor.isWriter
-        && Arrays.equals(id, actor.id);
+    return other instanceof Actor actor && hasSameId(actor) && origin.equals(actor.origin);
   }
 
   @Override

@@ -41,4 +41,20 @@ public final class Bounds {
     long stepMs = Long.highestOneBit(Math.max(1, lifetimeMs / STEPS_PER_LIFETIME));
     return (stampMs + lifetimeMs + stepMs) | (stepMs - 1);
   }
+
+  /**
+   * Merges two times that each belong to a limit. The higher limit's wins. For equal limits the
+   * earlier one does, so a repeated restore changes nothing.
+   */
+  static long selectTimeMs(long limitMs, long timeMs, long otherLimitMs, long otherTimeMs) {
+    if (limitMs == otherLimitMs) {
+      return Math.min(timeMs, otherTimeMs);
+    }
+    return limitMs > otherLimitMs ? timeMs : otherTimeMs;
+  }
+
+  /** Is 0 for equal bounds, so that a local entry has the hash of release 0.3.0. */
+  static long hashLocalBound(long boundMs, long localBoundMs) {
+    return Long.reverse(localBoundMs - boundMs);
+  }
 }

@@ -17,7 +17,7 @@ public final class ContextMarkers {
         .flatMap(coverage -> ((WriterCoverage) coverage).markers.stream())
         .anyMatch(
             marker ->
-                marker.boundMs() >= horizonMs
+                marker.localBoundMs() >= horizonMs
                     && state.vector().findCoveringDot(marker.dot(), marker.boundMs()) == null);
   }
 }

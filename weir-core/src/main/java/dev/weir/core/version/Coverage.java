@@ -4,7 +4,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The set of one actor's writes that a {@link VersionVector} has seen. Immutable. */
-sealed interface Coverage permits WriterCoverage, RangeCoverage {
+public sealed interface Coverage permits WriterCoverage, RangeCoverage {
   Actor actor();
 
   /** {@code version} belongs to this actor. */
@@ -26,6 +26,9 @@ sealed interface Coverage permits WriterCoverage, RangeCoverage {
 
   /** Returns the highest of the writes' {@link Bounds}. */
   long getBoundMs();
+
+  /** Returns the highest {@link Marker#localBoundMs} of the writes. */
+  long getLocalBoundMs();
 
   /** Returns the number of markers or ranges. */
   int getEntryCount();

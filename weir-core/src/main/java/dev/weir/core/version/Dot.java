@@ -13,6 +13,10 @@ public record Dot(Actor actor, long epoch, long sequence, long digest) implement
     this(actor, 0, sequence, digest);
   }
 
+  public Dot withOrigin(ClusterOrigin origin) {
+    return new Dot(actor.withOrigin(origin), epoch, sequence, digest);
+  }
+
   /** Orders two dots of one writer: a later one replaces an earlier one. */
   public int comparePosition(Dot other) {
     int order = Long.compare(epoch, other.epoch);
@@ -25,7 +29,7 @@ public record Dot(Actor actor, long epoch, long sequence, long digest) implement
   }
 
   /** Returns a hash of all but the actor. */
-  long getHash() {
+  public long getHash() {
     return Key.HASHER.hashLongLongLongToLong(epoch, sequence, digest);
   }
 

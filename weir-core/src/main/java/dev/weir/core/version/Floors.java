@@ -1,21 +1,32 @@
 package dev.weir.core.version;
 
+import java.util.Comparator;
+import java.util.List;
+
 /**
- * Stands for the actors that a context has dropped: it covers every version whose {@link
- * #getTimeMs} is below the floor for its kind of actor.
+ * The {@link Floor}s of a vector.
  *
- * <p>Invariant: a floor is at most the watermark of the read that produced the context. That read
- * reflected every acknowledged write below the watermark, so a floor covers none unseen.
- *
- * <p>Only release 0.2.0 raises {@code writerMs}, because a retry of a dropped marker's write counts
- * as a new write. Invariant: a marker below that floor has no effect, whichever side of a merge
- * holds it. A state with the floor accepts a lower sequence of that writer, which the marker must
- * not replace later.
- *
- * @param boundMs the highest bound of the dropped actors
+ * @param entries sorted by origin, with no origin twice and no empty floor
  */
-record Floors(long generatedMs, long writerMs, long boundMs) {
-  static final Floors NONE = new Floors(0, 0, 0);
+public record Floors(List<Floor> entries) {
+  public static final Floors NONE = new Floors(List.of());
+
+  private static final Floor NO_FLOOR = new Floor(ClusterOrigin.LOCAL, 0, 0, 0);
+  private static final long EMPTY_HASH = NO_FLOOR.getHash();
+
+  public Floors {
+    entries = entries.stream().filter(floor -> !floor.isEmpty()).toList();
+  }
+
+  /** Has only the floor of {@link ClusterOrigin#LOCAL}. */
+  public Floors(long generatedMs, long writerMs, long boundMs) {
+    this(List.of(new Floor(ClusterOrigin.LOCAL, generatedMs, writerMs, boundMs)));
+  }
+
+  /** Returns the join of {@code floors}, which may be in any order. */
+  public static Floors of(List<Floor> floors) {
+    return floors.stream().map(it -> new Floors(List.of(it))).reduce(NONE, Floors::merge);
+  }
 
   /**
    * A restore keeps the horizon, so it revives nothing that is under a floor. Writers' versions of
@@ -25,26 +36,48 @@ record Floors(long generatedMs, long writerMs, long boundMs) {
     return version.dot().actor().isWriter() ? version.timestampMs() : version.horizonMs();
   }
 
-  boolean isEmpty() {
-    return generatedMs == 0 && writerMs == 0;
+  /** Returns a floor with the limits 0 if {@code origin} has none. */
+  public Floor getFloor(ClusterOrigin origin) {
+    if (entries.isEmpty()) {
+      return NO_FLOOR;
+    }
+    int index = SortedLists.findIndex(entries, origin, (it, key) -> it.origin().compareTo(key));
+    return index < 0 ? NO_FLOOR : entries.get(index);
   }
 
+  public Floor getLocalFloor() {
+    return getFloor(ClusterOrigin.LOCAL);
+  }
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  /** The timestamp of a foreign writer's version is this cluster's, so only its marker counts. */
   boolean covers(Version version) {
-    return getTimeMs(version) < getFloorMs(version.dot().actor());
+    Actor actor = version.dot().actor();
+    return getTimeMs(version) < getLimitMs(actor)
+        && !(actor.isWriter() && actor.origin().isForeign());
   }
 
   boolean covers(Coverage coverage) {
-    return coverage.getLatestTimeMs() < getFloorMs(coverage.actor());
+    return coverage.getLatestTimeMs() < getLimitMs(coverage.actor());
   }
 
-  Floors merge(Floors other) {
+  long getLimitMs(Actor actor) {
+    return getFloor(actor.origin()).getLimitMs(actor);
+  }
+
+  public Floors merge(Floors other) {
+    if (isEmpty() || other.isEmpty()) {
+      return isEmpty() ? other : this;
+    }
     return new Floors(
-        Math.max(generatedMs, other.generatedMs),
-        Math.max(writerMs, other.writerMs),
-        Math.max(boundMs, other.boundMs));
+        SortedLists.mergeLists(
+            entries, other.entries, Comparator.comparing(Floor::origin), Floor::merge));
   }
 
-  private long getFloorMs(Actor actor) {
-    return actor.isWriter() ? writerMs : generatedMs;
+  long getHash() {
+    return isEmpty() ? EMPTY_HASH : entries.stream().mapToLong(Floor::getHash).sum();
   }
 }

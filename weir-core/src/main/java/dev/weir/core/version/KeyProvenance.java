@@ -158,7 +158,10 @@ final class KeyProvenance {
       Version version, Observation observation, Predicate<Observation> mayBeLost) {
     Floors floors = state.vector().floors;
     FloorKind kind = FloorKind.of(version);
-    long floorMs = kind == FloorKind.WRITER ? floors.writerMs() : floors.generatedMs();
+    long floorMs =
+        kind == FloorKind.WRITER
+            ? floors.getLocalFloor().writerMs()
+            : floors.getLocalFloor().generatedMs();
     return isBelowFloor(
         version,
         observation,

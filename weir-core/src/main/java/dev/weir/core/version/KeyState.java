@@ -40,7 +40,24 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    * yields a floor above a later write's horizon, so a made-up context cannot cover future writes.
    */
   public static KeyState ofWrite(Version version, long boundMs, VersionVector context) {
-    var write = new KeyState(VersionVector.of(Coverage.of(version, boundMs)), List.of(version));
+    return ofEntry(version, Coverage.of(version, boundMs), context);
+  }
+
+  /**
+   * As {@link #ofWrite(Version, long, VersionVector)}, with {@link Marker#expiresAtMs}. Release
+   * 0.3.0 cannot decode the result.
+   */
+  public static KeyState ofDatedWrite(Version version, long boundMs, VersionVector context) {
+    if (!version.dot().actor().isWriter() || version.expiresAtMs() == Version.NEVER_EXPIRES) {
+      return ofWrite(version, boundMs, context);
+    }
+    var marker =
+        new Marker(version.dot(), version.timestampMs(), boundMs, boundMs, version.expiresAtMs());
+    return ofEntry(version, WriterCoverage.of(marker), context);
+  }
+
+  private static KeyState ofEntry(Version version, Coverage entry, VersionVector context) {
+    var write = new KeyState(VersionVector.of(entry), List.of(version));
     return new KeyState(context.limitFloors(version.horizonMs()), List.of()).merge(write);
   }
 
@@ -75,7 +92,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    *
    * @return this object if that changes nothing
    */
-  KeyState applyFloors(Floors floors) {
+  public KeyState applyFloors(Floors floors) {
     if (floors.isEmpty()) {
       return this;
     }
@@ -155,11 +172,22 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   /**
-   * Returns what a read may show. A value whose bound {@code watermarkMs} has passed is expired
-   * whatever wall time says, because the marker of a write that replaced it may be collected.
+   * A value whose bound {@code watermarkMs} has passed is expired whatever wall time says, because
+   * the marker of a write that replaced it may be collected.
    */
   public KeyState dropPassedVersions(long watermarkMs) {
     return hasExpiringVersion() ? StateCollector.dropPassedVersions(this, watermarkMs) : this;
+  }
+
+  /**
+   * Returns the versions that a read shows while they are live: one copy of each write that has not
+   * passed {@code watermarkMs}, and that no other origin hides.
+   */
+  public KeyState selectVisibleVersions(long watermarkMs) {
+    KeyState current = dropPassedVersions(watermarkMs);
+    return vector.hasSharedActorId()
+        ? new KeyState(vector, CrossOriginRule.selectVisibleVersions(this, current.versions))
+        : current;
   }
 
   /**
@@ -203,12 +231,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     if (versions.stream().noneMatch(version -> dots.contains(version.dot()))) {
       return this;
     }
-    return versions.stream()
-        .filter(version -> !dots.contains(version.dot()))
-        .map(
-            version ->
-                ofWrite(version, StateCollector.getBoundMs(vector, version), VersionVector.EMPTY))
-        .reduce(EMPTY, KeyState::merge);
+    return StateParts.isolateVersions(
+        this, versions.stream().filter(version -> !dots.contains(version.dot())).toList());
   }
 
   /** Returns this state with other payloads. {@code mapper} must keep each version's dot. */
@@ -240,11 +264,12 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     }
   }
 
+  /** Returns the bound on this cluster's stamp clock. */
   public long getBoundMs(Version heldVersion) {
     return StateCollector.getBoundMs(vector, heldVersion);
   }
 
-  boolean hasVersion(Dot dot) {
+  public boolean hasVersion(Dot dot) {
     return findVersion(dot) != null;
   }
 

@@ -15,15 +15,21 @@ import java.util.function.IntConsumer;
  *
  * <pre>
  * state    = 0x00, 0x02, vector, version count, version...
- * vector   = 2 * actor count + has floors, [generated floor, writer floor, bound], coverage...
- * coverage = is writer (1 byte), id length, id, (marker count, marker... | ranges)
- * marker   = epoch, sequence, digest, timestamp, bound (0: permanent)
- * ranges   = limit count, limit..., latest horizon, bound (0: permanent)
+ * vector   = 2 * actor count + has floors, [floors], coverage...
+ * floors   = generated floor, writer floor, bound  |  0, 0, floor count, floor...
+ * floor    = origin, generated floor, writer floor, bound, [local bound, wall time]
+ * origin   = cluster id (8 bytes), loss epoch, start of the backup of format 1
+ * coverage = flags (1 byte), id length, id, [origin], (marker count, marker... | ranges)
+ * marker   = epoch, sequence, digest, timestamp, bound (0: permanent), [local bound], [expiry]
+ * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
  *            payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
+ *
+ * <p>Only a foreign origin has local bounds and a wall time. A state without origins and expiry
+ * times has the bytes of release 0.3.0.
  */
 public enum KeyStateCodec implements Codec<KeyState> {
   /** Carries every value, which must be loaded. The last value is the end of the encoding. */
@@ -42,12 +48,21 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   static final IntConsumer NO_ENTRY_LIMIT = entryCount -> {};
 
+  private static final int WRITER_FLAG = 0x01;
+  private static final int ORIGIN_FLAG = 0x02;
+
+  /** Each marker has its expiry time. */
+  private static final int EXPIRY_FLAG = 0x04;
+
+  /** The state has one marker and one version, with the same expiry time. It costs no byte. */
+  private static final int SHARED_EXPIRY_FLAG = 0x10;
+
   private static final Version.Kind[] KINDS = Version.Kind.values();
 
   @Override
   public void encode(KeyState state, ByteBuf output) {
     output.writeShort(HEADER);
-    encodeVector(state.vector(), output);
+    encodeVector(state.vector(), hasSharedExpiry(state), output);
     Wire.writeVarLong(output, state.versions().size());
     if (state.versions().size() > 1) {
       // A large buffer grows in steps of 4 MiB, each of which copies it.
@@ -56,6 +71,15 @@ public enum KeyStateCodec implements Codec<KeyState> {
     for (int i = 0; i < state.versions().size(); i++) {
       encodeVersion(state.vector(), state.versions().get(i), output);
     }
+  }
+
+  private static boolean hasSharedExpiry(KeyState state) {
+    return state.versions().size() == 1
+        && state.vector().coverages.size() == 1
+        && state.vector().coverages.get(0) instanceof WriterCoverage writer
+        && writer.markers.size() == 1
+        && writer.markers.get(0).expiresAtMs() != Marker.NO_EXPIRY_TIME
+        && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs();
   }
 
   private boolean carriesValue(Version version) {
@@ -172,40 +196,89 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   static void encodeVector(VersionVector vector, ByteBuf output) {
+    encodeVector(vector, /* hasSharedExpiry= */ false, output);
+  }
+
+  private static void encodeVector(VersionVector vector, boolean hasSharedExpiry, ByteBuf output) {
     Floors floors = vector.floors;
     Wire.writeVarLong(output, 2L * vector.coverages.size() + (floors.isEmpty() ? 0 : 1));
     if (!floors.isEmpty()) {
-      Wire.writeVarLong(output, floors.generatedMs());
-      Wire.writeVarLong(output, floors.writerMs());
-      writeOptionalTime(output, floors.boundMs());
+      encodeFloors(floors, output);
     }
     for (int i = 0; i < vector.coverages.size(); i++) {
-      Coverage coverage = vector.coverages.get(i);
-      output.writeBoolean(coverage.actor().isWriter());
-      Wire.writeBytes(output, coverage.actor().id());
-      if (coverage instanceof WriterCoverage writer) {
-        Wire.writeVarLong(output, writer.markers.size());
-        for (int j = 0; j < writer.markers.size(); j++) {
-          encodeMarker(writer.markers.get(j), output);
-        }
-      } else {
-        var ranges = (RangeCoverage) coverage;
-        Wire.writeVarLong(output, ranges.limits().length);
-        for (long limit : ranges.limits()) {
-          Wire.writeVarLong(output, limit);
-        }
-        Wire.writeVarLong(output, ranges.latestTimeMs());
-        writeOptionalTime(output, ranges.boundMs());
+      encodeCoverage(vector.coverages.get(i), hasSharedExpiry, output);
+    }
+  }
+
+  private static void encodeFloors(Floors floors, ByteBuf output) {
+    boolean hasOrigins = floors.entries().size() > 1 || floors.getLocalFloor().isEmpty();
+    if (hasOrigins) {
+      Wire.writeVarLong(output.writeShort(0), floors.entries().size());
+    }
+    for (Floor floor : floors.entries()) {
+      if (hasOrigins) {
+        ClusterOrigin.CODEC.encode(floor.origin(), output);
+      }
+      Wire.writeVarLong(output, floor.generatedMs());
+      Wire.writeVarLong(output, floor.writerMs());
+      writeOptionalTime(output, floor.boundMs());
+      if (floor.origin().isForeign()) {
+        writeOptionalTime(output, floor.localBoundMs());
+        Wire.writeVarLong(output, floor.wallMs());
       }
     }
   }
 
-  private static void encodeMarker(Marker marker, ByteBuf output) {
+  private static void encodeCoverage(Coverage coverage, boolean hasSharedExpiry, ByteBuf output) {
+    ClusterOrigin origin = coverage.actor().origin();
+    int flags = origin.isLocal() ? 0 : ORIGIN_FLAG;
+    if (coverage instanceof WriterCoverage writer) {
+      flags |= WRITER_FLAG | (hasSharedExpiry ? SHARED_EXPIRY_FLAG : getExpiryFlag(writer));
+    }
+    Wire.writeBytes(output.writeByte(flags), coverage.actor().id());
+    if (!origin.isLocal()) {
+      ClusterOrigin.CODEC.encode(origin, output);
+    }
+    if (coverage instanceof WriterCoverage writer) {
+      Wire.writeVarLong(output, writer.markers.size());
+      for (int i = 0; i < writer.markers.size(); i++) {
+        encodeMarker(writer.markers.get(i), flags, output);
+      }
+      return;
+    }
+    var ranges = (RangeCoverage) coverage;
+    Wire.writeVarLong(output, ranges.limits().length);
+    for (long limit : ranges.limits()) {
+      Wire.writeVarLong(output, limit);
+    }
+    Wire.writeVarLong(output, ranges.latestTimeMs());
+    writeOptionalTime(output, ranges.boundMs());
+    if (origin.isForeign()) {
+      writeOptionalTime(output, ranges.localBoundMs());
+    }
+  }
+
+  private static int getExpiryFlag(WriterCoverage writer) {
+    for (int i = 0; i < writer.markers.size(); i++) {
+      if (writer.markers.get(i).expiresAtMs() != Marker.NO_EXPIRY_TIME) {
+        return EXPIRY_FLAG;
+      }
+    }
+    return 0;
+  }
+
+  private static void encodeMarker(Marker marker, int flags, ByteBuf output) {
     Wire.writeVarLong(output, marker.dot().epoch());
     Wire.writeVarLong(output, marker.dot().sequence());
     output.writeLong(marker.dot().digest());
     Wire.writeVarLong(output, marker.timestampMs());
     writeOptionalTime(output, marker.boundMs());
+    if (marker.dot().actor().origin().isForeign()) {
+      writeOptionalTime(output, marker.localBoundMs());
+    }
+    if ((flags & EXPIRY_FLAG) != 0) {
+      Wire.writeVarLong(output, marker.expiresAtMs());
+    }
   }
 
   static VersionVector decodeVector(ByteBuf input) {
@@ -214,10 +287,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static VersionVector decodeUnprunedVector(ByteBuf input, IntConsumer entryCounter) {
     int head = Wire.readVarInt(input);
-    Floors floors =
-        head % 2 == 0
-            ? Floors.NONE
-            : new Floors(readNonNegative(input), readNonNegative(input), readOptionalTime(input));
+    Floors floors = head % 2 == 0 ? Floors.NONE : decodeFloors(input, entryCounter);
     int actorCount = head / 2;
     if (actorCount == 1) {
       return new VersionVector(List.of(decodeCoverage(input, entryCounter)), floors);
@@ -229,6 +299,37 @@ public enum KeyStateCodec implements Codec<KeyState> {
     return new VersionVector(coverages, floors);
   }
 
+  private static Floors decodeFloors(ByteBuf input, IntConsumer entryCounter) {
+    if (input.getShort(input.readerIndex()) != 0) {
+      return new Floors(List.of(decodeFloor(ClusterOrigin.LOCAL, input)));
+    }
+    int floorCount = Wire.readCount(input.skipBytes(Short.BYTES));
+    entryCounter.accept(floorCount);
+    List<Floor> floors = new ArrayList<>(Math.min(floorCount, 8));
+    for (int i = 0; i < floorCount; i++) {
+      ClusterOrigin origin = decodeOrigin(input);
+      requireValid(i == 0 || floors.get(i - 1).origin().compareTo(origin) < 0, "floor order");
+      floors.add(decodeFloor(origin, input));
+    }
+    return new Floors(floors);
+  }
+
+  private static Floor decodeFloor(ClusterOrigin origin, ByteBuf input) {
+    long generatedMs = readNonNegative(input);
+    long writerMs = readNonNegative(input);
+    long boundMs = readOptionalTime(input);
+    return origin.isForeign()
+        ? new Floor(
+            origin, generatedMs, writerMs, boundMs, readOptionalTime(input), readNonNegative(input))
+        : new Floor(origin, generatedMs, writerMs, boundMs);
+  }
+
+  private static ClusterOrigin decodeOrigin(ByteBuf input) {
+    ClusterOrigin origin = ClusterOrigin.CODEC.decode(input);
+    requireValid(origin.lossEpoch() >= 0 && origin.format1BackupMs() >= 0, "negative number");
+    return origin;
+  }
+
   static void appendCoverage(List<Coverage> coverages, Coverage next) {
     requireValid(
         coverages.isEmpty()
@@ -238,24 +339,31 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
-    var actor = new Actor(input.readBoolean(), Wire.readBytes(input));
+    int flags = input.readUnsignedByte();
+    requireValid(
+        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | SHARED_EXPIRY_FLAG)) == 0, "flags");
+    var actor =
+        new Actor(
+            (flags & WRITER_FLAG) != 0,
+            Wire.readBytes(input),
+            (flags & ORIGIN_FLAG) == 0 ? ClusterOrigin.LOCAL : decodeOrigin(input));
     if (!actor.isWriter()) {
+      long[] limits = decodeLimits(input, entryCounter);
       // Release 0.2.0 stored the negative time of a forged restore page.
+      long latestTimeMs = Wire.readVarLong(input);
+      long boundMs = readOptionalTime(input);
       return new RangeCoverage(
-          actor,
-          decodeLimits(input, entryCounter),
-          Wire.readVarLong(input),
-          readOptionalTime(input));
+          actor, limits, latestTimeMs, boundMs, readLocalBound(actor, boundMs, input));
     }
     int markerCount = Wire.readCount(input);
     requireValid(markerCount > 0, "no marker");
     entryCounter.accept(markerCount);
     if (markerCount == 1) {
-      return WriterCoverage.of(decodeMarker(actor, input));
+      return WriterCoverage.of(decodeMarker(actor, flags, input));
     }
     List<Marker> markers = new ArrayList<>(Math.min(markerCount, 8));
     for (int i = 0; i < markerCount; i++) {
-      appendMarker(markers, decodeMarker(actor, input));
+      appendMarker(markers, decodeMarker(actor, flags, input));
     }
     return WriterCoverage.ofUnpruned(markers);
   }
@@ -268,9 +376,34 @@ public enum KeyStateCodec implements Codec<KeyState> {
     markers.add(next);
   }
 
-  private static Marker decodeMarker(Actor actor, ByteBuf input) {
+  private static Marker decodeMarker(Actor actor, int flags, ByteBuf input) {
     var dot = new Dot(actor, readNonNegative(input), readNonNegative(input), input.readLong());
-    return new Marker(dot, readNonNegative(input), readOptionalTime(input));
+    long timestampMs = readNonNegative(input);
+    long boundMs = readOptionalTime(input);
+    long localBoundMs = readLocalBound(actor, boundMs, input);
+    long expiresAtMs = Marker.NO_EXPIRY_TIME;
+    if ((flags & SHARED_EXPIRY_FLAG) != 0) {
+      expiresAtMs = peekExpiryTime(timestampMs, input);
+    } else if ((flags & EXPIRY_FLAG) != 0) {
+      expiresAtMs = Wire.readVarLong(input);
+    }
+    return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs);
+  }
+
+  private static long readLocalBound(Actor actor, long boundMs, ByteBuf input) {
+    return actor.origin().isForeign() ? readOptionalTime(input) : boundMs;
+  }
+
+  /** Returns the expiry time of the only version, which follows, without consuming it. */
+  private static long peekExpiryTime(long markerTimestampMs, ByteBuf input) {
+    int startIndex = input.readerIndex();
+    requireValid(input.readByte() == 1 && input.readShort() == 0, "shared expiry time");
+    long timestampMs = markerTimestampMs + readDifference(input);
+    readDifference(input); // The horizon.
+    long writtenAtMs = timestampMs + readDifference(input);
+    long ttlMs = readOptionalTime(input);
+    input.readerIndex(startIndex);
+    return ttlMs == Version.NEVER_EXPIRES ? ttlMs : writtenAtMs + ttlMs;
   }
 
   static long[] decodeLimits(ByteBuf input, IntConsumer entryCounter) {

@@ -20,7 +20,7 @@ public final class LateMarkers {
   /** Returns false if no marker of {@code state} is late for a copy with {@code completeMs}. */
   public static boolean hasMarkerBefore(KeyState state, long completeMs) {
     for (Coverage coverage : state.vector().coverages) {
-      if (coverage instanceof WriterCoverage writer) {
+      if (coverage instanceof WriterCoverage writer && writer.actor().origin().isLocal()) {
         for (Marker marker : writer.markers) {
           if (getStampMs(state, marker) < completeMs) {
             return true;
@@ -69,6 +69,7 @@ public final class LateMarkers {
   private static boolean isCoveredOnlyByLateMarkers(
       Version version, long completeMs, KeyState other) {
     if (version.kind() != Version.Kind.VALUE
+        || !version.dot().actor().origin().isLocal()
         || other.findVersion(version.dot()) != null
         || !(other.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer)) {
       return false;

@@ -9,9 +9,19 @@ import org.jspecify.annotations.Nullable;
  * A generated actor's dots, exactly: its writes do not replace each other, so a gap matters.
  *
  * @param limits inclusive first and last counters of sorted ranges that do not touch; not empty
+ * @param localBoundMs as {@link Marker#localBoundMs}
  */
-record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs)
+public record RangeCoverage(
+    Actor actor, long[] limits, long latestTimeMs, long boundMs, long localBoundMs)
     implements Coverage {
+  /** No generated actor counts this far. Release 0.3.0 stored its pins and origin dots above it. */
+  public static final long MAX_WRITE_COUNT = 1L << 62;
+
+  /** For an origin that is not foreign. */
+  public RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs) {
+    this(actor, limits, latestTimeMs, boundMs, boundMs);
+  }
+
   @Override
   public boolean covers(Version version) {
     int index = Arrays.binarySearch(limits, version.dot().sequence());
@@ -47,7 +57,8 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
         actor,
         Arrays.copyOf(union, length),
         Math.max(latestTimeMs, other.latestTimeMs),
-        Math.max(boundMs, other.boundMs));
+        Math.max(boundMs, other.boundMs),
+        Bounds.selectTimeMs(boundMs, localBoundMs, other.boundMs, other.localBoundMs));
   }
 
   @Override
@@ -55,7 +66,7 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
     return floors.covers(this) ? null : this;
   }
 
-  long getLastCounter() {
+  public long getLastCounter() {
     return limits[limits.length - 1];
   }
 
@@ -64,10 +75,19 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
    */
   long getLastWriteCounter() {
     int index = limits.length - 2;
-    while (index >= 0 && limits[index] >= SourceEntries.MIN_ORIGIN_COUNTER) {
+    while (index >= 0 && limits[index] >= MAX_WRITE_COUNT) {
       index -= 2;
     }
     return index < 0 ? -1 : limits[index + 1];
+  }
+
+  /** Counts the ranges that have counters of writes. */
+  int countWriteRanges() {
+    int count = 0;
+    while (2 * count < limits.length && limits[2 * count] < MAX_WRITE_COUNT) {
+      count++;
+    }
+    return count;
   }
 
   /** Removes each range that {@code other} contains whole. Returns null if none remains. */
@@ -88,11 +108,11 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
   private @Nullable RangeCoverage withLimits(LongArrayList newLimits) {
     return newLimits.isEmpty()
         ? null
-        : new RangeCoverage(actor, newLimits.toLongArray(), latestTimeMs, boundMs);
+        : new RangeCoverage(actor, newLimits.toLongArray(), latestTimeMs, boundMs, localBoundMs);
   }
 
   /** Removes {@code sortedCounters}, which are all covered. Returns null if no counter remains. */
-  @Nullable RangeCoverage removeCounters(long[] sortedCounters) {
+  public @Nullable RangeCoverage removeCounters(long[] sortedCounters) {
     var remaining = new LongArrayList();
     int counterIndex = 0;
     for (int i = 0; i < limits.length; i += 2) {
@@ -125,6 +145,11 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
   }
 
   @Override
+  public long getLocalBoundMs() {
+    return localBoundMs;
+  }
+
+  @Override
   public int getEntryCount() {
     return limits.length / 2;
   }
@@ -135,7 +160,7 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
         .hashStream()
         .putLongArray(limits)
         .putLong(latestTimeMs)
-        .putLong(boundMs)
+        .putLong(boundMs + Bounds.hashLocalBound(boundMs, localBoundMs))
         .getAsLong();
   }
 
@@ -144,6 +169,7 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
     return other instanceof RangeCoverage coverage
         && latestTimeMs == coverage.latestTimeMs
         && boundMs == coverage.boundMs
+        && localBoundMs == coverage.localBoundMs
         && actor.equals(coverage.actor)
         && Arrays.equals(limits, coverage.limits);
   }

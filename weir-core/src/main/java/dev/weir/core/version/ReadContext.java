@@ -24,35 +24,54 @@ public final class ReadContext {
     return createContext(state, watermarkMs, time, KeyLimits.DEFAULT);
   }
 
-  /**
-   * Leaves out the expired versions: a wrong wall clock may have hidden a live one from the reader.
-   *
-   * @param watermarkMs {@code state} reflects every acknowledged write below this horizon
-   */
+  /** As the other overload, in a cluster that has had no data loss. */
   public static VersionVector createContext(
       KeyState state, long watermarkMs, ReadTime time, KeyLimits limits) {
+    return createContext(state, watermarkMs, time, limits, ClusterOrigin.LOCAL);
+  }
+
+  /**
+   * Leaves out the expired versions and those that another origin hides: a wrong wall clock may
+   * have hidden a live one from the reader.
+   *
+   * @param watermarkMs {@code state} reflects every acknowledged write below this horizon, apart
+   *     from those that were lost before the current loss epoch
+   * @param floorOrigin that of the current loss epoch, whose floor alone may rise; null if unknown
+   */
+  public static VersionVector createContext(
+      KeyState state,
+      long watermarkMs,
+      ReadTime time,
+      KeyLimits limits,
+      @Nullable ClusterOrigin floorOrigin) {
     KeyState collected = state.collect(watermarkMs);
+    boolean hasSharedActorId = collected.vector().hasSharedActorId();
     Predicate<Version> isHidden =
-        version -> version.kind() != Version.Kind.TOMBSTONE && !time.isLive(version);
-    KeyState floored = collected.applyFloors(computeFloors(collected, watermarkMs, isHidden));
+        version ->
+            version.kind() != Version.Kind.TOMBSTONE
+                && (!time.isLive(version)
+                    || (hasSharedActorId && CrossOriginRule.isHidden(collected, version)));
+    KeyState floored =
+        collected.applyFloors(computeFloors(collected, watermarkMs, isHidden, floorOrigin));
     VersionVector context =
-        removeVersions(omitOldWriters(floored, limits.retainedWriterCount()), isHidden);
+        removeVersions(omitOldActors(floored, limits.retainedWriterCount(), floorOrigin), isHidden);
     return context.countEntries() <= Limits.MAX_CONTEXT_ENTRY_COUNT
         ? context
         : createMinimalContext(floored.retainVersions(isHidden.negate()));
   }
 
   /**
-   * Bounds a context, which must fit an HTTP header. The omitted writes are already replaced, and
-   * the replicas keep their markers.
+   * Bounds a context, which must fit an HTTP header, by omitting actors that no floor will drop.
+   * Their writes are already replaced, and the replicas keep their entries.
    */
-  private static KeyState omitOldWriters(KeyState state, int retainedCount) {
+  private static KeyState omitOldActors(
+      KeyState state, int retainedCount, @Nullable ClusterOrigin floorOrigin) {
     VersionVector vector = state.vector();
     if (vector.getActorCount() <= retainedCount) {
       return state;
     }
     Set<Actor> omittedActors =
-        listLatestFirst(vector, true).stream()
+        listLatestFirst(vector, it -> it.isWriter() || !it.origin().equals(floorOrigin)).stream()
             .skip(retainedCount)
             .map(Coverage::actor)
             .collect(Collectors.toCollection(HashSet::new));
@@ -99,41 +118,42 @@ public final class ReadContext {
     state.versions().stream()
         .sorted(Comparator.comparing(version -> version.kind() == Version.Kind.TOMBSTONE))
         .limit(Limits.MAX_CONTEXT_ENTRY_COUNT)
-        .map(version -> Coverage.of(version, StateCollector.getBoundMs(state.vector(), version)))
+        .map(state.vector()::isolateEntry)
         .forEach(coverage -> coverages.merge(coverage.actor(), coverage, Coverage::merge));
     return new VersionVector(List.copyOf(coverages.values()), state.vector().floors);
   }
 
   private static Floors computeFloors(
-      KeyState state, long watermarkMs, Predicate<Version> isHidden) {
+      KeyState state,
+      long watermarkMs,
+      Predicate<Version> isHidden,
+      @Nullable ClusterOrigin origin) {
     VersionVector vector = state.vector();
-    if (vector.countEntries() <= RETAINED_RANGE_COUNT) {
+    if (vector.countEntries() <= RETAINED_RANGE_COUNT || origin == null) {
       return vector.floors;
     }
     long maxFloorMs =
         state.dropPassedVersions(watermarkMs).versions().stream()
-            .filter(isHidden)
+            .filter(it -> !it.dot().actor().origin().isForeign() && isHidden.test(it))
             .mapToLong(Floors::getTimeMs)
             .reduce(watermarkMs, Math::min);
-    var raised = new Floors(computeGeneratedFloorMs(vector, maxFloorMs), 0, 0);
+    List<Coverage> candidates =
+        listLatestFirst(vector, it -> !it.isWriter() && it.origin().equals(origin));
+    long floorMs = computeGeneratedFloorMs(candidates, maxFloorMs);
     long boundMs =
-        vector.coverages.stream()
-            .filter(coverage -> !coverage.equals(coverage.applyFloors(raised, state::hasVersion)))
+        candidates.stream()
+            .filter(it -> it.getLatestTimeMs() < floorMs)
             .mapToLong(Coverage::getBoundMs)
             .max()
             .orElse(0);
-    return vector.floors.merge(new Floors(raised.generatedMs(), 0, boundMs));
+    return vector.floors.merge(new Floors(List.of(new Floor(origin, floorMs, 0, boundMs))));
   }
 
-  /**
-   * Counts ranges, not actors, because one actor can have any number of gaps. A floor also covers
-   * another cluster's concurrent writes, so origin dots cause none. An actor has one per cluster.
-   */
-  private static long computeGeneratedFloorMs(VersionVector vector, long maxFloorMs) {
+  /** Counts ranges, not actors, because one actor can have any number of gaps. */
+  private static long computeGeneratedFloorMs(List<Coverage> latestFirst, long maxFloorMs) {
     long rangeCount = 0;
-    for (Coverage coverage : listLatestFirst(vector, false)) {
-      rangeCount +=
-          coverage.getEntryCount() - SourceEntries.countOriginRanges((RangeCoverage) coverage);
+    for (Coverage coverage : latestFirst) {
+      rangeCount += ((RangeCoverage) coverage).countWriteRanges();
       if (rangeCount > RETAINED_RANGE_COUNT && coverage.getLatestTimeMs() < maxFloorMs) {
         return coverage.getLatestTimeMs() + 1;
       }
@@ -141,10 +161,14 @@ public final class ReadContext {
     return 0;
   }
 
-  private static List<Coverage> listLatestFirst(VersionVector vector, boolean isWriter) {
+  /** Foreign actors come last, because their times are on other clocks. */
+  private static List<Coverage> listLatestFirst(VersionVector vector, Predicate<Actor> filter) {
     return vector.coverages.stream()
-        .filter(coverage -> coverage.actor().isWriter() == isWriter)
-        .sorted(Comparator.comparingLong(Coverage::getLatestTimeMs).reversed())
+        .filter(coverage -> filter.test(coverage.actor()))
+        .sorted(
+            Comparator.comparing((Coverage it) -> !it.actor().origin().isForeign())
+                .thenComparingLong(Coverage::getLatestTimeMs)
+                .reversed())
         .toList();
   }
 }

@@ -121,7 +121,7 @@ public final class RestoredState {
             : recorded;
     this.sourceWriterFloorMs =
         Math.max(
-            backup.vector().floors.writerMs(),
+            backup.vector().floors.getLocalFloor().writerMs(),
             sourceEntries.decodeWriterFloorMs(current.vector(), backup));
     this.sourceFlooredBackup = applyWriterFloor(backup, sourceWriterFloorMs);
     this.replacedDots =
@@ -140,7 +140,7 @@ public final class RestoredState {
             raiseMarkers(
                 omitEndedMarkers(sourceFlooredBackup)
                     .retainVersions(it -> !replacedDots.contains(it.dot()))),
-            current.vector().floors.writerMs());
+            current.vector().floors.getLocalFloor().writerMs());
   }
 
   /**
@@ -226,7 +226,7 @@ public final class RestoredState {
         Math.max(
             periods.stream()
                 .mapToLong(LossPeriod::fromMs)
-                .reduce(wholeBackup.vector().floors.generatedMs(), Math::min),
+                .reduce(wholeBackup.vector().floors.getLocalFloor().generatedMs(), Math::min),
             recorded.wallMs() < wallMs ? recorded.floorMs() : 0);
     VersionVector entries =
         later
@@ -437,7 +437,7 @@ public final class RestoredState {
         .mapVersions(
             it ->
                 it.withStamp(
-                    Math.max(it.timestampMs(), current.vector().floors.writerMs()),
+                    Math.max(it.timestampMs(), current.vector().floors.getLocalFloor().writerMs()),
                     it.horizonMs()));
   }
 
@@ -513,7 +513,10 @@ public final class RestoredState {
     // A writer floor drops the markers above a restarted sequence.
     Floors floors = delta.vector().floors;
     List<VersionVector> entries = new ArrayList<>(List.of(part.vector()));
-    entries.add(new VersionVector(List.of(), new Floors(0, floors.writerMs(), floors.boundMs())));
+    entries.add(
+        new VersionVector(
+            List.of(),
+            new Floors(0, floors.getLocalFloor().writerMs(), floors.getLocalFloor().boundMs())));
     List<Version> firstImports = new ArrayList<>();
     for (Version version : isImport ? values : List.<Version>of()) {
       Dot dot = version.dot();
@@ -749,7 +752,8 @@ public final class RestoredState {
     Floors floors = vector.floors;
     boolean areValid =
         isSameCluster
-            && Math.max(floors.generatedMs(), floors.writerMs()) <= time.horizonMs()
+            && Math.max(floors.getLocalFloor().generatedMs(), floors.getLocalFloor().writerMs())
+                <= time.horizonMs()
             && current.versions().stream()
                 .filter(floors::covers)
                 .allMatch(this::isReplacedInSource);
@@ -859,7 +863,10 @@ public final class RestoredState {
     var vector =
         new VersionVector(
             coverages,
-            new Floors(floors.generatedMs(), floors.writerMs(), shiftBound(floors.boundMs())));
+            new Floors(
+                floors.getLocalFloor().generatedMs(),
+                floors.getLocalFloor().writerMs(),
+                shiftBound(floors.getLocalFloor().boundMs())));
     // An expired version's marker is shifted less, so a higher sequence can outlast it.
     return new KeyState(vector, state.versions()).retainVersions(vector::hasEntry);
   }

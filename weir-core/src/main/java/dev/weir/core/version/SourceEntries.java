@@ -240,7 +240,7 @@ record SourceEntries(long clusterId) {
   static long getMaxBoundMs(VersionVector vector) {
     return vector.coverages.stream()
         .mapToLong(Coverage::getBoundMs)
-        .reduce(vector.floors.boundMs(), Math::max);
+        .reduce(vector.floors.getLocalFloor().boundMs(), Math::max);
   }
 
   VersionVector encodeImportMarkers(Map<Long, Long> floorTimesByDigest, long timeMs, long boundMs) {
@@ -307,8 +307,17 @@ record SourceEntries(long clusterId) {
 
   /** {@code floors} existed at the wall time {@code timeMs}. */
   VersionVector encodeFloors(Floors floors, long timeMs) {
-    return encodeFloor(FloorKind.GENERATED, floors.generatedMs(), timeMs, floors.boundMs())
-        .merge(encodeFloor(FloorKind.WRITER, floors.writerMs(), timeMs, floors.boundMs()));
+    return encodeFloor(
+            FloorKind.GENERATED,
+            floors.getLocalFloor().generatedMs(),
+            timeMs,
+            floors.getLocalFloor().boundMs())
+        .merge(
+            encodeFloor(
+                FloorKind.WRITER,
+                floors.getLocalFloor().writerMs(),
+                timeMs,
+                floors.getLocalFloor().boundMs()));
   }
 
   /** Returns the floor 0 if none is recorded. */

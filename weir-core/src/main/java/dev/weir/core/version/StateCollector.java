@@ -2,6 +2,7 @@ package dev.weir.core.version;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,16 +16,27 @@ import org.jspecify.annotations.Nullable;
  * the markers through it, and a deleted key needs no further collection.
  */
 final class StateCollector {
-  private StateCollector() {}
+  private final KeyState state;
+
+  /** See {@link CrossOriginRule#computeRetentionTimesMs}. */
+  private final Map<Actor, Long> retentionTimesMs;
+
+  private StateCollector(KeyState state) {
+    this.state = state;
+    this.retentionTimesMs = CrossOriginRule.computeRetentionTimesMs(state);
+  }
 
   /** {@code state} has nothing below its floors, which a state that 0.2.0 stored can have. */
   static KeyState collectState(KeyState state, long watermarkMs) {
-    KeyState collected = dropUnusedEntries(dropPassedVersions(state, watermarkMs), watermarkMs);
-    Version last = findLastVersion(state);
+    var collector = new StateCollector(state);
+    KeyState collected =
+        collector.dropUnusedEntries(
+            state.retainVersions(it -> collector.getEndMs(it) >= watermarkMs), watermarkMs);
+    Version last = collector.findLastVersion();
     if (collected.isEmpty() || last == null || collected.findVersion(last.dot()) != null) {
       return collected;
     }
-    return dropUnusedEntries(state.retainVersions(version -> version.equals(last)), watermarkMs);
+    return collector.dropUnusedEntries(state.retainVersions(last::equals), watermarkMs);
   }
 
   static KeyState dropPassedVersions(KeyState state, long watermarkMs) {
@@ -32,47 +44,54 @@ final class StateCollector {
   }
 
   /** Drops the markers, ranges and floors below {@code watermarkMs} that no version needs. */
-  private static KeyState dropUnusedEntries(KeyState state, long watermarkMs) {
+  private KeyState dropUnusedEntries(KeyState retained, long watermarkMs) {
     Set<Actor> actors =
-        state.versions().stream().map(version -> version.dot().actor()).collect(Collectors.toSet());
+        retained.versions().stream().map(it -> it.dot().actor()).collect(Collectors.toSet());
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer) {
         List<Marker> markers =
             writer.markers.stream()
-                .filter(
-                    marker ->
-                        marker.boundMs() >= watermarkMs || state.findVersion(marker.dot()) != null)
+                .filter(it -> getEndMs(it) >= watermarkMs || retained.hasVersion(it.dot()))
                 .toList();
         if (!markers.isEmpty()) {
           coverages.add(WriterCoverage.of(markers));
         }
-      } else if (coverage.getBoundMs() >= watermarkMs || actors.contains(coverage.actor())) {
+      } else if (getEndMs(coverage) >= watermarkMs || actors.contains(coverage.actor())) {
         coverages.add(coverage);
       }
     }
-    Floors floors = state.vector().floors;
-    if (floors.boundMs() < watermarkMs && floors.writerMs() > 0) {
-      floors = extendFloors(state);
-    }
-    return new KeyState(
-        new VersionVector(coverages, floors.boundMs() >= watermarkMs ? floors : Floors.NONE),
-        state.versions());
+    List<Floor> floors =
+        state.vector().floors.entries().stream()
+            .map(it -> it.localBoundMs() < watermarkMs ? extendFloor(retained, it) : it)
+            .filter(it -> it.localBoundMs() >= watermarkMs)
+            .toList();
+    return new KeyState(new VersionVector(coverages, new Floors(floors)), retained.versions());
   }
 
   /**
-   * An old context or disk can bring back a dropped marker at any time. The floor therefore lasts
-   * as long as each version that such a marker could cover.
+   * An old context or disk can bring back a dropped marker at any time. A writer floor therefore
+   * lasts as long as each version that such a marker could cover.
    */
-  private static Floors extendFloors(KeyState state) {
-    Floors floors = state.vector().floors;
-    long boundMs =
-        state.versions().stream()
-            .filter(version -> version.dot().actor().isWriter())
-            .filter(version -> version.horizonMs() <= floors.boundMs())
-            .mapToLong(version -> getBoundMs(state.vector(), version))
-            .reduce(floors.boundMs(), Math::max);
-    return new Floors(floors.generatedMs(), floors.writerMs(), boundMs);
+  private static Floor extendFloor(KeyState retained, Floor floor) {
+    Floor extended = floor;
+    for (Version version : floor.writerMs() > 0 ? retained.versions() : List.<Version>of()) {
+      Marker marker = retained.vector().findMarker(version.dot());
+      if (marker != null
+          && version.dot().actor().origin().equals(floor.origin())
+          && version.horizonMs() <= floor.boundMs()) {
+        extended =
+            extended.merge(
+                new Floor(
+                    floor.origin(),
+                    floor.generatedMs(),
+                    floor.writerMs(),
+                    marker.boundMs(),
+                    marker.localBoundMs(),
+                    floor.wallMs()));
+      }
+    }
+    return extended;
   }
 
   /** The collection time, which is stored, omits the other versions of the last version's actor. */
@@ -90,44 +109,73 @@ final class StateCollector {
         && vector.coverages.size() == 1
         && vector.coverages.get(0) instanceof WriterCoverage writer
         && writer.markers.size() == 1) {
-      return writer.markers.get(0).boundMs();
+      return writer.markers.get(0).localBoundMs();
     }
-    Version last = findLastVersion(state);
-    int otherCount = vector.floors.isEmpty() ? 0 : 1;
-    long leastMs = vector.floors.isEmpty() ? Bounds.PERMANENT : vector.floors.boundMs();
+    return new StateCollector(state).computeCollectionTimeMs();
+  }
+
+  private long computeCollectionTimeMs() {
+    VersionVector vector = state.vector();
+    Version last = findLastVersion();
+    int otherCount = vector.floors.entries().size();
+    long leastMs = Bounds.PERMANENT;
+    for (Floor floor : vector.floors.entries()) {
+      leastMs = Math.min(leastMs, floor.localBoundMs());
+    }
     for (Coverage coverage : vector.coverages) {
       if (coverage instanceof WriterCoverage writer) {
         for (Marker marker : writer.markers) {
           if (last == null || !marker.dot().equals(last.dot())) {
             otherCount++;
-            leastMs = Math.min(leastMs, marker.boundMs());
+            leastMs = Math.min(leastMs, getEndMs(marker));
           }
         }
       } else if (last == null || !coverage.actor().equals(last.dot().actor())) {
         otherCount++;
-        leastMs = Math.min(leastMs, coverage.getBoundMs());
+        leastMs = Math.min(leastMs, getEndMs(coverage));
       }
     }
-    return otherCount == 0 && last != null ? getBoundMs(vector, last) : leastMs;
+    return otherCount == 0 && last != null ? getEndMs(last) : leastMs;
   }
 
-  private static @Nullable Version findLastVersion(KeyState state) {
+  private @Nullable Version findLastVersion() {
     Version last = null;
-    long maxBoundMs = Long.MIN_VALUE;
+    long maxEndMs = Long.MIN_VALUE;
     for (Version version : state.versions()) {
-      long boundMs = getBoundMs(state.vector(), version);
-      if (boundMs >= maxBoundMs) {
+      long endMs = getEndMs(version);
+      if (endMs >= maxEndMs) {
         last = version;
-        maxBoundMs = boundMs;
+        maxEndMs = endMs;
       }
     }
     return last;
   }
 
+  private long getEndMs(Version version) {
+    return getEndMs(version.dot().actor(), getBoundMs(state.vector(), version));
+  }
+
+  private long getEndMs(Marker marker) {
+    return getEndMs(marker.dot().actor(), marker.localBoundMs());
+  }
+
+  private long getEndMs(Coverage coverage) {
+    return getEndMs(coverage.actor(), coverage.getLocalBoundMs());
+  }
+
+  /** Returns the watermark above which an entry of {@code actor} is collected. */
+  private long getEndMs(Actor actor, long localBoundMs) {
+    return retentionTimesMs.isEmpty()
+        ? localBoundMs
+        : Math.max(
+            localBoundMs,
+            retentionTimesMs.getOrDefault(actor.withOrigin(ClusterOrigin.LOCAL), Bounds.NONE));
+  }
+
   static long getBoundMs(VersionVector vector, Version heldVersion) {
     Coverage coverage = Objects.requireNonNull(vector.findCoverage(heldVersion.dot().actor()));
     return coverage instanceof WriterCoverage writer
-        ? writer.markers.get(writer.findIndex(heldVersion.dot())).boundMs()
-        : coverage.getBoundMs();
+        ? writer.markers.get(writer.findIndex(heldVersion.dot())).localBoundMs()
+        : coverage.getLocalBoundMs();
   }
 }

@@ -2,7 +2,6 @@ package dev.weir.core.version;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -52,17 +51,7 @@ public final class StateParts {
 
   /** Returns {@code version} with its own entry of {@code vector}. */
   private static KeyState isolateVersion(VersionVector vector, Version version) {
-    Dot dot = version.dot();
-    Coverage coverage = Objects.requireNonNull(vector.findCoverage(dot.actor()));
-    Coverage entry =
-        coverage instanceof WriterCoverage writer
-            ? WriterCoverage.of(writer.markers.get(writer.findIndex(dot)))
-            : new RangeCoverage(
-                dot.actor(),
-                new long[] {dot.sequence(), dot.sequence()},
-                coverage.getLatestTimeMs(),
-                coverage.getBoundMs());
-    return new KeyState(VersionVector.of(entry), List.of(version));
+    return new KeyState(VersionVector.of(vector.isolateEntry(version)), List.of(version));
   }
 
   /**
@@ -85,7 +74,7 @@ public final class StateParts {
   }
 
   /** Returns {@code state} without the versions that have bytes, and without their own entries. */
-  static KeyState omitValues(KeyState state) {
+  public static KeyState omitValues(KeyState state) {
     Set<Dot> dots =
         state.versions().stream()
             .filter(version -> version.valueLength() > 0)

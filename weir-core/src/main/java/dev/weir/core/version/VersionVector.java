@@ -2,6 +2,7 @@ package dev.weir.core.version;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that a state or a context has seen, by actor. Immutable. */
@@ -13,7 +14,7 @@ public final class VersionVector {
 
   final Floors floors;
 
-  VersionVector(List<Coverage> coverages, Floors floors) {
+  public VersionVector(List<Coverage> coverages, Floors floors) {
     this.coverages =
         List.copyOf(
             floors.isEmpty()
@@ -22,8 +23,22 @@ public final class VersionVector {
     this.floors = floors.isEmpty() ? Floors.NONE : floors;
   }
 
-  static VersionVector of(Coverage coverage) {
+  public static VersionVector of(Coverage coverage) {
     return new VersionVector(List.of(coverage), Floors.NONE);
+  }
+
+  /** Returns the join of {@code coverages}, which may be in any order. */
+  public static VersionVector of(List<? extends Coverage> coverages, Floors floors) {
+    return new VersionVector(
+        mergeAll(coverages.stream().map(VersionVector::of).toList()).coverages, floors);
+  }
+
+  public List<Coverage> getCoverages() {
+    return coverages;
+  }
+
+  public Floors getFloors() {
+    return floors;
   }
 
   public boolean covers(Version version) {
@@ -32,11 +47,89 @@ public final class VersionVector {
   }
 
   /** Returns whether this vector has the marker or the range of {@code version} itself. */
-  boolean hasEntry(Version version) {
+  public boolean hasEntry(Version version) {
     Coverage coverage = findCoverage(version.dot().actor());
     return coverage instanceof WriterCoverage writer
         ? writer.findIndex(version.dot()) >= 0
         : coverage != null && coverage.covers(version);
+  }
+
+  public @Nullable Marker findMarker(Dot dot) {
+    if (!(findCoverage(dot.actor()) instanceof WriterCoverage writer)) {
+      return null;
+    }
+    int index = writer.findIndex(dot);
+    return index < 0 ? null : writer.markers.get(index);
+  }
+
+  /** Returns the marker or range of {@code heldVersion}, without those of other writes. */
+  public Coverage isolateEntry(Version heldVersion) {
+    Dot dot = heldVersion.dot();
+    return findCoverage(dot.actor()) instanceof RangeCoverage ranges
+        ? new RangeCoverage(
+            dot.actor(),
+            new long[] {dot.sequence(), dot.sequence()},
+            ranges.latestTimeMs(),
+            ranges.boundMs(),
+            ranges.localBoundMs())
+        : WriterCoverage.of(Objects.requireNonNull(findMarker(dot)));
+  }
+
+  /** Returns the coverages of the id of {@code actor} in the origins other than its own. */
+  public List<Coverage> listOtherOrigins(Actor actor) {
+    int index = findIndex(actor);
+    int start = index >= 0 ? index : -index - 1;
+    while (start > 0 && coverages.get(start - 1).actor().hasSameId(actor)) {
+      start--;
+    }
+    List<Coverage> others = new ArrayList<>(0);
+    for (int i = start; i < coverages.size() && coverages.get(i).actor().hasSameId(actor); i++) {
+      if (i != index) {
+        others.add(coverages.get(i));
+      }
+    }
+    return others;
+  }
+
+  /** Returns whether an actor id occurs in two origins. */
+  boolean hasSharedActorId() {
+    for (int i = 1; i < coverages.size(); i++) {
+      Actor actor = coverages.get(i).actor();
+      if (!actor.origin().isLocal() && actor.hasSameId(coverages.get(i - 1).actor())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasOnlyActor(Actor actor) {
+    return coverages.isEmpty() || (coverages.size() == 1 && coverages.get(0).actor().equals(actor));
+  }
+
+  /** Returns whether an actor or a floor has another origin than {@link ClusterOrigin#LOCAL}. */
+  public boolean hasOrigins() {
+    for (int i = 0; i < coverages.size(); i++) {
+      if (!coverages.get(i).actor().origin().isLocal()) {
+        return true;
+      }
+    }
+    return !floors.isEmpty() && floors.entries().stream().anyMatch(it -> !it.origin().isLocal());
+  }
+
+  /** Returns this vector as release 0.3.0 would store it, provided that it has no origins. */
+  public VersionVector removeExpiryTimes() {
+    return new VersionVector(
+        coverages.stream()
+            .map(
+                coverage ->
+                    coverage instanceof WriterCoverage writer
+                        ? WriterCoverage.of(
+                            writer.markers.stream()
+                                .map(it -> it.withExpiryTime(Marker.NO_EXPIRY_TIME))
+                                .toList())
+                        : coverage)
+            .toList(),
+        floors);
   }
 
   /** Returns whether the writer of {@code dot} has markers, all of which have lower positions. */
@@ -82,8 +175,23 @@ public final class VersionVector {
         .sum();
   }
 
+  /** Counts the ranges that no floor of this cluster can drop any more. */
+  public int countFrozenRanges() {
+    long lossEpoch =
+        coverages.stream()
+            .map(it -> it.actor().origin())
+            .filter(it -> !it.isForeign())
+            .mapToLong(ClusterOrigin::lossEpoch)
+            .reduce(0, Math::max);
+    ClusterOrigin current = ClusterOrigin.LOCAL.withLossEpoch(lossEpoch);
+    return coverages.stream()
+        .filter(it -> !it.actor().isWriter() && !it.actor().origin().equals(current))
+        .mapToInt(Coverage::getEntryCount)
+        .sum();
+  }
+
   public boolean hasWriterFloor() {
-    return floors.writerMs() > 0;
+    return floors.getLocalFloor().writerMs() > 0;
   }
 
   public boolean isEmpty() {
@@ -92,9 +200,7 @@ public final class VersionVector {
 
   /** Returns a 64-bit hash of all fields, which is part of the hash tree format. */
   public long getHash() {
-    long hash =
-        Key.HASHER.hashLongLongLongToLong(
-            floors.generatedMs(), floors.writerMs(), floors.boundMs());
+    long hash = floors.getHash();
     for (int i = 0; i < coverages.size(); i++) {
       Coverage coverage = coverages.get(i);
       hash += Key.HASHER.hashLongLongToLong(coverage.actor().getHash(), coverage.getHash());
@@ -116,7 +222,7 @@ public final class VersionVector {
   }
 
   /** Merges halves, because merging one vector at a time takes quadratic time. */
-  static VersionVector mergeAll(List<VersionVector> vectors) {
+  public static VersionVector mergeAll(List<VersionVector> vectors) {
     if (vectors.size() <= 1) {
       return vectors.isEmpty() ? EMPTY : vectors.get(0);
     }
@@ -127,10 +233,12 @@ public final class VersionVector {
 
   /**
    * Returns whether a made-up vector of this form could replace a later write that is acknowledged.
-   * A marker can only refuse one, as a write of its writer could.
+   * A local marker can only refuse one, as a write of its writer could.
    */
   boolean canCoverFutureWrites() {
-    return !floors.isEmpty() || (!coverages.isEmpty() && !coverages.get(0).actor().isWriter());
+    return !floors.isEmpty()
+        || (!coverages.isEmpty() && !coverages.get(0).actor().isWriter())
+        || hasOrigins();
   }
 
   /**
@@ -140,9 +248,13 @@ public final class VersionVector {
    * @param horizonFloorMs no write that starts from now on has a lower horizon
    */
   public @Nullable VersionVector verifyAgainst(VersionVector known, long horizonFloorMs) {
-    if (floors.generatedMs() > Math.max(horizonFloorMs, known.floors.generatedMs())
-        || floors.writerMs() > Math.max(horizonFloorMs, known.floors.writerMs())) {
-      return null;
+    for (Floor floor : floors.entries()) {
+      Floor knownFloor = known.floors.getFloor(floor.origin());
+      long pastMs = floor.origin().isForeign() ? 0 : horizonFloorMs;
+      if (floor.generatedMs() > Math.max(pastMs, knownFloor.generatedMs())
+          || floor.writerMs() > Math.max(pastMs, knownFloor.writerMs())) {
+        return null;
+      }
     }
     List<Coverage> verified = new ArrayList<>();
     for (Coverage coverage : coverages) {
@@ -151,7 +263,7 @@ public final class VersionVector {
               && ranges.getLastCounter() <= knownRanges.getLastCounter()
               && ranges.getLastWriteCounter() <= knownRanges.getLastWriteCounter())) {
         verified.add(coverage);
-      } else if (!known.floors.covers(coverage) && coverage.getBoundMs() >= horizonFloorMs) {
+      } else if (!known.floors.covers(coverage) && coverage.getLocalBoundMs() >= horizonFloorMs) {
         return null;
       }
     }
@@ -190,7 +302,7 @@ public final class VersionVector {
         floors);
   }
 
-  /** Returns this vector with no floor above {@code maxFloorMs}. */
+  /** Returns this vector with no floor of this cluster above {@code maxFloorMs}. */
   VersionVector limitFloors(long maxFloorMs) {
     if (floors.isEmpty()) {
       return this;
@@ -198,9 +310,15 @@ public final class VersionVector {
     return new VersionVector(
         coverages,
         new Floors(
-            Math.min(floors.generatedMs(), maxFloorMs),
-            Math.min(floors.writerMs(), maxFloorMs),
-            floors.boundMs()));
+            floors.entries().stream()
+                .map(
+                    it ->
+                        it.origin().isForeign()
+                            ? it
+                            : it.withLimits(
+                                Math.min(it.generatedMs(), maxFloorMs),
+                                Math.min(it.writerMs(), maxFloorMs)))
+                .toList()));
   }
 
   /** Detects the main job's case: one writer, of which {@code other} has a later sequence. */
@@ -213,16 +331,16 @@ public final class VersionVector {
         && coverage.isReplacedBy(otherCoverage);
   }
 
-  /** Returns the index of the coverage of {@code actor}, or a negative number. */
+  /** Returns the index of the coverage of {@code actor}, as {@link SortedLists#findIndex} does. */
   int findIndex(Actor actor) {
-    if (coverages.size() == 1) {
-      return coverages.get(0).actor().equals(actor) ? 0 : -1;
+    if (coverages.size() == 1 && coverages.get(0).actor().equals(actor)) {
+      return 0;
     }
     return SortedLists.findIndex(
         coverages, actor, (coverage, key) -> coverage.actor().compareTo(key));
   }
 
-  @Nullable Coverage findCoverage(Actor actor) {
+  public @Nullable Coverage findCoverage(Actor actor) {
     int index = findIndex(actor);
     return index < 0 ? null : coverages.get(index);
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * markers of later positions. A writer that keeps its TTL therefore has one marker, and one that
  * deleted a value without a TTL has two.
  */
-final class WriterCoverage implements Coverage {
+public final class WriterCoverage implements Coverage {
 
   private static final long[] NO_LATER_BOUNDS = {Bounds.NONE};
 
@@ -27,7 +27,7 @@ final class WriterCoverage implements Coverage {
     this.laterBoundsMs = computeLaterBounds(this.markers);
   }
 
-  static WriterCoverage of(Marker marker) {
+  public static WriterCoverage of(Marker marker) {
     return new WriterCoverage(List.of(marker));
   }
 
@@ -39,7 +39,7 @@ final class WriterCoverage implements Coverage {
   }
 
   /** Drops those of {@code sortedMarkers} that a later one outlasts. */
-  static WriterCoverage of(List<Marker> sortedMarkers) {
+  public static WriterCoverage of(List<Marker> sortedMarkers) {
     long[] laterBoundsMs = computeLaterBounds(sortedMarkers);
     List<Marker> retained = new ArrayList<>(sortedMarkers.size());
     for (int i = 0; i < sortedMarkers.size(); i++) {
@@ -71,8 +71,12 @@ final class WriterCoverage implements Coverage {
     return markers.get(0).dot().actor();
   }
 
+  public List<Marker> getMarkers() {
+    return markers;
+  }
+
   /** Returns the index of the marker of {@code dot}, or a negative number. */
-  int findIndex(Dot dot) {
+  public int findIndex(Dot dot) {
     return SortedLists.findIndex(
         markers, dot, (marker, key) -> marker.dot().compareWithinActor(key));
   }
@@ -142,7 +146,8 @@ final class WriterCoverage implements Coverage {
    */
   @Override
   public @Nullable Coverage applyFloors(Floors floors, Predicate<Dot> isHeld) {
-    return removeMarkers(marker -> marker.timestampMs() < floors.writerMs(), isHeld);
+    long floorMs = floors.getLimitMs(actor());
+    return removeMarkers(marker -> marker.timestampMs() < floorMs, isHeld);
   }
 
   /**
@@ -174,6 +179,11 @@ final class WriterCoverage implements Coverage {
   }
 
   @Override
+  public long getLocalBoundMs() {
+    return markers.stream().mapToLong(Marker::localBoundMs).max().orElseThrow();
+  }
+
+  @Override
   public int getEntryCount() {
     return markers.size();
   }
@@ -182,10 +192,7 @@ final class WriterCoverage implements Coverage {
   public long getHash() {
     long hash = 0;
     for (int i = 0; i < markers.size(); i++) {
-      Marker marker = markers.get(i);
-      hash +=
-          Key.HASHER.hashLongLongLongToLong(
-              marker.dot().getHash(), marker.timestampMs(), marker.boundMs());
+      hash += markers.get(i).getHash();
     }
     return hash;
   }

@@ -159,7 +159,7 @@ class FloorModelTest {
 
     /** Repair does this for a write that met a higher marker before the floor above that marker. */
     private static KeyState redeliverWrites(KeyState state, List<KeyState> sources) {
-      return state.vector().floors.writerMs() == 0
+      return state.vector().floors.getLocalFloor().writerMs() == 0
           ? state
           : sources.stream().reduce(state, KeyState::merge);
     }
@@ -241,8 +241,8 @@ class FloorModelTest {
             .as("seed=%d, replica=%s, write=%s", seed, replica, write)
             .isEqualTo(expected);
       }
-      recordEvent(Event.WRITER_FLOOR, state.vector().floors.writerMs() > 0);
-      recordEvent(Event.GENERATED_FLOOR, state.vector().floors.generatedMs() > 0);
+      recordEvent(Event.WRITER_FLOOR, state.vector().floors.getLocalFloor().writerMs() > 0);
+      recordEvent(Event.GENERATED_FLOOR, state.vector().floors.getLocalFloor().generatedMs() > 0);
       recordEvent(
           Event.RESTART_AFTER_FLOOR,
           writes.stream().anyMatch(it -> it.vector().findCoveringDot(dot, nowMs) != null));

@@ -208,9 +208,11 @@ class KeyStateTest {
     KeyState old = createExpiringWrite(9, 100, 400);
     var floors = new Floors(0, 200, old.getCollectionTimeMs());
     KeyState replica =
-        createExpiringWrite(1, 300, 5_000_000).applyFloors(floors).collect(floors.boundMs() + 1);
+        createExpiringWrite(1, 300, 5_000_000)
+            .applyFloors(floors)
+            .collect(floors.getLocalFloor().boundMs() + 1);
 
-    assertThat(replica.merge(old).countLiveVersions(floors.boundMs())).isOne();
+    assertThat(replica.merge(old).countLiveVersions(floors.getLocalFloor().boundMs())).isOne();
     assertThat(replica.collect(FAR_FUTURE_MS)).isEqualTo(KeyState.EMPTY);
   }
 

@@ -24,7 +24,7 @@ final class LegacyContexts {
             .mapToLong(Coverage::getBoundMs)
             .max()
             .orElse(0);
-    Floors floors = vector.floors.merge(new Floors(0, raised.writerMs(), boundMs));
+    Floors floors = vector.floors.merge(new Floors(0, raised.getLocalFloor().writerMs(), boundMs));
     return ReadContext.createContext(collected.applyFloors(floors), watermarkMs, time, limits);
   }
 

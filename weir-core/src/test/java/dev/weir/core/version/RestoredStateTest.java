@@ -209,7 +209,7 @@ class RestoredStateTest {
     VersionVector context =
         ReadContext.createContext(state, NOW_MS + HOUR_MS, ReadTime.ofWallTime(NOW_MS));
 
-    assertThat(context.floors.generatedMs()).isZero();
+    assertThat(context.floors.getLocalFloor().generatedMs()).isZero();
   }
 
   @Test

@@ -1,0 +1,76 @@
+package dev.weir.core.version;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import java.util.Comparator;
+
+/**
+ * The history that an {@link Actor}'s writes belong to. A bound, horizon or floor is compared only
+ * within one origin. See journal/origins.md.
+ *
+ * @param clusterId the cluster that accepted the writes, or {@link #THIS_CLUSTER}
+ * @param lossEpoch for a generated actor, the latest acknowledged data loss of that cluster, or 0
+ * @param format1BackupMs for a writer from a backup of format 1, the start of that backup, or 0.
+ *     That format forgot permanent markers, so two of its backups are not one history.
+ */
+public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs)
+    implements Comparable<ClusterOrigin> {
+  /** No cluster has this id. A state names the cluster that stores it by this value. */
+  public static final long THIS_CLUSTER = 0;
+
+  /** The origin of all writes of a cluster that has had neither a restore nor a data loss. */
+  public static final ClusterOrigin LOCAL = new ClusterOrigin(THIS_CLUSTER, 0, 0);
+
+  static final Codec<ClusterOrigin> CODEC =
+      Codec.of(
+          (origin, output) -> {
+            output.writeLong(origin.clusterId);
+            Wire.writeVarLong(output, origin.lossEpoch);
+            Wire.writeVarLong(output, origin.format1BackupMs);
+          },
+          input ->
+              new ClusterOrigin(
+                  input.readLong(), Wire.readVarLong(input), Wire.readVarLong(input)));
+
+  private static final Comparator<ClusterOrigin> ORDER =
+      Comparator.comparing(ClusterOrigin::clusterId, Long::compareUnsigned)
+          .thenComparingLong(ClusterOrigin::lossEpoch)
+          .thenComparingLong(ClusterOrigin::format1BackupMs);
+
+  public static ClusterOrigin ofCluster(long clusterId) {
+    return new ClusterOrigin(clusterId, 0, 0);
+  }
+
+  public ClusterOrigin withClusterId(long newClusterId) {
+    return new ClusterOrigin(newClusterId, lossEpoch, format1BackupMs);
+  }
+
+  public ClusterOrigin withLossEpoch(long newLossEpoch) {
+    return newLossEpoch == lossEpoch
+        ? this
+        : new ClusterOrigin(clusterId, newLossEpoch, format1BackupMs);
+  }
+
+  public boolean isLocal() {
+    return (clusterId | lossEpoch | format1BackupMs) == 0;
+  }
+
+  /** Returns whether this cluster's watermark says nothing about the origin's times. */
+  public boolean isForeign() {
+    return (clusterId | format1BackupMs) != 0;
+  }
+
+  public boolean isFormat1() {
+    return format1BackupMs != 0;
+  }
+
+  /** Is 0 for {@link #LOCAL}, whose hashes are those of release 0.3.0. */
+  long getHash() {
+    return isLocal() ? 0 : Key.HASHER.hashLongLongLongToLong(clusterId, lossEpoch, format1BackupMs);
+  }
+
+  @Override
+  public int compareTo(ClusterOrigin other) {
+    return equals(other) ? 0 : ORDER.compare(this, other);
+  }
+}

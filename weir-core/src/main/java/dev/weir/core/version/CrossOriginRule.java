@@ -1,0 +1,211 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relates the writes of one actor id in different origins, which {@link KeyState#merge} keeps
+ * apart. A writer can move between clusters, and a retry or a restore can put one write into two.
+ *
+ * <p>Invariant: wall time only <em>hides</em> a version, and a key keeps the entry that hides it. A
+ * version is <em>freed</em> only by a proof that needs no wall clock.
+ */
+public final class CrossOriginRule {
+  /** Of two copies of one write, reads show the last. */
+  private static final Comparator<Version> COPY_ORDER =
+      Comparator.comparing((Version it) -> it.kind() == Version.Kind.VALUE)
+          .thenComparingLong(Version::expiresAtMs)
+          .thenComparingLong(Version::timestampMs);
+
+  private CrossOriginRule() {}
+
+  /** Returns whether another origin of {@code state} has replaced {@code version}. */
+  public static boolean isHidden(KeyState state, Version version) {
+    return version.dot().actor().isWriter()
+        ? findHidingMarker(state, version) != null || isEndedVersion(state, version)
+        : isReplacedCopy(state, version);
+  }
+
+  /**
+   * Returns the marker of another origin that replaces {@code version}: that of a higher position
+   * or of a replaced copy, whose value had not expired when {@code version} was written. A later
+   * lower sequence is a restart.
+   */
+  public static @Nullable Marker findHidingMarker(KeyState state, Version version) {
+    if (state.vector().hasOnlyActor(version.dot().actor())) {
+      return null;
+    }
+    Marker hiding = null;
+    for (Marker marker : listOtherMarkers(state, version.dot())) {
+      if (follows(state, marker, version)
+          && (version.writtenAtMs() <= getExpiryTimeMs(state, marker)
+              || isMarkerOfCopy(state, marker, version))
+          && (hiding == null || marker.dot().comparePosition(hiding.dot()) > 0)) {
+        hiding = marker;
+      }
+    }
+    return hiding;
+  }
+
+  /**
+   * Returns the wall time up to which {@code marker} hides writes of other origins. An earlier
+   * release's marker without a version has only its bound. No stamp clock leads a correct wall
+   * clock, so its cluster had not forgotten it by then.
+   */
+  public static long getExpiryTimeMs(KeyState state, Marker marker) {
+    if (isEnded(state, marker)) {
+      return marker.timestampMs();
+    }
+    if (marker.expiresAtMs() != Marker.NO_EXPIRY_TIME) {
+      return marker.expiresAtMs();
+    }
+    Version version = state.findVersion(marker.dot());
+    return version == null || version.expiresAtMs() == Version.NEVER_EXPIRES
+        ? marker.boundMs()
+        : version.expiresAtMs();
+  }
+
+  /**
+   * Returns {@code state} without the versions that another origin has provably replaced. Their
+   * entries stay, so the removal spreads like any other.
+   *
+   * @return {@code state} if there are none
+   */
+  public static KeyState freeVersions(KeyState state) {
+    if (!state.vector().hasSharedActorId()
+        || state.versions().stream().noneMatch(it -> isFreed(state, it))) {
+      return state;
+    }
+    return state.retainVersions(it -> !isFreed(state, it));
+  }
+
+  private static boolean isFreed(KeyState state, Version version) {
+    if (!version.dot().actor().isWriter()) {
+      return isReplacedCopy(state, version);
+    }
+    return listOtherMarkers(state, version.dot()).stream()
+        .filter(marker -> follows(state, marker, version))
+        .anyMatch(
+            marker ->
+                (marker.boundMs() == Bounds.PERMANENT && !getOrigin(marker).isFormat1())
+                    || wasWrittenAfterRestore(state, marker, version));
+  }
+
+  /** Both timestamps are this cluster's, since a restore stamps the versions that it brings. */
+  private static boolean wasWrittenAfterRestore(KeyState state, Marker marker, Version version) {
+    Version successor = getOrigin(marker).isForeign() ? null : state.findVersion(marker.dot());
+    return successor != null
+        && Math.min(marker.timestampMs(), successor.timestampMs()) > version.timestampMs();
+  }
+
+  /** Returns {@code state}'s versions among {@code candidates} that a read may show. */
+  static List<Version> selectVisibleVersions(KeyState state, List<Version> candidates) {
+    Map<Dot, Version> versionsByWrite = new HashMap<>();
+    for (Version version : candidates) {
+      if (!isHidden(state, version)) {
+        versionsByWrite.merge(
+            version.dot().withOrigin(ClusterOrigin.LOCAL),
+            version,
+            (left, right) -> COPY_ORDER.compare(left, right) < 0 ? right : left);
+      }
+    }
+    return versionsByWrite.values().stream().sorted(Comparator.comparing(Version::dot)).toList();
+  }
+
+  /**
+   * Returns the time until which the entries of an actor id must stay, in all origins, because they
+   * hide a version or end a marker. The keys have the origin {@link ClusterOrigin#LOCAL}.
+   */
+  static Map<Actor, Long> computeRetentionTimesMs(KeyState state) {
+    if (!state.vector().hasSharedActorId()) {
+      return Map.of();
+    }
+    Map<Actor, Long> timesMs = new HashMap<>();
+    for (Version version : state.versions()) {
+      if (isHidden(state, version)) {
+        Actor id = version.dot().actor().withOrigin(ClusterOrigin.LOCAL);
+        timesMs.merge(id, state.getBoundMs(version), Math::max);
+      }
+    }
+    for (Coverage coverage : state.vector().coverages) {
+      if (coverage instanceof WriterCoverage writer
+          && writer.markers.stream().anyMatch(it -> isEnded(state, it))) {
+        timesMs.put(writer.actor().withOrigin(ClusterOrigin.LOCAL), Bounds.PERMANENT);
+      }
+    }
+    return timesMs;
+  }
+
+  private static boolean follows(KeyState state, Marker marker, Version version) {
+    int order = marker.dot().comparePosition(version.dot());
+    return order > 0
+        || (order == 0
+            && marker.dot().digest() == version.dot().digest()
+            && !state.hasVersion(marker.dot()));
+  }
+
+  /** Two markers with one timestamp come from one request, which a restore has copied. */
+  private static boolean isMarkerOfCopy(KeyState state, Marker marker, Version version) {
+    Marker own = state.vector().findMarker(version.dot());
+    return own != null
+        && own.timestampMs() == marker.timestampMs()
+        && own.dot().comparePosition(marker.dot()) == 0;
+  }
+
+  /** A generated dot is never reused, so its range is exact in every origin. */
+  private static boolean isReplacedCopy(KeyState state, Version version) {
+    Dot dot = version.dot();
+    for (Coverage other : state.vector().listOtherOrigins(dot.actor())) {
+      if (other.covers(version) && !state.hasVersion(dot.withOrigin(other.actor().origin()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isEndedVersion(KeyState state, Version version) {
+    Marker marker =
+        version.dot().actor().origin().isFormat1()
+            ? state.vector().findMarker(version.dot())
+            : null;
+    return marker != null && isEnded(state, marker);
+  }
+
+  /**
+   * Format 1 forgot a deleted value without a TTL. A later, lower sequence in a later state of the
+   * same cluster proves that.
+   */
+  private static boolean isEnded(KeyState state, Marker marker) {
+    ClusterOrigin origin = getOrigin(marker);
+    return origin.isFormat1()
+        && marker.boundMs() == Bounds.PERMANENT
+        && listOtherMarkers(state, marker.dot()).stream()
+            .filter(it -> getOrigin(it).clusterId() == origin.clusterId())
+            .filter(
+                it ->
+                    !getOrigin(it).isFormat1()
+                        || getOrigin(it).format1BackupMs() > origin.format1BackupMs())
+            .anyMatch(
+                it ->
+                    it.dot().comparePosition(marker.dot()) < 0
+                        && it.timestampMs() > marker.timestampMs());
+  }
+
+  private static List<Marker> listOtherMarkers(KeyState state, Dot dot) {
+    List<Marker> markers = new ArrayList<>();
+    for (Coverage other : state.vector().listOtherOrigins(dot.actor())) {
+      if (other instanceof WriterCoverage writer) {
+        markers.addAll(writer.markers);
+      }
+    }
+    return markers;
+  }
+
+  private static ClusterOrigin getOrigin(Marker marker) {
+    return marker.dot().actor().origin();
+  }
+}
