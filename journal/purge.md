@@ -1,0 +1,55 @@
+# Freeing expired keys while the watermark stands still
+
+Status: modelled in `model/purge.pml`, and not built yet.
+
+## Problem
+
+The watermark needs a report from every member. With one node down, 20 nodes each kept 0.95 keys per write and about 95 bytes of index. At the fleet's rate
+all disks would be full in a calculated 16 to 28 hours.
+
+## No proof covers a zone
+
+An isolated zone must keep writing, and looks like a dead one. The others can therefore never prove that they hold every acknowledged write. A lease would end the
+zone's writes, but not reveal those it has taken. So [fencing](bounded-holders.md) cannot keep a zone's outage from filling the disks. Whatever frees space must be safe although
+acknowledged writes are missing.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Leave absent members out of the horizon | Reasoned. Their writes would arrive below the watermark. A context's floor would cover them unseen. No comparison by time would find them, so a transfer could drop them. A returning zone would list all its metadata twice. |
+| Let every merge ignore the markers that its clock has passed | Reasoned. This was the first design's merge, which had 27 bugs ([markers-and-bounds.md](markers-and-bounds.md)). |
+| Keep a filter of the forgotten keys | Reasoned. It still grows, and a false positive refuses a write. |
+| **Keep the watermark, and purge only keys of which everything has expired** | Chosen. The merge, the floors and the repair by time are unchanged. |
+
+## Protocol
+
+While a member has been absent for `node.absence_timeout_ms`, the metadata leader raises two times in the view. The *minimum horizon* trails the stamp clock by that timeout. The
+*purge time* is the previous minimum horizon, so that a coordinator one step behind is not refused. The timeout removes no value: a purged key has none.
+
+| Rule | Mutant |
+|---|---|
+| A new write has at least the minimum horizon, so no purged marker covers it when an absent node brings that marker back. | `KEEP_OLD_HORIZON` |
+| A node refuses a write whose horizon is below the purge time. | `ACCEPT_BELOW_PURGE_TIME` |
+| It purges only after it has merged the writes that it admitted earlier. | `PURGE_BEFORE_QUEUED_WRITES` |
+| A copy does not catch up from a source whose purge time it does not know. | `CATCH_UP_WITH_OLD_VIEW` |
+| A replica purges only below the time to which it has pulled from another one. Every earlier `OK` write has then met its successor. | `PURGE_WITHOUT_SYNC` |
+| Both are caught up during that pull. | `SYNC_FROM_OLD_DISK` |
+| A hint is not purged, since an expired write still replaces a lower sequence. It is deleted once two replicas have it. | `PURGE_HINTS` |
+
+A key is purged whole or not at all. Collection also drops a delete's tombstone beside a surviving sibling, and repair finds the delete only through that tombstone.
+That is sound only below the watermark.
+
+**Wrong at first.** The first version had no rule for the catch-up. SPIN found an empty disk with an old view that filled itself from a purged replica, and then
+acknowledged a covered restart together with the returning one.
+
+## Limits that any purge has
+
+- **A lower sequence that no replica has seen.** The absent zone holds the only copies of a `HINTED` value with sequence 5 and no TTL. Sequence 6, with a TTL, is written to the others and purged.
+  When the zone returns, 5 appears. The others saw exactly what they see of any history key, so they either keep all such keys or this happens. No value is lost. The search `HINTED_LOWER_SEQUENCE` shows it.
+- **A higher sequence with a lagging stamp.** Two nodes reboot after an outage longer than the TTL, the grace period and the timeout together, and acknowledge a write before they reach the others. Its bound
+  is below the horizon of its predecessor, which stays as a sibling until the writer's next write.
+
+## Bounds of the model
+
+It has three replicas, one fallback, one writer, one empty disk and one step of each time. Contexts, retries and lagging clocks are not modelled.

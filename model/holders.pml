@@ -1,0 +1,129 @@
+/*
+ * The holders of one partition, and the proof that releases a former holder without its answer.
+ * journal/bounded-holders.md states the protocol.
+ *
+ * Nodes 0 and 1 are replicas; a third would only add a copy. The others are fallbacks, or former
+ * replicas, whose data are hints too. Each node is a host.
+ */
+
+#define WRITE_LISTED 1
+
+#define NODE_COUNT 4
+#include "common.pml"
+
+#define REPLICAS 3
+
+/* The metadata log. A view's index is its placement epoch. */
+byte holders[VIEW_CAPACITY] = ALL_NODES;
+byte newest_view;
+byte former_holders;
+byte reports;
+#define LISTED (holders[newest_view] | former_holders)
+
+byte durable_view[NODE_COUNT];
+byte copies; /* The nodes that durably hold the write. */
+byte lost_disks;
+byte unconfirmed_nodes; /* Those that have not delivered their data since the disk loss. */
+
+byte write_view, write_replies;
+#define IS_ACKNOWLEDGED HAS_TWO(write_replies)
+
+inline check_properties() {
+  assert(!CHECKS(WRITE_LISTED) || !IS_ACKNOWLEDGED || (lost_disks -> (copies & LISTED) != 0 : HAS_TWO(copies & LISTED)))
+}
+
+inline save_view(new_view) {
+  durable_view[node] = new_view
+}
+
+inline toggle_holder() {
+  holders[newest_view + 1] = holders[newest_view] ^ BIT(node);
+#ifndef MUTANT_NO_FORMER_HOLDERS
+  former_holders = (former_holders | holders[newest_view]) & ~holders[newest_view + 1];
+#endif
+  newest_view++;
+  reports = 0
+}
+
+#ifdef MUTANT_OMIT_TWO_HOSTS
+#define HAS_ENOUGH_REPORTS (!HAS_THREE(LISTED & ~reports))
+#elif defined(MUTANT_WAIT_FOR_ALL_HOLDERS)
+#define HAS_ENOUGH_REPORTS INCLUDES(reports, LISTED)
+#else
+#define HAS_ENOUGH_REPORTS (!HAS_TWO(LISTED & ~reports))
+#endif
+
+#ifdef MUTANT_REPORT_BEFORE_EPOCH
+#define HAS_NEWEST_VIEW true
+#else
+#define HAS_NEWEST_VIEW (durable_view[node] == newest_view)
+#endif
+
+#ifdef MUTANT_REPORT_AFTER_DISK_LOSS
+#define TRACKS_LOSS false
+#else
+#define TRACKS_LOSS (HAS(lost_disks, node) && (unconfirmed_nodes & LISTED))
+#endif
+
+/* A fallback hands off its hints, and the other replicas pull from a replica. */
+inline deliver_data() {
+  copies = copies | (HAS(copies, node) -> REPLICAS : 0)
+}
+
+inline report_delivery() {
+#ifdef MUTANT_REPORT_BEFORE_DELIVERY
+  skip;
+#elif defined(MUTANT_REPLICA_REPORTS_WITHOUT_SYNC)
+  copies = copies | (HAS(copies & ~REPLICAS, node) -> REPLICAS : 0);
+#else
+  deliver_data();
+#endif
+  ADD(reports, node)
+}
+
+#ifdef MUTANT_COUNT_ANY_MEMBER
+#define IS_HOLDER true
+#else
+#define IS_HOLDER HAS(holders[view], node)
+#endif
+#ifdef MUTANT_COUNT_LATER_EPOCH
+#define IS_REPLY_COUNTED true
+#else
+#define IS_REPLY_COUNTED (durable_view[node] <= view)
+#endif
+
+/* A confirmation starts after every write that the lost disk had answered has finished. */
+#define IS_WRITE_OPEN \
+  (!IS_ACKNOWLEDGED && (!(write_replies & lost_disks & ~copies) || unconfirmed_nodes == ALL_NODES))
+
+#define CAN_STORE_WRITE \
+  (view <= newest_view && (!write_replies || write_view == view) && IS_WRITE_OPEN && !HAS(write_replies, node) \
+    && IS_HOLDER && IS_REPLY_COUNTED)
+
+active [PROCESS_COUNT] proctype run_pair() {
+end:
+  do
+  SAVE_VIEW_STEPS
+  NODE_STEP("is added or dropped as a holder", !is_stable && !HAS(REPLICAS, node) && newest_view < CHANGE_COUNT, toggle_holder())
+  NODE_STEP("delivers its data and reports", former_holders && HAS(LISTED & ~reports, node) && HAS_NEWEST_VIEW && !TRACKS_LOSS,
+    report_delivery())
+  LOG_STEP("log: releases the former holders", former_holders && HAS_ENOUGH_REPORTS, former_holders = 0; reports = 0)
+#if CHECKS(WRITE_LISTED)
+  STEP("stores the write of a coordinator with the view", CAN_STORE_WRITE,
+    write_view = view; ADD(copies, node); ADD(write_replies, node))
+  NODE_STEP("deletes its hint", HAS(copies & ~REPLICAS, node) && INCLUDES(copies, REPLICAS), REMOVE(copies, node))
+#endif
+#if DISK_LOSS_COUNT
+  NODE_STEP("loses its disk", !lost_disks,
+#ifdef MUTANT_OLD_VIEW_ACKNOWLEDGES
+    durable_view[node] = 0;
+#endif
+    ADD(lost_disks, node); REMOVE(copies, node); unconfirmed_nodes = ALL_NODES)
+  NODE_STEP("is confirmed after the loss", HAS(unconfirmed_nodes, node), deliver_data(); REMOVE(unconfirmed_nodes, node))
+#endif
+#if CHECKS(PROGRESS)
+  NODE_STEP("is dead, and the faults stop", !is_stable && HAS(former_holders, node), is_stable = true; dead_nodes = BIT(node))
+  CHECK_GOAL(former_holders == 0)
+#endif
+  od
+}
