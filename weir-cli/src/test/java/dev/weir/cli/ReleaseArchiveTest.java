@@ -1,0 +1,311 @@
+package dev.weir.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weir.cli.api.Polling;
+import dev.weir.cli.local.Ports;
+import dev.weir.client.ReadResult;
+import dev.weir.client.WeirClient;
+import dev.weir.client.WeirException;
+import dev.weir.client.WriteOptions;
+import dev.weir.core.store.StoreStatus;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.server.ServerOptions;
+import dev.weir.server.WeirServer;
+import dev.weir.storage.StorageSettings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the data directories and backups that release 0.3.0 wrote in {@code
+ * tools/reproducers/generate_release_archives.py}. A released archive never changes.
+ *
+ * <p>The directories have a log tail, hints, values from the backup {@code source} of another
+ * cluster, discarded values, a clock lag, and an acknowledged loss of values that the backup {@code
+ * before-loss} has. The backup {@code final} lacks only the hinted writes.
+ */
+class ReleaseArchiveTest {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final String HOST = "127.0.0.1";
+
+  /** The archived ring has fixed ports, so concurrent builds on one host take turns. */
+  private static final int LOCK_PORT = 24_969;
+
+  private final List<WeirServer> servers = new ArrayList<>();
+
+  @TempDir Path directory;
+  private JsonNode expectedDirectories;
+  private JsonNode expectedBackups;
+  private List<Integer> ports;
+  private ServerSocket portLock;
+
+  @BeforeEach
+  void extractArchives() throws IOException {
+    expectedDirectories = extractArchive("data-directories");
+    expectedBackups = extractArchive("backups");
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    servers.forEach(WeirServer::close);
+    if (portLock != null) {
+      portLock.close();
+    }
+  }
+
+  @Test
+  void readsEveryValueAndDeliversTheHints() {
+    startArchivedCluster();
+    Map<String, List<String>> expected = toValues(expectedDirectories.get("values"));
+
+    assertValues(expected);
+    assertCopies(expected);
+    for (WeirServer server : servers) {
+      StoreStatus status = server.queryNode(node -> node.getContext().store().getStatus());
+      assertThat(status.corruptionCount()).isZero();
+    }
+
+    // The second start reads what this release has written.
+    servers.forEach(WeirServer::close);
+    servers.clear();
+    startNodes("data-directories");
+    waitUntilUpgraded();
+    assertValues(expected);
+  }
+
+  @Test
+  void remembersSequencesAndAcceptsItsContexts() {
+    startArchivedCluster();
+
+    try (WeirClient client = connectClient()) {
+      for (Map.Entry<String, JsonNode> key : expectedDirectories.get("sequences").properties()) {
+        if (!key.getKey().contains("expired")) {
+          key.getValue()
+              .properties()
+              .forEach(it -> assertSuperseded(client, key.getKey(), it.getKey(), it.getValue()));
+        }
+      }
+      for (Map.Entry<String, JsonNode> entry : expectedDirectories.get("contexts").properties()) {
+        byte[] key = encode(entry.getKey());
+        client.put(key, encode("new"), WriteOptions.ofContext(entry.getValue().asText())).join();
+        assertThat(listLabels(client.get(key).join())).as(entry.getKey()).containsExactly("new");
+      }
+    }
+  }
+
+  @Test
+  void restoresIntoTheUpgradedClusterBringBackOnlyTheLostValues() throws IOException {
+    startArchivedCluster();
+    Map<String, List<String>> expected = toValues(expectedDirectories.get("values"));
+
+    restoreBackup("source");
+    restoreBackup("final");
+    assertValues(expected);
+
+    restoreBackup("before-loss");
+    addValues(expected, expectedBackups.get("lost_values"));
+    assertValues(expected);
+
+    try (Stream<Path> files = Files.walk(directory.resolve("data-directories/n0/discarded"), 2)) {
+      for (Path shard : files.filter(it -> getName(it).startsWith("slots-")).toList()) {
+        String slots = getName(shard).substring("slots-".length());
+        runWeir("restore", "--dir", shard.getParent().toString(), "--slots", slots);
+      }
+    }
+    addValues(expected, expectedDirectories.get("discarded_values"));
+    assertValues(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "before-loss", "final"})
+  void restoresOneBackupIntoANewCluster(String name) {
+    startNewCluster();
+
+    restoreBackup(name);
+
+    assertValues(toValues(expectedBackups.get(name)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source before-loss final", "final before-loss source"})
+  void restoresAllBackupsIntoANewClusterInEitherOrder(String names) {
+    startNewCluster();
+
+    Stream.of(names.split(" ")).forEach(this::restoreBackup);
+
+    Map<String, List<String>> expected = toValues(expectedBackups.get("final"));
+    addValues(expected, expectedBackups.get("lost_values"));
+    assertValues(expected);
+  }
+
+  private static void assertSuperseded(
+      WeirClient client, String key, String writer, JsonNode sequence) {
+    var options = WriteOptions.ofWriter(writer, sequence.asLong() - 1);
+    assertThatThrownBy(() -> client.put(encode(key), encode("old"), options).join(), "%s", key)
+        .cause()
+        .isInstanceOfSatisfying(
+            WeirException.class,
+            error -> assertThat(error.getCode()).as(key).isEqualTo(ErrorCode.SUPERSEDED));
+  }
+
+  private void assertValues(Map<String, List<String>> expected) {
+    try (WeirClient client = connectClient()) {
+      assertThat(expected.keySet())
+          .isNotEmpty()
+          .allSatisfy(
+              key ->
+                  assertThat(listLabels(client.get(encode(key)).join()))
+                      .as(key)
+                      .containsExactlyInAnyOrderElementsOf(expected.get(key)));
+    }
+  }
+
+  private void assertCopies(Map<String, List<String>> expected) {
+    runWeir("repair", "verify");
+    try (WeirClient client = connectClient()) {
+      for (String key : expected.keySet()) {
+        for (InetSocketAddress replica : client.getReplicaAddresses(encode(key))) {
+          assertThat(listLabels(client.getLocal(replica, encode(key)).join()))
+              .as("%s on %s", key, replica)
+              .containsExactlyInAnyOrderElementsOf(expected.get(key));
+        }
+      }
+    }
+  }
+
+  /** A large value is its label, padded with underscores. */
+  private static List<String> listLabels(ReadResult result) {
+    return result.siblings().stream()
+        .map(sibling -> new String(sibling.value(), UTF_8).replace("_", ""))
+        .toList();
+  }
+
+  private static Map<String, List<String>> toValues(JsonNode json) {
+    return MAPPER.convertValue(json, new TypeReference<TreeMap<String, List<String>>>() {});
+  }
+
+  private static void addValues(Map<String, List<String>> values, JsonNode added) {
+    toValues(added).forEach((key, labels) -> values.get(key).addAll(labels));
+  }
+
+  private void startArchivedCluster() {
+    assertThat(Polling.waitUntil(TIMEOUT.multipliedBy(3), this::tryLockPorts)).isTrue();
+    ports = MAPPER.convertValue(expectedDirectories.get("ports"), new TypeReference<>() {});
+    startNodes("data-directories");
+    waitUntilUpgraded();
+  }
+
+  private void waitUntilUpgraded() {
+    runWeir("status", "--wait", "--timeout", Long.toString(TIMEOUT.toSeconds()));
+    for (WeirServer server : servers) {
+      assertThat(
+              Polling.waitUntil(
+                  TIMEOUT, () -> server.queryNode(node -> node.getContext().features().isOpen())))
+          .isTrue();
+    }
+  }
+
+  private boolean tryLockPorts() {
+    try {
+      portLock = new ServerSocket(LOCK_PORT, 1, InetAddress.getByName(HOST));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void startNewCluster() {
+    int basePort = Ports.findBasePort(3);
+    ports = List.of(basePort, basePort + 3, basePort + 6);
+    startNodes("new");
+    runWeir("cluster", "init", "--expect-nodes", "3", "--partitions", "16");
+  }
+
+  private void startNodes(String parentName) {
+    for (int index = 0; index < ports.size(); index++) {
+      String name = "n" + index;
+      servers.add(
+          WeirServer.start(
+              ServerOptions.builder(
+                      directory.resolve(parentName).resolve(name), name, formatAddress(index))
+                  .overrides(
+                      StorageSettings.SMALL_FOOTPRINT.entrySet().stream()
+                          .map(entry -> entry.getKey() + "=" + entry.getValue())
+                          .toList())
+                  .seeds(List.of(formatAddress(0)))
+                  .environment(Map.of())
+                  .build()));
+    }
+  }
+
+  private String formatAddress(int nodeIndex) {
+    return HOST + ":" + ports.get(nodeIndex);
+  }
+
+  private WeirClient connectClient() {
+    return WeirClient.builder().seeds(formatAddress(0)).eventLoopThreadCount(1).build();
+  }
+
+  private void restoreBackup(String name) {
+    runWeir("restore", "--dir", directory.resolve("backups").resolve(name).toString());
+  }
+
+  private void runWeir(String... words) {
+    String[] arguments =
+        Stream.concat(Stream.of(words), Stream.of("--host", formatAddress(0)))
+            .toArray(String[]::new);
+    var output = new StringWriter();
+    var writer = new PrintWriter(output, true);
+    int exitStatus =
+        Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
+    assertThat(exitStatus).as("%s: %s", List.of(words), output).isZero();
+  }
+
+  /** Returns the archive's {@code expected.json}. */
+  private JsonNode extractArchive(String kind) throws IOException {
+    Path root = directory.resolve(kind);
+    try (var input =
+        new ZipInputStream(getClass().getResourceAsStream("/" + kind + "/release-0.3.0.zip"))) {
+      for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
+        Path file = root.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(input, file);
+      }
+    }
+    return MAPPER.readTree(root.resolve("expected.json").toFile());
+  }
+
+  private static String getName(Path path) {
+    return path.getFileName().toString();
+  }
+
+  private static byte[] encode(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
