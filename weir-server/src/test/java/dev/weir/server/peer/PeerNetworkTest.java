@@ -175,7 +175,8 @@ class PeerNetworkTest {
     var a = new TestNode("a");
     var b = new TestNode("b");
     a.registerAddress(b.self);
-    a.sendUntilReceived(b, "before");
+    assertThat(a.sendText("b", "before")).isTrue();
+    waitUntil("before is received", () -> b.received.contains("before"));
 
     b.loop.execute(() -> b.network.requireProtocolVersion(VersionRange.SUPPORTED.max()));
     b.sendUntilReceived(a, "same version");
