@@ -71,6 +71,8 @@ class ArchitectureTest {
   /** Each name is a package of the core, without its subpackages. */
   @ParameterizedTest
   @CsvSource({
+    "migration, clock runtime version",
+    "migration.cluster, clock codec context net repair.sync ring runtime scheduler store tree version",
     "version, codec net runtime",
     "clock, codec net runtime store version",
     "durability, clock codec context net repair.sync ring runtime scheduler store version"

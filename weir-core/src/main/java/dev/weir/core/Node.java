@@ -17,6 +17,8 @@ import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HintReceiver;
 import dev.weir.core.membership.ClusterOperations;
 import dev.weir.core.membership.Membership;
+import dev.weir.core.migration.Format1Settings;
+import dev.weir.core.migration.cluster.Format1Resync;
 import dev.weir.core.range.RangeCoordinator;
 import dev.weir.core.range.RangeReplica;
 import dev.weir.core.relay.FanOut;
@@ -44,7 +46,8 @@ public final class Node {
               PeerHealth.SETTINGS,
               Scheduler.SETTINGS,
               Repair.SETTINGS,
-              ClusterOperations.SETTINGS)
+              ClusterOperations.SETTINGS,
+              List.<Setting<?>>of(Format1Settings.PREVIOUS_GRACE))
           .flatMap(List::stream)
           .toList();
 
@@ -120,6 +123,7 @@ public final class Node {
     operations.start();
     scheduler.start(this::getQuorumRole, health::getSlowLatencyNanos);
     health.start();
+    var resync = new Format1Resync(context, topology, repair.getPartitionSync());
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();
     repair.start();
@@ -130,6 +134,7 @@ public final class Node {
         clockSampler
             .awaitDirectoryCheck()
             .thenRun(() -> handoff.start(repair.getPartitionSync()::lookUpHints)));
+    Futures.detachFuture(context.loop(), clockSampler.awaitDirectoryCheck().thenRun(resync::start));
     replica.start();
     coordinator.start();
     admin.start();

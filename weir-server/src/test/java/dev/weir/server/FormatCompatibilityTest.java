@@ -4,6 +4,7 @@ import static dev.weir.server.RespTestClient.asList;
 import static dev.weir.server.RespTestClient.getValues;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Key;
@@ -158,16 +159,26 @@ class FormatCompatibilityTest {
         "the archive's ports are free",
         () -> IntStream.range(PORTS[0], PORTS[2] + 3).allMatch(TestSupport::isPortFree));
 
+    List<String> overrides = isFormat1 ? List.of("upgrade.previous_grace_ms=600000") : List.of();
+    if (isFormat1) {
+      assertThatThrownBy(
+              () ->
+                  WeirServer.start(
+                      TestCluster.createOptions(directory, "n0", PORTS[0], List.of()).build()))
+          .hasMessageContaining("set upgrade.previous_grace_ms");
+    }
+
     // Alone, a node can neither repair what it failed to read nor collect the tombstones.
     for (int index = 0; index < PORTS.length; index++) {
       try (WeirServer server =
           WeirServer.start(
-              TestCluster.createOptions(directory, "n" + index, PORTS[index], List.of()).build())) {
+              TestCluster.createOptions(directory, "n" + index, PORTS[index], overrides).build())) {
         verifyNode(server, PORTS[index]);
       }
     }
 
-    try (var cluster = new TestCluster(directory, PORTS, Map.of());
+    try (var cluster =
+            new TestCluster(directory, PORTS, Map.of(), overrides.toArray(String[]::new));
         RespTestClient client = cluster.connect(0)) {
       for (var expected : listExpectedValues().entrySet()) {
         String key = expected.getKey();

@@ -1,6 +1,5 @@
 package dev.weir.storage;
 
-import dev.weir.core.clock.StampClock;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
@@ -89,7 +88,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   private LogStore(StoreResources resources, Consumer<Start> startListener) throws IOException {
     this.resources = resources;
-    IndexMigration.migrateIndex(resources.database, resources.settings.get(StampClock.GRACE));
+    IndexMigration.migrateIndex(resources.database, resources.settings);
     var recovery = new Recovery(resources);
     recovery.recoverState();
     recoveredPosition = recovery.getRecoveredPosition();

@@ -1,12 +1,13 @@
 package dev.weir.storage;
 
-import dev.weir.core.clock.StampClock;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.migration.Format1Conversion;
+import dev.weir.core.migration.Format1Replay;
+import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Format1;
-import dev.weir.core.version.Format1Conversion;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.RecordFormat.Frame;
@@ -336,11 +337,11 @@ final class Recovery {
       }
       case RecordFormat.FORMAT_1_COLLECTION -> {
         long watermarkMs = frame.body().getLong();
-        replayPruning(frame, state -> Format1.collectState(state, watermarkMs));
+        replayPruning(frame, state -> Format1Replay.collectState(state, watermarkMs));
       }
       case RecordFormat.FORMAT_1_DISCARD -> {
         long timeMs = frame.body().getLong();
-        replayPruning(frame, state -> Format1.discardWritesBefore(state, timeMs));
+        replayPruning(frame, state -> Format1Replay.discardWritesBefore(state, timeMs));
       }
       case RecordFormat.VALUE_SEGMENT ->
           extendValueSegment(frame.body().getInt(), frame.body().getLong());
@@ -358,7 +359,7 @@ final class Recovery {
 
   private Format1Conversion createConversion(PartitionKey key) {
     return new Format1Conversion(
-        index.getWatermarkMs(key.partitionIndex()), resources.settings.get(StampClock.GRACE));
+        index.getWatermarkMs(key.partitionIndex()), Format1Settings.getGraceMs(resources.settings));
   }
 
   private void replayPruning(Frame frame, UnaryOperator<KeyState> pruning) throws IOException {

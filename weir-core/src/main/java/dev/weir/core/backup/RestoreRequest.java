@@ -1,12 +1,12 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.clock.StampClock;
-import dev.weir.core.clock.sync.Format1Guard;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.migration.Format1Conversion;
+import dev.weir.core.migration.cluster.Format1Guard;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.BackupSource;
-import dev.weir.core.version.Format1Conversion;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;

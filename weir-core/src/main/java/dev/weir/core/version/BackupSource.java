@@ -6,7 +6,7 @@ import dev.weir.core.codec.Codec;
  * What a restore knows about the backup that its states come from.
  *
  * @param startedAtMs wall time
- * @param isFormat1 whether the states need a {@link Format1Conversion}
+ * @param isFormat1 whether the states have format 1
  * @param stampOffsetMs its stamp clock minus wall time at the start, or {@link #NO_OFFSET}
  */
 public record BackupSource(

@@ -8,13 +8,12 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Reads the states, backups and contexts of format 1, and replays its log records.
+ * Reads the states, backups and contexts of format 1.
  *
  * <pre>
  * state    = vector, version count, version...
@@ -31,7 +30,7 @@ import java.util.stream.Stream;
  */
 public final class Format1 {
   private static final int WRITE_TIME_FLAG = 0x40;
-  static final long COLLECTION_DELAY_MS = 4_000;
+  public static final long COLLECTION_DELAY_MS = 4_000;
 
   private Format1() {}
 
@@ -95,7 +94,7 @@ public final class Format1 {
     return WriterCoverage.of(markers);
   }
 
-  /** A writer's version has the horizon 0 until its {@link Format1Conversion}. */
+  /** A writer's version has the horizon 0 until its migration. */
   private static Version decodeVersion(VersionVector vector, ByteBuf input) {
     Coverage coverage = vector.coverages.get(Wire.readVarInt(input));
     Dot dot =
@@ -127,7 +126,7 @@ public final class Format1 {
         : held.reduce(coverage, Coverage::merge);
   }
 
-  static long countDots(Coverage coverage) {
+  public static long countDots(Coverage coverage) {
     if (!(coverage instanceof RangeCoverage ranges)) {
       return coverage.getEntryCount();
     }
@@ -138,53 +137,7 @@ public final class Format1 {
     return dotCount;
   }
 
-  /** Collects as format 1 did, which also forgot deleted values that had no TTL. */
-  public static KeyState collectState(KeyState state, long watermarkMs) {
-    long cutoffMs = watermarkMs - COLLECTION_DELAY_MS;
-    List<Version> versions =
-        state.versions().stream().filter(version -> getEndTimeMs(version) >= cutoffMs).toList();
-    Map<Actor, List<Version>> oldVersions = groupByActor(state.versions());
-    Map<Actor, List<Version>> newVersions = groupByActor(versions);
-    List<Coverage> coverages = new ArrayList<>();
-    for (Coverage coverage : state.vector().coverages) {
-      Actor actor = coverage.actor();
-      boolean endsWithVersions =
-          actor.isWriter()
-              && countDots(coverage) == oldVersions.getOrDefault(actor, List.of()).size();
-      if (newVersions.containsKey(actor)
-          || (coverage.getLatestTimeMs() >= cutoffMs && !endsWithVersions)) {
-        coverages.add(coverage);
-      }
-    }
-    // A replica that had collected the writer before its migration has no delete entry either.
-    Set<Actor> deleteActors =
-        coverages.stream()
-            .map(it -> Format1Deletes.MIGRATED.deriveActor(it.actor()))
-            .collect(Collectors.toSet());
-    boolean onlyExpires = versions.stream().allMatch(Format1Conversion::hasTtl);
-    coverages.removeIf(
-        it ->
-            Format1Deletes.isDeleteEntry(it)
-                && (!deleteActors.contains(it.actor())
-                    || (onlyExpires && Format1Deletes.isPredecessorEntry(it))));
-    return new KeyState(new VersionVector(coverages, Floors.NONE), versions);
-  }
-
-  /** Keeps the versions stamped from {@code timeMs} on, without their contexts. */
-  public static KeyState discardWritesBefore(KeyState state, long timeMs) {
-    return state.versions().stream()
-        .filter(version -> version.timestampMs() >= timeMs)
-        .map(version -> KeyState.ofWrite(version, VersionVector.EMPTY))
-        .reduce(KeyState.EMPTY, KeyState::merge);
-  }
-
-  static long getEndTimeMs(Version version) {
-    return version.kind() == Version.Kind.TOMBSTONE
-        ? version.timestampMs()
-        : Math.max(version.timestampMs(), version.expiresAtMs());
-  }
-
-  static Map<Actor, List<Version>> groupByActor(List<Version> versions) {
+  public static Map<Actor, List<Version>> groupByActor(List<Version> versions) {
     return versions.stream().collect(Collectors.groupingBy(version -> version.dot().actor()));
   }
 }

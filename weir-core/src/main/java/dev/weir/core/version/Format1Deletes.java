@@ -13,16 +13,16 @@ import org.jspecify.annotations.Nullable;
  * value, and let its writer restart the sequence. A <em>delete entry</em> therefore records a
  * backup's delete permanently, under a derived actor, so that it covers no write.
  */
-record Format1Deletes(long clusterId) {
+public record Format1Deletes(long clusterId) {
   private static final int ACTOR_ID_BYTES = Long.BYTES + 3;
 
   /** Marks a writer's entry that names only the sequences below its own. */
   private static final long PREDECESSORS_DIGEST = -1;
 
   /** The entries that the migration of this cluster's own directories has written. */
-  static final Format1Deletes MIGRATED = new Format1Deletes(0);
+  public static final Format1Deletes MIGRATED = new Format1Deletes(0);
 
-  static boolean isDeleteEntry(Coverage coverage) {
+  public static boolean isDeleteEntry(Coverage coverage) {
     return coverage.getLatestTimeMs() >= SourceEntries.ABOVE_ALL_FLOORS_MS;
   }
 
@@ -112,7 +112,7 @@ record Format1Deletes(long clusterId) {
   }
 
   /** The entry has the time of the delete as its epoch, so the latest delete remains. */
-  @Nullable Coverage encodeDelete(KeyState backup, WriterCoverage writer) {
+  public @Nullable Coverage encodeDelete(KeyState backup, WriterCoverage writer) {
     for (Marker marker : writer.markers) {
       Version version = backup.findVersion(marker.dot());
       if (version == null || version.kind() == Version.Kind.TOMBSTONE) {
@@ -143,7 +143,7 @@ record Format1Deletes(long clusterId) {
   }
 
   /** Returns an entry for the actor's writes before those that {@code state} holds. */
-  VersionVector encodePredecessors(KeyState state, Coverage coverage) {
+  public VersionVector encodePredecessors(KeyState state, Coverage coverage) {
     Coverage entry =
         coverage instanceof WriterCoverage writer
             ? Objects.requireNonNullElse(
@@ -154,7 +154,7 @@ record Format1Deletes(long clusterId) {
   }
 
   /** Returns whether {@link #encodePredecessors} alone creates {@code entry} in a migration. */
-  static boolean isPredecessorEntry(Coverage entry) {
+  public static boolean isPredecessorEntry(Coverage entry) {
     return !(entry instanceof WriterCoverage writer)
         || getLatestDelete(writer).digest() == PREDECESSORS_DIGEST;
   }
@@ -165,7 +165,7 @@ record Format1Deletes(long clusterId) {
     return WriterCoverage.of(new Marker(dot, SourceEntries.ABOVE_ALL_FLOORS_MS, Bounds.PERMANENT));
   }
 
-  Actor deriveActor(Actor actor) {
+  public Actor deriveActor(Actor actor) {
     return new Actor(
         actor.isWriter(),
         ByteBuffer.allocate(ACTOR_ID_BYTES)

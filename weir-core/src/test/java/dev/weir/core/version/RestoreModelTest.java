@@ -3,6 +3,7 @@ package dev.weir.core.version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import java.util.ArrayList;

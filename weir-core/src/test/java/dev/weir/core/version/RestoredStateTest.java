@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.migration.Format1Conversion;
+import dev.weir.core.migration.Format1Replay;
 import dev.weir.core.store.KeyEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -772,7 +774,7 @@ class RestoredStateTest {
     source = new BackupSource(clusterId, START_MS, true);
 
     assertThat(listLiveDots(restoreState(migrated.collect(NOW_MS), createWrite(value)))).isEmpty();
-    assertThat(Format1.collectState(migrated, NOW_MS)).isEqualTo(KeyState.EMPTY);
+    assertThat(Format1Replay.collectState(migrated, NOW_MS)).isEqualTo(KeyState.EMPTY);
   }
 
   @ParameterizedTest
@@ -995,7 +997,7 @@ class RestoredStateTest {
 
     assertThat(entries).hasSize(1);
     assertThat(listLiveDots(restoreState(afterLoss, expiring))).isEqualTo(listLiveDots(expiring));
-    assertThat(Format1.collectState(migrated, START_MS + HOUR_MS))
+    assertThat(Format1Replay.collectState(migrated, START_MS + HOUR_MS))
         .as("equals a replica that collected the delete before its migration")
         .isEqualTo(migrateState(expiring));
   }

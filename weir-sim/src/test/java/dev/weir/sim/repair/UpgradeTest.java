@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.clock.SavedClock;
 import dev.weir.core.clock.StampState;
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.BackwardStep;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
@@ -134,6 +141,41 @@ class UpgradeTest extends SingleKeyScenario {
 
     assertThat(putSequence(first, 2, 0).isSuccess()).isTrue();
     assertReplicasHold("writer:2");
+  }
+
+  /** One replica has derived a permanent bound from a write that the others had replaced. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasMergeTheBoundsThatTheyMigrated(boolean isInterrupted) {
+    cluster.waitForResponse(
+        cluster.submitWrite(
+            first, new WriteRequest(Key.of("ttl"), new byte[1], null, 0, null, 60)));
+    cluster.waitUntilConverged();
+    int partitionIndex = fixture.getPartitionIndex("ttl");
+    SimulatedHost replayed = cluster.getReplicas("ttl").get(0);
+    Version version = replayed.getStore().getState(partitionIndex, Key.of("ttl")).versions().get(0);
+    KeyState permanent = KeyState.ofWrite(version, Bounds.PERMANENT, VersionVector.EMPTY);
+    replayed
+        .getStore()
+        .applyRepairs(
+            partitionIndex, List.of(new KeyEntry(Key.of("ttl"), permanent)), result -> {});
+    fixture.runSeconds(1);
+    cluster.getHosts().forEach(this::stopInFormat1);
+    if (isInterrupted) {
+      cluster.getHosts().stream()
+          .filter(host -> !host.equals(replayed))
+          .forEach(SimulatedHost::start);
+      fixture.runSeconds(10);
+      cluster.getHosts().forEach(SimulatedHost::cutPower);
+    }
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(120);
+
+    assertThat(
+            cluster
+                .callNode(first, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000))
+                .problems())
+        .isEmpty();
   }
 
   private void stopInFormat1(SimulatedHost host) {

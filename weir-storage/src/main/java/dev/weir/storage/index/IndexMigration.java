@@ -1,7 +1,9 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.migration.Format1Conversion;
+import dev.weir.core.migration.Format1Settings;
+import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.KeyRange;
-import dev.weir.core.version.Format1Conversion;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -37,13 +39,20 @@ public final class IndexMigration {
   }
 
   /** Does nothing to an index that is empty or has the current format. */
-  public static void migrateIndex(IndexDatabase database, long graceMs) throws IOException {
-    new IndexMigration(database, graceMs, MAX_BATCH_BYTES, () -> {}).migrateIfDue();
+  public static void migrateIndex(IndexDatabase database, Settings settings) throws IOException {
+    if (isDue(database)) {
+      new IndexMigration(database, Format1Settings.getGraceMs(settings), MAX_BATCH_BYTES, () -> {})
+          .migrateIfDue();
+    }
+  }
+
+  private static boolean isDue(IndexDatabase database) throws IOException {
+    return database.readValue(Rows.FORMAT_KEY) == null
+        && database.readValue(Rows.MANIFEST_KEY) != null;
   }
 
   void migrateIfDue() throws IOException {
-    if (database.readValue(Rows.FORMAT_KEY) != null
-        || database.readValue(Rows.MANIFEST_KEY) == null) {
+    if (!isDue(database)) {
       return;
     }
     // Batches are ingested inside a scan, where reopening would deadlock.

@@ -8,6 +8,7 @@ import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.migration.cluster.Format1Guard;
 import dev.weir.core.net.AddressRule;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeDescriptor;
@@ -119,7 +120,7 @@ public final class ClockSampler {
 
   /** Completes when this node's directory is known not to predate an upgrade from format 1. */
   public CompletableFuture<Void> awaitDirectoryCheck() {
-    return format1Guard.passed;
+    return format1Guard.awaitCheck();
   }
 
   public void start() {
@@ -280,13 +281,16 @@ public final class ClockSampler {
                 loop,
                 context
                     .rpc()
-                    .call(source, GET_TIME, !format1Guard.passed.isDone(), MAX_ROUND_TRIP_MS))
+                    .call(source, GET_TIME, !format1Guard.awaitCheck().isDone(), MAX_ROUND_TRIP_MS))
             .thenAccept(
                 sample -> {
                   pendingSources.remove(source);
                   if (sample.isPresent()
                       && !format1Guard.checkPeerWatermark(
-                          source, sample.get(), topology.getView())) {
+                          source,
+                          sample.get().format1WatermarkMs(),
+                          sample.get().format1Partitions(),
+                          topology.getView())) {
                     return;
                   }
                   sample.ifPresentOrElse(
@@ -298,7 +302,7 @@ public final class ClockSampler {
                     startFirstStampClock();
                   }
                   if (context.stamps().isStarted()) {
-                    format1Guard.passed.complete(null);
+                    format1Guard.passCheck();
                   }
                 }));
   }

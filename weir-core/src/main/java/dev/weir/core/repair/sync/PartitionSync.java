@@ -105,7 +105,7 @@ public final class PartitionSync {
   public CompletableFuture<SyncResult> syncFrom(
       int partitionIndex, NodeId source, SyncOptions options) {
     EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
-    Scope scope = options.comparesLeaves() ? Scope.LEAVES : Scope.ALL_BUCKETS;
+    Scope scope = options.scope();
     var goal =
         new SyncGoal(source, scope, options, session -> new SyncRun(session, fetcher).runSync());
     return addGoal(partitionIndex, goal);

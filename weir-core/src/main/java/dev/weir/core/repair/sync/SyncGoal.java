@@ -20,12 +20,13 @@ record SyncGoal(
   enum Scope {
     SOME_BUCKETS,
     ALL_BUCKETS,
-    LEAVES
+    LEAVES,
+    ALL_KEYS
   }
 
   /** A lower value runs first. A comparison of leaves can take hours, so it yields in its class. */
   int getPriority() {
-    return 2 * options.workClass().ordinal() + (scope == Scope.LEAVES ? 1 : 0);
+    return 2 * options.workClass().ordinal() + (scope.compareTo(Scope.LEAVES) >= 0 ? 1 : 0);
   }
 
   boolean includesScopeOf(SyncGoal other) {

@@ -9,36 +9,43 @@ import java.util.function.Consumer;
  *
  * @param minPlacementEpoch the sync fails unless the source has persisted this placement epoch
  *     before it describes its data
- * @param comparesLeaves whether to cover the data below the watermark too, by key hash if it
- *     differs
  * @param progressListener called after each page of keys has been compared and repaired
  * @param isCancelled polled before each page; true makes the sync fail
  */
 public record SyncOptions(
     WorkClass workClass,
     long minPlacementEpoch,
-    boolean comparesLeaves,
+    SyncGoal.Scope scope,
     Consumer<SyncProgress> progressListener,
     BooleanSupplier isCancelled) {
 
   public static SyncOptions of(WorkClass workClass) {
-    return new SyncOptions(workClass, 0, false, progress -> {}, () -> false);
+    return new SyncOptions(workClass, 0, SyncGoal.Scope.ALL_BUCKETS, progress -> {}, () -> false);
   }
 
   public SyncOptions withMinPlacementEpoch(long epoch) {
-    return new SyncOptions(workClass, epoch, comparesLeaves, progressListener, isCancelled);
+    return new SyncOptions(workClass, epoch, scope, progressListener, isCancelled);
   }
 
+  /** Covers the data below the watermark too, by key hash if it differs. */
   public SyncOptions withLeafComparison() {
-    return new SyncOptions(workClass, minPlacementEpoch, true, progressListener, isCancelled);
+    return withScope(SyncGoal.Scope.LEAVES);
+  }
+
+  /** Lists every key, and so also merges the metadata that no hash tree covers. */
+  public SyncOptions withAllKeys() {
+    return withScope(SyncGoal.Scope.ALL_KEYS);
+  }
+
+  private SyncOptions withScope(SyncGoal.Scope newScope) {
+    return new SyncOptions(workClass, minPlacementEpoch, newScope, progressListener, isCancelled);
   }
 
   public SyncOptions withProgressListener(Consumer<SyncProgress> listener) {
-    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, listener, isCancelled);
+    return new SyncOptions(workClass, minPlacementEpoch, scope, listener, isCancelled);
   }
 
   public SyncOptions withCancellation(BooleanSupplier condition) {
-    return new SyncOptions(
-        workClass, minPlacementEpoch, comparesLeaves, progressListener, condition);
+    return new SyncOptions(workClass, minPlacementEpoch, scope, progressListener, condition);
   }
 }

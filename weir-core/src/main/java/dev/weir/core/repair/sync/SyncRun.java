@@ -147,7 +147,14 @@ final class SyncRun {
    * So leaves are compared only for a difference that a pass by write time does not reach.
    */
   private CompletableFuture<Void> runPasses(Description description) {
-    if (!session.options.comparesLeaves()) {
+    if (session.options.scope() == SyncGoal.Scope.ALL_KEYS) {
+      var range = new ScanRange(Dimension.KEY_HASH, 0, -1, description.keyCount());
+      return session
+          .pullRanges(List.of(range), createPuller())
+          .thenCompose(result -> session.finishPass(null))
+          .thenApply(response -> null);
+    }
+    if (session.options.scope() != SyncGoal.Scope.LEAVES) {
       return runTimePass(description, 1);
     }
     long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());

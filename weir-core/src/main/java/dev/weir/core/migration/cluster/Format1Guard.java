@@ -1,4 +1,4 @@
-package dev.weir.core.clock.sync;
+package dev.weir.core.migration.cluster;
 
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.codec.Codec;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Format1Guard {
   /** The watermarks that one node's partitions had reached in format 1. */
-  record PartitionWatermarks(Map<Integer, Long> timesMs) {
+  public record PartitionWatermarks(Map<Integer, Long> timesMs) {
     long getMaxMs() {
       return timesMs.values().stream().reduce(0L, Math::max);
     }
@@ -47,8 +47,7 @@ public final class Format1Guard {
   /** Watermarks differed by one step, a quarter of the grace period, plus some rounds. */
   private static final long MIN_TOLERANCE_MS = 10_000;
 
-  /** Completes once this node's data may be offered to others. */
-  final CompletableFuture<Void> passed = new CompletableFuture<>();
+  private final CompletableFuture<Void> passed = new CompletableFuture<>();
 
   private final NodeContext context;
 
@@ -59,7 +58,7 @@ public final class Format1Guard {
 
   private long clusterWatermarkMs;
 
-  Format1Guard(NodeContext context, @Nullable ClusterView view) {
+  public Format1Guard(NodeContext context, @Nullable ClusterView view) {
     this.context = context;
     replicationPeers = view == null ? List.of() : List.copyOf(view.getPeers(context.selfId()));
     clusterWatermarkMs = readClusterWatermarkMs(context.blobs());
@@ -91,17 +90,26 @@ public final class Format1Guard {
     return saved == null ? 0 : CODEC.fromBytes(saved);
   }
 
-  PartitionWatermarks getOwnWatermarks() {
+  /** Completes once this node's data may be offered to others. */
+  public CompletableFuture<Void> awaitCheck() {
+    return passed;
+  }
+
+  public void passCheck() {
+    passed.complete(null);
+  }
+
+  public PartitionWatermarks getOwnWatermarks() {
     return ownWatermarks;
   }
 
   /** Returns the highest watermark that any node is known to have reached in format 1. */
-  long getClusterWatermarkMs() {
+  public long getClusterWatermarkMs() {
     return clusterWatermarkMs;
   }
 
   /** Returns a time just below the latest timestamp in a directory without a stamp clock, or 0. */
-  CompletableFuture<Long> readLatestTimestamp(@Nullable ClusterView view) {
+  public CompletableFuture<Long> readLatestTimestamp(@Nullable ClusterView view) {
     if (view == null || context.stamps().isStarted()) {
       return CompletableFuture.completedFuture(0L);
     }
@@ -122,8 +130,12 @@ public final class Format1Guard {
   }
 
   /** Returns false if it has stopped the node, or if another peer has to decide. */
-  boolean checkPeerWatermark(NodeId peer, ClockSampler.Sample sample, @Nullable ClusterView view) {
-    raiseClusterWatermark(sample.format1WatermarkMs());
+  public boolean checkPeerWatermark(
+      NodeId peer,
+      long peerClusterWatermarkMs,
+      @Nullable PartitionWatermarks peerWatermarks,
+      @Nullable ClusterView view) {
+    raiseClusterWatermark(peerClusterWatermarkMs);
     // The upgrade may have raised the setting.
     long graceMs = Math.min(context.settings().get(StampClock.GRACE), Bounds.DEFAULT_GRACE_MS);
     long toleranceMs = MIN_TOLERANCE_MS + graceMs / 2;
@@ -135,7 +147,7 @@ public final class Format1Guard {
         && replicationPeers.stream().anyMatch(it -> view.getMember(it) != null)) {
       return false;
     }
-    long lagMs = getSharedWatermarkMs(sample.format1Partitions()) - ownWatermarks.getMaxMs();
+    long lagMs = getSharedWatermarkMs(peerWatermarks) - ownWatermarks.getMaxMs();
     if (lagMs <= toleranceMs) {
       return true;
     }

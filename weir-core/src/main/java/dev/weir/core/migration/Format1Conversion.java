@@ -1,5 +1,18 @@
-package dev.weir.core.version;
+package dev.weir.core.migration;
 
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Coverage;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Floors;
+import dev.weir.core.version.Format1;
+import dev.weir.core.version.Format1Deletes;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Marker;
+import dev.weir.core.version.RangeCoverage;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriterCoverage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,18 +25,13 @@ import java.util.Map;
  * afterwards. Format 1 ensured that by collecting both states before each merge.
  *
  * @param watermarkMs the watermark of format 1, or 0
+ * @param graceMs at most the grace period of format 1, because another replica may have had a
+ *     higher watermark
  * @param maxHorizonMs at most the bound of every later write, even if timestamps are in the future
  * @param isMigration whether the states are a directory's, rather than a backup's
  */
 public record Format1Conversion(
     long watermarkMs, long graceMs, long maxHorizonMs, boolean isMigration) {
-  /**
-   * Exceeds a step of the watermark with the default grace period. The watermark lagged by the
-   * grace period, so with any period, a write in this step had at most this long left to be
-   * remembered.
-   */
-  private static final long MAX_DEFAULT_STEP_MS = Bounds.DEFAULT_GRACE_MS / 3;
-
   /** For a directory. No stamp clock starts below {@code watermarkMs}. */
   public Format1Conversion(long watermarkMs, long graceMs) {
     this(watermarkMs, graceMs, watermarkMs + graceMs, /* isMigration= */ true);
@@ -46,7 +54,7 @@ public record Format1Conversion(
   public KeyState convertMerge(KeyState merged, List<KeyState> inputs) {
     Map<Actor, List<Version>> versionsByActor = Format1.groupByActor(merged.versions());
     List<Coverage> coverages =
-        merged.vector().coverages.stream()
+        merged.vector().getCoverages().stream()
             .filter(it -> !Format1Deletes.isDeleteEntry(it))
             .map(
                 it ->
@@ -79,7 +87,7 @@ public record Format1Conversion(
     // Another replica may have collected a delete that the watermark has passed.
     boolean outlastsTtls =
         state.versions().stream().anyMatch(it -> !hasTtl(it) && isRemembered(it));
-    for (Coverage coverage : state.vector().coverages) {
+    for (Coverage coverage : state.vector().getCoverages()) {
       List<Version> versions = versionsByActor.getOrDefault(coverage.actor(), List.of());
       if (outlastsTtls && versions.stream().anyMatch(it -> hasTtl(it) && isRemembered(it))) {
         entries.add(Format1Deletes.MIGRATED.encodePredecessors(state, coverage));
@@ -107,7 +115,13 @@ public record Format1Conversion(
   }
 
   private boolean isRemembered(Version version) {
-    return Format1.getEndTimeMs(version) >= watermarkMs - Format1.COLLECTION_DELAY_MS;
+    return getEndTimeMs(version) >= watermarkMs - Format1.COLLECTION_DELAY_MS;
+  }
+
+  static long getEndTimeMs(Version version) {
+    return version.kind() == Version.Kind.TOMBSTONE
+        ? version.timestampMs()
+        : Math.max(version.timestampMs(), version.expiresAtMs());
   }
 
   static boolean hasTtl(Version version) {
@@ -122,7 +136,9 @@ public record Format1Conversion(
       return ranges;
     }
     long endTimeMs =
-        versions.stream().mapToLong(Format1::getEndTimeMs).reduce(ranges.latestTimeMs(), Math::max);
+        versions.stream()
+            .mapToLong(Format1Conversion::getEndTimeMs)
+            .reduce(ranges.latestTimeMs(), Math::max);
     return new RangeCoverage(
         ranges.actor(),
         ranges.limits(),
@@ -131,9 +147,9 @@ public record Format1Conversion(
   }
 
   private Coverage convertWriter(WriterCoverage writer, KeyState merged, List<KeyState> inputs) {
-    Dot latestDot = writer.markers.get(writer.markers.size() - 1).dot();
+    Dot latestDot = writer.getMarkers().get(writer.getMarkers().size() - 1).dot();
     return WriterCoverage.of(
-        writer.markers.stream()
+        writer.getMarkers().stream()
             .map(Marker::dot)
             .filter(dot -> dot.comparePosition(latestDot) == 0)
             .map(dot -> createMarker(dot, merged, inputs))
@@ -143,7 +159,7 @@ public record Format1Conversion(
   private Marker createMarker(Dot dot, KeyState merged, List<KeyState> inputs) {
     Version version = merged.findVersion(dot);
     if (version != null) {
-      return new Marker(dot, version.timestampMs(), computeBoundMs(Format1.getEndTimeMs(version)));
+      return new Marker(dot, version.timestampMs(), computeBoundMs(getEndTimeMs(version)));
     }
     long updatedAtMs = 0;
     for (KeyState input : inputs) {
@@ -164,10 +180,7 @@ public record Format1Conversion(
     if (collectionTimeMs < watermarkMs) {
       return collectionTimeMs;
     }
-    // The other replicas may be one step ahead, and the upgrade may have raised graceMs.
-    boolean mayBeForgotten = collectionTimeMs < watermarkMs + MAX_DEFAULT_STEP_MS;
-    return collectionTimeMs
-        + (mayBeForgotten ? Math.min(graceMs, Bounds.DEFAULT_GRACE_MS) : graceMs);
+    return collectionTimeMs + graceMs;
   }
 
   private Version convertVersion(Version version) {

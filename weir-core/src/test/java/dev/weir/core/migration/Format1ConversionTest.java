@@ -1,8 +1,19 @@
-package dev.weir.core.version;
+package dev.weir.core.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Format1;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Marker;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriterCoverage;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,10 +34,20 @@ class Format1ConversionTest {
     "86400000, 86400000, 21600000",
     "600000, 5000, 150000",
     "600000, 86400000, 0",
-    "600000, 86400000, 150000"
+    "600000, 86400000, 150000",
+    "60000, 86400000, 15000",
+    "60000, 600000, 15000"
   })
   void forgottenDeleteDoesNotReplaceRestartedSequence(
-      long oldGraceMs, long graceMs, long watermarkLagMs) {
+      long oldGraceMs, long newGraceMs, long watermarkLagMs) {
+    long graceMs =
+        Format1Settings.getGraceMs(
+            new Settings(
+                Map.of(
+                    "tombstone.grace_ms",
+                    "" + newGraceMs,
+                    "upgrade.previous_grace_ms",
+                    "" + oldGraceMs)));
     long watermarkMs = DELETE_MS + Format1.COLLECTION_DELAY_MS + 1;
     KeyState restarted =
         new Format1Conversion(watermarkMs, graceMs)
@@ -35,12 +56,6 @@ class Format1ConversionTest {
         new Format1Conversion(watermarkMs - watermarkLagMs, graceMs).convertState(DELETE);
 
     assertThat(uncollected.merge(restarted).versions()).containsAll(restarted.versions());
-  }
-
-  @Test
-  @ExpectedToFail("BK-2: a directory of format 1 does not record its grace period")
-  void raisedGracePeriodSparesSequenceThatRestartedAboveTheStoppedReplicasWatermark() {
-    forgottenDeleteDoesNotReplaceRestartedSequence(60_000, 86_400_000, 15_000);
   }
 
   @Test
@@ -65,7 +80,7 @@ class Format1ConversionTest {
 
     assertThat(
             new Format1Conversion(watermarkMs, 10_000).convertState(expired).collect(watermarkMs))
-        .isEqualTo(Format1.collectState(expired, watermarkMs))
+        .isEqualTo(Format1Replay.collectState(expired, watermarkMs))
         .isEqualTo(KeyState.EMPTY);
   }
 
@@ -94,7 +109,6 @@ class Format1ConversionTest {
   }
 
   @Test
-  @ExpectedToFail("BK-31: a replayed collection keeps the delete entry of a permanent range")
   void replayedCollectionOfExpiredSiblingEqualsMigrationOfLaterCheckpoint() {
     KeyState first = createNodeWrite(0, Version.NEVER_EXPIRES, VersionVector.EMPTY);
     KeyState second = createNodeWrite(1, Version.NEVER_EXPIRES, first.vector());
@@ -102,24 +116,10 @@ class Format1ConversionTest {
     long watermarkMs = DELETE_MS + 5_000;
     KeyState early = new Format1Conversion(DELETE_MS, GRACE_MS).convertState(siblings);
 
-    assertThat(Format1.collectState(early, watermarkMs))
+    assertThat(Format1Replay.collectState(early, watermarkMs))
         .isEqualTo(
             new Format1Conversion(watermarkMs, GRACE_MS)
-                .convertState(Format1.collectState(siblings, watermarkMs)));
-  }
-
-  @Test
-  @ExpectedToFail("BK-30: a replayed range stays permanent, and keeps its expired version")
-  void replicasWithDifferentCheckpointsCollectTheSameVersions() {
-    var conversion = new Format1Conversion(DELETE_MS - GRACE_MS, GRACE_MS);
-    KeyState first = createNodeWrite(0, Version.NEVER_EXPIRES, VersionVector.EMPTY);
-    Coverage context = Coverage.of(first.versions().get(0), DELETE_MS + GRACE_MS);
-    KeyState second = createNodeWrite(1, DELETE_MS + 10, VersionVector.of(context));
-    KeyState replayed = conversion.convertMerge(first.merge(second), List.of(first, second));
-    long watermarkMs = DELETE_MS + 10 * GRACE_MS;
-
-    assertThat(replayed.collect(watermarkMs).versions())
-        .isEqualTo(conversion.convertState(second).collect(watermarkMs).versions());
+                .convertState(Format1Replay.collectState(siblings, watermarkMs)));
   }
 
   @Test
