@@ -404,7 +404,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void checkClusterInfo(String info, long nowNanos) {
     String fingerprint = ClusterIdentity.findFingerprint(info);
-    if (info.contains("cluster_state:fail")) { // It can still join any cluster.
+    if (fingerprint == null && info.contains("cluster_state:fail")) {
+      // It can still join any cluster.
       close("this node is not in a cluster yet; see weir cluster init");
     } else if (fingerprint == null) {
       handshakeReplyCount++;

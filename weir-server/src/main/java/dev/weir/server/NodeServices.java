@@ -2,15 +2,14 @@ package dev.weir.server;
 
 import dev.weir.core.Node;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.net.NodeId;
-import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.MemberState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.data.DataService;
+import dev.weir.server.health.Readiness;
+import dev.weir.server.health.ReadinessMonitor;
 import dev.weir.server.http.Access;
 import dev.weir.server.http.DataRoutes;
 import dev.weir.server.http.HttpError;
@@ -22,6 +21,7 @@ import dev.weir.server.metrics.MetricsRoute;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.resp.RespServer;
 import dev.weir.storage.io.DiskFaults;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,6 +40,7 @@ final class NodeServices {
   final Router router = new Router();
   private final NodeContext context;
   private final DataService service;
+  private final ReadinessMonitor readiness;
 
   NodeServices(
       NodeContext context,
@@ -52,6 +53,7 @@ final class NodeServices {
     node = new Node(context);
     valueBudget = context.store().getValueBudget();
     service = new DataService(loop, node.getCoordinator(), node.getDirect(), node.getRanges());
+    readiness = new ReadinessMonitor(node, service::isDraining, network::hasRecentRefusal);
     respServer =
         new RespServer(
             context.self(),
@@ -61,8 +63,7 @@ final class NodeServices {
             service,
             valueBudget,
             node.getTopology(),
-            this::isUsable,
-            this::hasDeparted,
+            readiness,
             worker);
     node.getActivityMonitor().setShedCounter(() -> respServer.getStatus().shedRequestCount());
     node.getAdmin().setCredentialSource(credentials::getStatus);
@@ -76,47 +77,21 @@ final class NodeServices {
             Access.OPERATOR,
             new MetricsRoute(node, loop, network, respServer, service, credentials))
         .addRoute(
-            "GET", "/metrics/cluster", Access.OPERATOR, new ClusterMetricsRoute(node.getAdmin()))
-        .addRoute("GET", "/healthz", Access.PUBLIC, call -> replyStatus("alive"))
-        .addRoute("GET", "/readyz", Access.PUBLIC, call -> checkReadiness(network));
-  }
-
-  private boolean isUsable(NodeId id) {
-    return node.getHealth().isUsableForClients(id)
-        && !(service.isDraining() && id.equals(context.selfId()));
-  }
-
-  /** A leaving node counts once it is empty, so that no request is in flight at its ban. */
-  private boolean hasDeparted() {
-    ClusterView view = node.getTopology().getView();
-    NodeId selfId = context.selfId();
-    return view != null
-        && (view.isBanned(selfId)
-            || (view.getMemberList().hasState(selfId, MemberState.LEAVING)
-                && view.getOwnedPartitions(selfId).isEmpty()
-                && context.store().getPartitionsWithData().isEmpty()));
-  }
-
-  private CompletableFuture<HttpReply> checkReadiness(PeerNetwork network) {
-    ClusterView view = node.getTopology().getView();
-    if (service.isDraining()) {
-      throw new HttpError(503, "UNAVAILABLE", "this node is shutting down");
+            "GET", "/metrics/cluster", Access.OPERATOR, new ClusterMetricsRoute(node.getAdmin()));
+    // HAProxy's default check is OPTIONS, and many monitors send HEAD.
+    for (String method : List.of("GET", "HEAD", "OPTIONS")) {
+      router
+          .addRoute(method, "/healthz", Access.PUBLIC, call -> replyStatus("alive"))
+          .addRoute(method, "/readyz", Access.PUBLIC, call -> checkReadiness());
     }
-    if (view == null || hasDeparted()) {
-      throw new HttpError(503, "UNAVAILABLE", "this node is not a member of a cluster");
-    }
-    if (node.getTopology().isSurroundedByForeignNodes()
-        || (network.hasRecentRefusal() && !isAnyPeerReachable(view))) {
-      throw new HttpError(
-          503,
-          "UNAVAILABLE",
-          "other nodes refuse this one, and it reaches no peer; their logs have the cause");
+  }
+
+  private CompletableFuture<HttpReply> checkReadiness() {
+    Readiness state = readiness.getReadiness();
+    if (state != Readiness.READY) {
+      throw new HttpError(503, "UNAVAILABLE", state.getDescription());
     }
     return replyStatus("ready");
-  }
-
-  private boolean isAnyPeerReachable(ClusterView view) {
-    return view.getPeers(context.selfId()).stream().anyMatch(node.getHealth()::isReachable);
   }
 
   private static CompletableFuture<HttpReply> replyStatus(String status) {

@@ -63,8 +63,13 @@ class LifecycleTest {
     try (server;
         var client = new RespTestClient(port)) {
       var http = new HttpTestClient(port);
-      assertThat(http.get("/healthz").status()).isEqualTo(200);
-      assertThat(http.get("/readyz").status()).isEqualTo(503);
+      for (String method : List.of("GET", "HEAD", "OPTIONS")) {
+        assertThat(http.send(method + " /healthz", "").status()).isEqualTo(200);
+        assertThat(http.send(method + " /readyz", "").status()).isEqualTo(503);
+      }
+      assertThat(http.send("HEAD /healthz", "").getBody()).isEmpty();
+      assertThat(client.call("PING")).isEqualTo("+PONG");
+      assertThat(client.callForText("INFO")).contains("role:none", "weir_readiness:NOT_JOINED");
       assertThat(http.get("/metrics/cluster").getBody())
           .contains("NOT_JOINED")
           .doesNotContain("METADATA_QUORUM_LOST", "PARTITIONS_UNAVAILABLE");
@@ -95,6 +100,27 @@ class LifecycleTest {
         cluster.restartNode(2);
         TestSupport.waitUntil(
             "n2 is a primary", () -> listPrimaryPorts(client).contains(stoppedPort));
+      }
+    }
+  }
+
+  @Test
+  void isReadyOnlyWhileItHasAWriteQuorum() throws Exception {
+    try (var cluster = new TestCluster(directory, Map.of())) {
+      cluster.formRing();
+      var http = new HttpTestClient(cluster.getPort(0));
+      try (RespTestClient client = cluster.connect(0)) {
+        assertThat(http.send("HEAD /readyz", "").status()).isEqualTo(200);
+        assertThat(client.callForText("INFO", "replication")).contains("role:master");
+
+        cluster.stopNode(1);
+        cluster.stopNode(2);
+        TestSupport.waitUntil("n0 is not ready", () -> http.get("/readyz").status() == 503);
+        assertThat(client.callForText("INFO")).contains("role:none", "NO_WRITE_QUORUM");
+        assertThat(http.get("/healthz").status()).isEqualTo(200);
+
+        cluster.restartNode(1);
+        TestSupport.waitUntil("n0 is ready", () -> http.get("/readyz").status() == 200);
       }
     }
   }
@@ -145,6 +171,11 @@ class LifecycleTest {
                   .getServer(2)
                   .queryNode(node -> node.getTopology().getView().isBanned(removedId));
             });
+
+        assertThat(client.callForText("PING")).startsWith("-CLUSTERDOWN");
+        assertThat(client.callForText("INFO", "replication")).contains("role:none");
+        assertThat(client.callForText("CLUSTER", "INFO")).contains("cluster_state:fail");
+        assertThat(getReadinessStatus(cluster.getPort(2))).isEqualTo(503);
 
         String redirect = client.callForText("KV.GET", "key");
         assertThat(redirect).startsWith("-MOVED 12539 127.0.0.1:");

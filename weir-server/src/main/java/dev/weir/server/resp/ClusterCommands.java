@@ -18,37 +18,67 @@ import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.Slots;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
+import dev.weir.server.health.HealthSource;
+import dev.weir.server.health.Readiness;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** {@code CLUSTER} and {@code KV.REPLICAS}. Thread ownership: the event loop only. */
+/** {@code CLUSTER}, {@code PING} and {@code KV.REPLICAS}. Thread ownership: the event loop only. */
 final class ClusterCommands {
   /** Exceeds the period of the Java client's topology refresh. */
   private static final long CLIENT_REFRESH_MS = 15_000;
 
+  private static final ReplyWriter PONG = ReplyWriter.ofStatus("PONG");
+
   private final NodeId selfId;
   private final Topology topology;
-  private final Predicate<NodeId> isUsable;
-  private final BooleanSupplier hasDeparted;
+  private final HealthSource health;
+  private final Executor loop;
   private final boolean usesTls;
   private @Nullable SlotMap cachedSlotMap;
   private long departureAgeMs;
 
   ClusterCommands(
-      NodeId selfId,
-      Topology topology,
-      Predicate<NodeId> isUsable,
-      BooleanSupplier hasDeparted,
-      boolean usesTls) {
+      NodeId selfId, Topology topology, HealthSource health, Executor loop, boolean usesTls) {
     this.selfId = selfId;
     this.topology = topology;
-    this.isUsable = isUsable;
-    this.hasDeparted = hasDeparted;
+    this.health = health;
+    this.loop = loop;
     this.usesTls = usesTls;
+  }
+
+  /** Returns null if it finishes {@code call} later. */
+  @Nullable ReplyWriter startSubcommand(Session session, Call call, byte[][] arguments) {
+    if (!matchesSubcommand(arguments, "INFO", 0)) {
+      return runSubcommand(arguments);
+    }
+    if (health.getReadiness() == Readiness.READY) {
+      return describeState(true);
+    }
+    // The Java client of 0.3.0 disconnects at "fail", and then has no STALE reads. It gets routing
+    // notices instead, for which it asks later in the same packet.
+    loop.execute(
+        () ->
+            session.replies.finishCall(
+                call, describeState(session.acceptsRoutingNotices && topology.getView() != null)));
+    return null;
+  }
+
+  /**
+   * Libraries validate connections with {@code PING}, so it fails only where no command works any
+   * more. A cluster client refreshes its slot table after {@code CLUSTERDOWN}.
+   */
+  ReplyWriter answerPing(byte[][] arguments) {
+    Readiness readiness = health.getReadiness();
+    if (readiness.isTerminal()) {
+      return (output, version) ->
+          RespWriter.writeError(output, "CLUSTERDOWN " + readiness.getDescription());
+    }
+    return arguments.length == 1 ? PONG : ReplyWriter.ofBytes(arguments[1]);
   }
 
   ReplyWriter runSubcommand(byte[][] arguments) {
@@ -57,16 +87,13 @@ final class ClusterCommands {
     }
     if (matchesSubcommand(arguments, "SLOTTABLE", 0)) {
       // The Java client finds out by itself if the peers are down, but not if this node is cut off.
-      return getSlotMap(isIsolated() ? id -> !id.equals(selfId) : isUsable).getTableReply();
+      return getSlotMap(isIsolated() ? id -> !id.equals(selfId) : health::isUsable).getTableReply();
     }
     if (matchesSubcommand(arguments, "SHARDS", 0)) {
       return getSlotMap().createShardsReply(usesTls);
     }
     if (matchesSubcommand(arguments, "NODES", 0)) {
       return getSlotMap().getNodesReply();
-    }
-    if (matchesSubcommand(arguments, "INFO", 0)) {
-      return ReplyWriter.ofText(formatInfo());
     }
     if (matchesSubcommand(arguments, "MYID", 0)) {
       return ReplyWriter.ofText(SlotMap.computeHexId(selfId));
@@ -83,7 +110,7 @@ final class ClusterCommands {
    * cluster client keeps its slot table after any other reply.
    */
   @Nullable ReplyWriter findRedirect(byte[] key) {
-    if (!hasDeparted.getAsBoolean()) {
+    if (!health.hasDeparted()) {
       return null;
     }
     int slot = Slots.getSlot(key);
@@ -93,18 +120,18 @@ final class ClusterCommands {
   }
 
   void recordTick(long intervalMs) {
-    departureAgeMs = hasDeparted.getAsBoolean() ? departureAgeMs + intervalMs : 0;
+    departureAgeMs = health.hasDeparted() ? departureAgeMs + intervalMs : 0;
   }
 
   /** Returns whether this node has left, and a Java client's topology can still list it. */
   boolean hasDepartedRecently() {
-    return hasDeparted.getAsBoolean() && departureAgeMs < CLIENT_REFRESH_MS;
+    return health.hasDeparted() && departureAgeMs < CLIENT_REFRESH_MS;
   }
 
   /** Returns true from the start of this node's removal, and while it has no usable peer. */
   boolean isUnsuitable() {
     ClusterView view = topology.getView();
-    return hasDeparted.getAsBoolean()
+    return health.hasDeparted()
         || (view != null
             && (view.getMemberList().hasState(selfId, MemberState.LEAVING) || isIsolated()));
   }
@@ -118,27 +145,33 @@ final class ClusterCommands {
             .toList());
   }
 
-  private String formatInfo() {
+  private ReplyWriter describeState(boolean isOk) {
     ClusterView view = topology.getView();
-    return """
-        cluster_state:%s\r
-        cluster_slots_assigned:%2$s\r
-        cluster_slots_ok:%2$s\r
-        cluster_slots_pfail:0\r
-        cluster_slots_fail:0\r
-        cluster_known_nodes:%3$s\r
-        cluster_size:%3$s\r
-        cluster_current_epoch:%4$s\r
-        cluster_my_epoch:%4$s\r
-        %5$s:%6$s\r
+    int assignedCount = view == null ? 0 : Slots.SLOT_COUNT;
+    int okCount = isOk ? getSlotMap().countSlotsWithQuorum() : 0;
+    return ReplyWriter.ofText(
         """
-        .formatted(
-            view == null ? "fail" : "ok",
-            view == null ? 0 : Slots.SLOT_COUNT,
-            view == null ? 1 : view.getMembers().size(),
-            view == null ? 0 : view.getEpoch(),
-            ClusterFingerprint.INFO_FIELD,
-            view == null ? "" : computeFingerprint(view.getClusterId()));
+        cluster_state:%s\r
+        cluster_slots_assigned:%s\r
+        cluster_slots_ok:%s\r
+        cluster_slots_pfail:%s\r
+        cluster_slots_fail:%s\r
+        cluster_known_nodes:%6$s\r
+        cluster_size:%6$s\r
+        cluster_current_epoch:%7$s\r
+        cluster_my_epoch:%7$s\r
+        %8$s:%9$s\r
+        """
+            .formatted(
+                isOk ? "ok" : "fail",
+                assignedCount,
+                okCount,
+                isOk ? assignedCount - okCount : 0,
+                isOk ? 0 : assignedCount,
+                view == null ? 1 : view.getMembers().size(),
+                view == null ? 0 : view.getEpoch(),
+                ClusterFingerprint.INFO_FIELD,
+                view == null ? "" : computeFingerprint(view.getClusterId())));
   }
 
   static String computeFingerprint(long clusterId) {
@@ -148,11 +181,11 @@ final class ClusterCommands {
 
   private boolean isIsolated() {
     List<NodeId> peers = requireView().getPeers(selfId);
-    return !peers.isEmpty() && peers.stream().noneMatch(isUsable);
+    return !peers.isEmpty() && peers.stream().noneMatch(health::isUsable);
   }
 
   private SlotMap getSlotMap() {
-    return getSlotMap(isUsable);
+    return getSlotMap(health::isUsable);
   }
 
   private SlotMap getSlotMap(Predicate<NodeId> isPreferred) {
@@ -162,8 +195,12 @@ final class ClusterCommands {
             .map(Member::id)
             .filter(id -> view.isBanned(id) || !isPreferred.test(id))
             .collect(Collectors.toSet());
-    if (cachedSlotMap == null || !cachedSlotMap.matchesView(view, unusableIds)) {
-      cachedSlotMap = new SlotMap(selfId, view, unusableIds);
+    Set<NodeId> failedIds =
+        unusableIds.stream()
+            .filter(id -> view.isBanned(id) || !health.isResponding(id))
+            .collect(Collectors.toSet());
+    if (cachedSlotMap == null || !cachedSlotMap.matchesView(view, unusableIds, failedIds)) {
+      cachedSlotMap = new SlotMap(selfId, view, unusableIds, failedIds);
     }
     return cachedSlotMap;
   }

@@ -21,8 +21,6 @@ record CommandDispatcher(
       "transactions are not supported, so no command runs between MULTI and EXEC or DISCARD;"
           + " use a pipeline without a transaction";
 
-  private static final ReplyWriter PONG = ReplyWriter.ofStatus("PONG");
-
   private static final ReplyWriter MEMORY_FULL =
       new Refusal("too many request bytes are in flight on this node");
 
@@ -133,14 +131,14 @@ record CommandDispatcher(
       case DEL ->
           throw new RequestException(
               "DEL would drop concurrent writes; use KV.DEL key [WRITER id SEQ n] [CONTEXT token]");
-      case PING -> arguments.length == 1 ? PONG : ReplyWriter.ofBytes(arguments[1]);
+      case PING -> cluster.answerPing(arguments);
       case ECHO -> ReplyWriter.ofBytes(arguments[1]);
       case AUTH -> sessions.authenticate(session, arguments[arguments.length - 1]);
       case HELLO -> sessions.runHello(session, arguments);
       case CLIENT -> SessionCommands.runClient(session, arguments);
       case COMMAND -> SessionCommands.describeCommands(arguments);
       case SELECT -> SessionCommands.selectDatabase(arguments[1]);
-      case CLUSTER -> cluster.runSubcommand(arguments);
+      case CLUSTER -> cluster.startSubcommand(session, call, arguments);
       case INFO -> info.startInfo(session, call, arguments);
       case READONLY, READWRITE, MULTI, DISCARD -> ReplyWriter.OK;
       case EXEC ->

@@ -6,6 +6,8 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.RespWriter;
 import dev.weir.server.data.Arguments;
+import dev.weir.server.health.HealthSource;
+import dev.weir.server.health.Readiness;
 import dev.weir.server.process.ProcessSampler;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ final class InfoCommand {
   private final NodeDescriptor self;
   private final EventLoop loop;
   private final Topology topology;
+  private final HealthSource health;
   private final Executor worker;
   private final IntSupplier clientCount;
   private final long startNanos;
@@ -51,11 +54,13 @@ final class InfoCommand {
       NodeDescriptor self,
       EventLoop loop,
       Topology topology,
+      HealthSource health,
       Executor worker,
       IntSupplier clientCount) {
     this.self = self;
     this.loop = loop;
     this.topology = topology;
+    this.health = health;
     this.worker = worker;
     this.clientCount = clientCount;
     startNanos = loop.getNanos();
@@ -95,6 +100,9 @@ final class InfoCommand {
 
   private List<Section> listSections(ProcessSampler.Sample sample) {
     ClusterView view = topology.getView();
+    Readiness readiness = health.getReadiness();
+    // A load balancer sends writes to the nodes with role:master.
+    String role = readiness == Readiness.READY ? "master" : "none";
     return List.of(
         new Section(
             "Server",
@@ -107,7 +115,7 @@ final class InfoCommand {
         new Section("Clients", "connected_clients:" + clientCount.getAsInt()),
         new Section("Memory", "used_memory_rss:" + sample.residentBytes()),
         new Section("Persistence", "loading:0"),
-        new Section("Replication", "role:master", "master_repl_offset:0"),
+        new Section("Replication", "role:" + role, "master_repl_offset:0"),
         new Section(
             "CPU",
             String.format(Locale.ROOT, "used_cpu_sys:%.2f", sample.systemSeconds()),
@@ -116,6 +124,7 @@ final class InfoCommand {
         new Section(
             "Weir",
             "weir_node_name:" + self.id(),
+            "weir_readiness:" + readiness,
             "weir_epoch:" + (view == null ? 0 : view.getEpoch()),
             "weir_partition_count:" + (view == null ? 0 : view.getPartitionCount())));
   }

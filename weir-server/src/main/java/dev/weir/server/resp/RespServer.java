@@ -2,7 +2,6 @@ package dev.weir.server.resp;
 
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.net.NodeDescriptor;
-import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
@@ -12,6 +11,7 @@ import dev.weir.protocol.RespWriter;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Tls;
 import dev.weir.server.data.DataService;
+import dev.weir.server.health.HealthSource;
 import dev.weir.server.loop.DescriptorLimits;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.EvictingChannelSet;
@@ -25,8 +25,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 
 /** The connections of the client port. Thread ownership: the event loop only. */
 public final class RespServer {
@@ -60,11 +58,7 @@ public final class RespServer {
   private long lastConnectionId;
   private long refusedConnectionCount;
 
-  /**
-   * @param isUsable whether cluster clients should be steered to a node
-   * @param hasDeparted whether this node has left the cluster
-   * @param worker runs what must stay off the event loop
-   */
+  /** {@code worker} runs what must stay off the event loop. */
   public RespServer(
       NodeDescriptor self,
       Settings settings,
@@ -73,8 +67,7 @@ public final class RespServer {
       DataService service,
       ValueBudget valueBudget,
       Topology topology,
-      Predicate<NodeId> isUsable,
-      BooleanSupplier hasDeparted,
+      HealthSource health,
       Executor worker) {
     this.loop = loop;
     var limits = DirectMemoryLimits.of(settings);
@@ -92,9 +85,8 @@ public final class RespServer {
         new CommandDispatcher(
             new DataCommands(loop, service),
             new SessionCommands(authenticator),
-            new ClusterCommands(
-                self.id(), topology, isUsable, hasDeparted, Tls.isEnabled(settings)),
-            new InfoCommand(self, loop, topology, worker, connections::size));
+            new ClusterCommands(self.id(), topology, health, loop, Tls.isEnabled(settings)),
+            new InfoCommand(self, loop, topology, health, worker, connections::size));
     var requestBudget = new RequestBudget(Runtime.getRuntime().maxMemory() / 8, valueBudget);
     resources =
         new ConnectionResources(

@@ -41,13 +41,16 @@ final class SlotMap {
   private final NodeId selfId;
   private final long epoch;
   private final Set<NodeId> unusableIds;
+  private final Set<NodeId> failedIds;
   private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
   private final List<SlotRange> ranges = new ArrayList<>();
   private @Nullable ReplyWriter slotsReply;
   private @Nullable ReplyWriter tableReply;
   private @Nullable ReplyWriter nodesReply;
 
-  SlotMap(NodeId selfId, ClusterView view, Set<NodeId> unusableIds) {
+  /** {@code failedIds} are those of {@code unusableIds} that are not merely slow. */
+  SlotMap(NodeId selfId, ClusterView view, Set<NodeId> unusableIds, Set<NodeId> failedIds) {
+    this.failedIds = failedIds;
     this.selfId = selfId;
     this.unusableIds = unusableIds;
     epoch = view.getEpoch();
@@ -82,9 +85,10 @@ final class SlotMap {
   private void assignLeastLoadedPrimary(int rangeIndex) {
     List<Endpoint> replicas = ranges.get(rangeIndex).replicas();
     replicas.sort(
-        Comparator.comparingInt(
-            replica ->
-                replica.isUsable() ? replica.primaryRangeIndexes().size() : Integer.MAX_VALUE));
+        Comparator.comparing(this::isFailed)
+            .thenComparingInt(
+                replica ->
+                    replica.isUsable() ? replica.primaryRangeIndexes().size() : Integer.MAX_VALUE));
     replicas.get(0).primaryRangeIndexes().add(rangeIndex);
   }
 
@@ -98,8 +102,28 @@ final class SlotMap {
     }
   }
 
-  boolean matchesView(ClusterView view, Set<NodeId> currentUnusableIds) {
-    return epoch == view.getEpoch() && unusableIds.equals(currentUnusableIds);
+  boolean matchesView(
+      ClusterView view, Set<NodeId> currentUnusableIds, Set<NodeId> currentFailedIds) {
+    return epoch == view.getEpoch()
+        && unusableIds.equals(currentUnusableIds)
+        && failedIds.equals(currentFailedIds);
+  }
+
+  private boolean isFailed(Endpoint endpoint) {
+    return failedIds.contains(endpoint.node().id());
+  }
+
+  /** Clients drop their connections to such a node, so a slow one is online while it has ranges. */
+  private boolean isReportedAsFailed(Endpoint endpoint) {
+    return isFailed(endpoint) || (!endpoint.isUsable() && endpoint.primaryRangeIndexes().isEmpty());
+  }
+
+  /** Returns the number of slots of which at most one replica has failed. */
+  int countSlotsWithQuorum() {
+    return ranges.stream()
+        .filter(range -> range.replicas().stream().filter(this::isFailed).count() <= 1)
+        .mapToInt(range -> range.lastSlot() - range.firstSlot() + 1)
+        .sum();
   }
 
   /** Returns the first replica of the partition other than this node. */
@@ -176,7 +200,7 @@ final class SlotMap {
             new Field("endpoint", endpoint.node().host()),
             new Field("role", "master"),
             new Field("replication-offset", 0),
-            new Field("health", endpoint.isUsable() || !bounds.isEmpty() ? "online" : "failed"));
+            new Field("health", isReportedAsFailed(endpoint) ? "failed" : "online"));
     return ReplyWriter.ofMap(
         new Field("slots", ReplyWriter.ofArray(bounds)),
         new Field("nodes", ReplyWriter.ofArray(node)));
@@ -193,12 +217,13 @@ final class SlotMap {
 
   private String formatNode(Endpoint endpoint) {
     NodeDescriptor node = endpoint.node();
-    boolean isFailed = !endpoint.isUsable() && endpoint.primaryRangeIndexes().isEmpty();
+    boolean isFailed = isReportedAsFailed(endpoint);
+    boolean isSelf = node.id().equals(selfId);
     var line = new StringJoiner(" ", "", "\n");
     line.add(endpoint.hexId())
         .add(node.host() + ":" + node.clientPort() + "@" + HostPort.of(node).getPeerPort())
-        .add(node.id().equals(selfId) ? "myself,master" : isFailed ? "master,fail" : "master")
-        .add("- 0 0 " + epoch + " connected");
+        .add(isSelf ? "myself,master" : isFailed ? "master,fail" : "master")
+        .add("- 0 0 " + epoch + (isFailed(endpoint) && !isSelf ? " disconnected" : " connected"));
     for (int index : endpoint.primaryRangeIndexes()) {
       line.add(ranges.get(index).firstSlot() + "-" + ranges.get(index).lastSlot());
     }

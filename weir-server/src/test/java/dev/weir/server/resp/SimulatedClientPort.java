@@ -12,6 +12,7 @@ import dev.weir.server.TestSupport;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials;
 import dev.weir.server.data.DataService;
+import dev.weir.server.health.ReadinessMonitor;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.sim.SimulatedCluster;
@@ -56,8 +57,8 @@ public final class SimulatedClientPort implements AutoCloseable {
         new ClusterCommands(
             selfId,
             node.getTopology(),
-            node.getHealth()::isUsableForClients,
-            () -> node.getTopology().getView().isBanned(selfId),
+            new ReadinessMonitor(node, service::isDraining, () -> false),
+            loop,
             false);
     var valueBudget = new ValueBudget(1 << 30);
     resources =
@@ -98,6 +99,11 @@ public final class SimulatedClientPort implements AutoCloseable {
       }
 
       @Override
+      public void close() {
+        TestSupport.runOnLoop(outputLoop, channel::close);
+      }
+
+      @Override
       public void shutdownOutput() {
         TestSupport.runOnLoop(
             outputLoop,
@@ -121,6 +127,10 @@ public final class SimulatedClientPort implements AutoCloseable {
         };
       }
     };
+  }
+
+  public void runFor(Duration duration) {
+    TestSupport.runOnLoop(outputLoop, () -> cluster.runFor(duration));
   }
 
   private int readOutput(EmbeddedChannel channel, ByteBuf target) throws IOException {

@@ -51,7 +51,8 @@ final class SlotMapTest {
   }
 
   private List<List<NodeId>> listRoutes(Set<NodeId> unusableIds) {
-    return parseRoutes(new SlotMap(new NodeId("n0"), view, unusableIds).getTableReply());
+    return parseRoutes(
+        new SlotMap(new NodeId("n0"), view, unusableIds, unusableIds).getTableReply());
   }
 
   private static List<List<NodeId>> parseRoutes(ReplyWriter table) {
@@ -88,6 +89,20 @@ final class SlotMapTest {
     }
   }
 
+  @Test
+  void prefersASlowReplicaToAFailedOneAndReportsItOnline() {
+    List<NodeId> replicas = view.getPlacement(0).replicas();
+    var map =
+        new SlotMap(
+            new NodeId("other"), view, Set.copyOf(replicas), Set.copyOf(replicas.subList(0, 2)));
+    ByteBuf nodes = Unpooled.buffer();
+    map.getNodesReply().writeTo(nodes, RespVersion.RESP2);
+
+    assertThat(parseRoutes(map.getTableReply()).get(0)).startsWith(replicas.get(2));
+    assertThat(nodes.toString(UTF_8))
+        .contains(replicas.get(2) + ":7400@7402 master - 0 0 1 connected 0-63");
+  }
+
   private ReplyWriter askIsolatedNode(String subcommand) {
     // The commands call only getView.
     var topology =
@@ -96,7 +111,8 @@ final class SlotMapTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {Topology.class},
                 (proxy, method, arguments) -> view);
-    return new ClusterCommands(SLOW_ID, topology, SLOW_ID::equals, () -> false, false)
+    return new ClusterCommands(
+            SLOW_ID, topology, new FixedHealth(SLOW_ID::equals), Runnable::run, false)
         .runSubcommand(new byte[][] {"CLUSTER".getBytes(UTF_8), subcommand.getBytes(UTF_8)});
   }
 
@@ -130,7 +146,7 @@ final class SlotMapTest {
   private void assertIsolatedNodePrefersItsPeers(String subcommand) {
     ByteBuf actual = Unpooled.buffer();
     ByteBuf expected = Unpooled.buffer();
-    var peerMap = new SlotMap(SLOW_ID, view, Set.of(SLOW_ID));
+    var peerMap = new SlotMap(SLOW_ID, view, Set.of(SLOW_ID), Set.of());
     (subcommand.equals("SLOTS") ? peerMap.getSlotsReply() : peerMap.createShardsReply(false))
         .writeTo(expected, RespVersion.RESP2);
 

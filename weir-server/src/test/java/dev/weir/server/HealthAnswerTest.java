@@ -1,0 +1,140 @@
+package dev.weir.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.protocol.RoutingNotice;
+import dev.weir.server.resp.SimulatedClientPort;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Compares what node 0 reports with what a write through it gets. */
+class HealthAnswerTest {
+  private static final Duration DETECTION_TIME = Duration.ofMillis(4_200);
+
+  private SimulatedCluster cluster;
+  private SimulatedClientPort port;
+  private RespTestClient client;
+
+  private void startCluster(SimulatedCluster.Builder builder) throws IOException {
+    cluster = builder.build();
+    port = new SimulatedClientPort(cluster);
+    client = new RespTestClient(port.openSocket());
+  }
+
+  @AfterEach
+  void closePort() {
+    port.close();
+  }
+
+  private void isolateAllExcept(Set<SimulatedHost> survivors) {
+    cluster.getHosts().stream().filter(it -> !survivors.contains(it)).forEach(cluster::isolateHost);
+  }
+
+  private String getClusterInfo() throws IOException {
+    return client.callForText("CLUSTER", "INFO");
+  }
+
+  private void assertStateStaysOk() throws IOException {
+    for (int count = 0; count < 200; count++) {
+      cluster.runFor(Duration.ofMillis(100));
+      assertThat(getClusterInfo()).contains("cluster_state:ok");
+    }
+  }
+
+  @Test
+  void idleClusterStaysOkWithOneNodeDown() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(3));
+    assertStateStaysOk();
+    cluster.isolateHost(cluster.getHost(1));
+
+    assertStateStaysOk();
+    assertThat(getClusterInfo()).contains("cluster_slots_ok:16384\r");
+  }
+
+  @Test
+  void failsWithoutAWriteQuorumAndRecoversWithoutTraffic() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(3));
+    cluster.isolateHost(cluster.getHost(0));
+    cluster.runFor(DETECTION_TIME);
+
+    assertThat(getClusterInfo())
+        .contains("cluster_state:fail", "cluster_slots_ok:0\r", "cluster_slots_fail:16384\r");
+    assertThat(client.callForText("KV.PUT", "k", "v")).startsWith("-UNAVAILABLE");
+    assertThat(client.call("PING")).isEqualTo("+PONG");
+    assertThat(client.callForList("KV.GET", "k", "STALE").get(2)).isEqualTo("STALE");
+
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(getClusterInfo()).contains("cluster_state:ok");
+  }
+
+  @Test
+  void javaClientOfRelease030ConnectsWithoutAWriteQuorum() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(3));
+    cluster.isolateHost(cluster.getHost(0));
+    cluster.runFor(DETECTION_TIME);
+
+    client
+        .appendCommand("CLUSTER", "INFO")
+        .appendCommand("CLIENT", "SETINFO", RoutingNotice.CLIENT_FIELD, "1")
+        .appendCommand("KV.UNORDERED")
+        .flush();
+
+    assertThat(client.readReply()).asString().contains("cluster_state:ok");
+    assertThat(List.of(client.readReply(), client.readReply())).containsOnly("+OK");
+    assertThat(client.readReply()).isEqualTo(List.of(RoutingNotice.INDEX, 1L));
+  }
+
+  @Test
+  void staysOkWhileOnlyANodeThatSharesNoPartitionCanStoreTheSecondCopy() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(24));
+    SimulatedHost self = cluster.getHost(0);
+    List<NodeId> peers = cluster.getView().getPeers(self.getId());
+    SimulatedHost survivor =
+        cluster.getHosts().stream()
+            .filter(it -> !it.equals(self) && !peers.contains(it.getId()))
+            .reduce((first, second) -> second)
+            .orElseThrow();
+    isolateAllExcept(Set.of(self, survivor));
+
+    assertStateStaysOk();
+    assertThat(getClusterInfo()).contains("cluster_slots_ok:0\r", "cluster_slots_pfail:16384\r");
+    assertThat(client.call("KV.PUT", "k", "v")).isEqualTo("+HINTED");
+  }
+
+  @Test
+  void failsIfTheReachableNodesShareOneHost() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(6).nodesPerHost(2));
+    NodeId selfId = cluster.getHost(0).getId();
+    isolateAllExcept(
+        cluster.getHosts().stream()
+            .filter(it -> cluster.getView().sharesHost(selfId, it.getId()))
+            .collect(Collectors.toSet()));
+    cluster.runFor(DETECTION_TIME);
+
+    assertThat(getClusterInfo()).contains("cluster_state:fail");
+    assertThat(client.callForText("KV.PUT", "k", "v")).startsWith("-UNAVAILABLE");
+  }
+
+  @Test
+  void reportsASilentNodeAsFailedAlthoughItKeepsItsRanges() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(6));
+    cluster.isolateHost(cluster.getHost(0));
+    cluster.runFor(DETECTION_TIME);
+
+    assertThat(client.callForText("CLUSTER", "NODES").lines().filter(it -> !it.contains("myself")))
+        .hasSize(5)
+        .allMatch(line -> line.contains(" master,fail ") && line.contains(" disconnected"))
+        .anyMatch(line -> line.contains(" disconnected "));
+    assertThat(client.callForList("CLUSTER", "SHARDS").toString().split("health, failed"))
+        .hasSize(6);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.weir.server.resp;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.server.health.HealthSource;
+import dev.weir.server.health.Readiness;
+import java.util.function.Predicate;
+
+/** A ready member, to which only {@code usableNodes} respond. */
+record FixedHealth(Predicate<NodeId> usableNodes) implements HealthSource {
+  @Override
+  public Readiness getReadiness() {
+    return Readiness.READY;
+  }
+
+  @Override
+  public boolean hasDeparted() {
+    return false;
+  }
+
+  @Override
+  public boolean isUsable(NodeId id) {
+    return usableNodes.test(id);
+  }
+
+  @Override
+  public boolean isResponding(NodeId id) {
+    return usableNodes.test(id);
+  }
+}
