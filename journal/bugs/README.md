@@ -192,6 +192,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-42](CL-42.md) | A `PING` ends a cool-down before the node's requests have failed over | fixed |
 | [CL-43](CL-43.md) | `CLUSTER INFO` reports `ok` without a quorum | fixed |
 | [CL-44](CL-44.md) | A removed node passes a load balancer's Redis check | fixed |
+| [CL-45](CL-45.md) | A TLS reconnect storm never ends | fixed |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |

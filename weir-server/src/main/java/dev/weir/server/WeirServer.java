@@ -12,6 +12,7 @@ import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.HostResolver;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
+import dev.weir.server.config.HandshakeScheduler;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Tls;
 import dev.weir.server.http.HttpServer;
@@ -42,13 +43,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,8 +60,6 @@ public final class WeirServer implements AutoCloseable {
 
   /** Every acknowledged write is durable, so a close that waits for a stalled disk is abandoned. */
   private static final long EXIT_TIMEOUT_SECONDS = 10;
-
-  private static final int MAX_QUEUED_HANDSHAKE_COUNT = 4096;
 
   private final Deque<AutoCloseable> resources;
   private final NettyEventLoop loop;
@@ -238,18 +235,8 @@ public final class WeirServer implements AutoCloseable {
     return pool;
   }
 
-  /** The queue is bounded because the task of a closed connection stays in it. */
-  private Executor startHandshakeThread(String name) {
-    var pool =
-        new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_HANDSHAKE_COUNT),
-            new DefaultThreadFactory(name, true));
-    resources.push(pool::shutdownNow);
-    return pool;
+  private HandshakeScheduler startHandshakeThread(String name) {
+    return addResource(new HandshakeScheduler(name, System::nanoTime));
   }
 
   /** After a half-close, the epoll transport would read a whole socket buffer unasked. */

@@ -93,6 +93,11 @@ public final class RequestMetrics {
       public void onStalled() {
         callback.onStalled();
       }
+
+      @Override
+      public boolean isAbandoned() {
+        return callback.isAbandoned();
+      }
     };
   }
 

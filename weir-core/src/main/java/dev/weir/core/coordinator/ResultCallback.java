@@ -7,6 +7,9 @@ public interface ResultCallback<T> {
   /** The {@code UNAVAILABLE} message of a request that a bug has failed. */
   String INTERNAL_ERROR_MESSAGE = "internal error; the node's log has the cause";
 
+  /** The {@code ERR} message of a read that did not start because of {@link #isAbandoned}. */
+  String ABANDONED_MESSAGE = "the connection is closed";
+
   void onSuccess(T result);
 
   /** {@code message} may contain a client's key or writer id. */
@@ -17,4 +20,9 @@ public interface ResultCallback<T> {
    * its quorum. The caller must then stop counting the read against any limit that delays others.
    */
   default void onStalled() {}
+
+  /** Returns whether no client can receive the result, so that a queued read need not start. */
+  default boolean isAbandoned() {
+    return false;
+  }
 }

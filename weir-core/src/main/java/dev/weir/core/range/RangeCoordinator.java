@@ -51,7 +51,7 @@ public final class RangeCoordinator {
       RangeQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
     Futures.detachFuture(
         context.loop(),
-        Futures.startAction(() -> admitQuery(query, receivedNanos))
+        Futures.startAction(() -> admitQuery(query, receivedNanos, callback))
             .handle(
                 (result, failure) -> {
                   if (failure == null) {
@@ -63,16 +63,22 @@ public final class RangeCoordinator {
                 }));
   }
 
-  private CompletableFuture<RangeResult> admitQuery(RangeQuery query, long receivedNanos) {
+  private CompletableFuture<RangeResult> admitQuery(
+      RangeQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
     ClusterView view = dependencies.topology().getView();
     if (view == null || view.isBanned(context.selfId())) {
       throw new RangeException(
           ErrorCode.UNAVAILABLE, "node " + context.selfId() + " is not a member of a cluster");
     }
     Supplier<CompletableFuture<RangeResult>> read =
-        () ->
-            new RangeOperation(dependencies, coordinator, view, query, receivedNanos, timeoutNanos)
-                .readPage();
+        () -> {
+          if (callback.isAbandoned()) {
+            throw new RangeException(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE);
+          }
+          return new RangeOperation(
+                  dependencies, coordinator, view, query, receivedNanos, timeoutNanos)
+              .readPage();
+        };
     return partitionQueues
         .computeIfAbsent(
             view.getPartitionIndex(query.tagKey().getSlot()),

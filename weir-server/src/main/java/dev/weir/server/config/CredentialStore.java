@@ -10,7 +10,6 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -104,9 +103,9 @@ public final class CredentialStore {
     return credentials.get().peerSecret();
   }
 
-  /** {@code handshakeExecutor} runs signatures and certificate checks, which take milliseconds. */
-  public Tls createTls(Executor handshakeExecutor) {
-    return new Tls(tlsContexts, handshakeExecutor);
+  /** {@code scheduler} runs signatures and certificate checks, which take milliseconds. */
+  public Tls createTls(HandshakeScheduler scheduler) {
+    return new Tls(tlsContexts, scheduler);
   }
 
   public CredentialStatus getStatus() {

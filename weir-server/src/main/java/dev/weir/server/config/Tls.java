@@ -3,7 +3,9 @@ package dev.weir.server.config;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +17,14 @@ public final class Tls {
   static final Setting<String> TRUST_FILE = Setting.ofString("tls.trust_file", "");
   static final List<Setting<String>> SETTINGS = List.of(CERTIFICATE_FILE, KEY_FILE, TRUST_FILE);
 
-  public static final Tls DISABLED = new Tls(null, Runnable::run);
+  public static final Tls DISABLED = new Tls(null, null);
 
   private final @Nullable Supplier<TlsContexts> contexts;
-  private final Executor handshakeExecutor;
+  private final @Nullable HandshakeScheduler scheduler;
 
-  Tls(@Nullable Supplier<TlsContexts> contexts, Executor handshakeExecutor) {
+  Tls(@Nullable Supplier<TlsContexts> contexts, @Nullable HandshakeScheduler scheduler) {
     this.contexts = contexts;
-    this.handshakeExecutor = handshakeExecutor;
+    this.scheduler = scheduler;
   }
 
   public static boolean isEnabled(Settings settings) {
@@ -33,7 +35,7 @@ public final class Tls {
     if (contexts != null) {
       channel
           .pipeline()
-          .addFirst(contexts.get().server().newHandler(channel.alloc(), handshakeExecutor));
+          .addFirst(contexts.get().server().newHandler(channel.alloc(), createExecutor(channel)));
     }
   }
 
@@ -47,7 +49,19 @@ public final class Tls {
                   .get()
                   .client()
                   .newHandler(
-                      channel.alloc(), address.host(), address.getPeerPort(), handshakeExecutor));
+                      channel.alloc(),
+                      address.host(),
+                      address.getPeerPort(),
+                      createExecutor(channel)));
     }
+  }
+
+  private Executor createExecutor(Channel channel) {
+    return Objects.requireNonNull(scheduler).createExecutor(channel, () -> isEstablished(channel));
+  }
+
+  private static boolean isEstablished(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    return handler == null || handler.handshakeFuture().isDone();
   }
 }

@@ -67,7 +67,7 @@ public final class DataRoutes {
         options.toRequest(key, value),
         call.receivedNanos(),
         call.deadlineStartNanos(),
-        createCallback(reply, outcome -> HttpReply.ofJson(200, new WriteBody(outcome))));
+        createCallback(call, reply, outcome -> HttpReply.ofJson(200, new WriteBody(outcome))));
     return reply;
   }
 
@@ -79,7 +79,7 @@ public final class DataRoutes {
         call.getFlag("stale"),
         call.receivedNanos(),
         call.deadlineStartNanos(),
-        createCallback(reply, DataRoutes::describeResult));
+        createCallback(call, reply, DataRoutes::describeResult));
     return reply;
   }
 
@@ -101,7 +101,7 @@ public final class DataRoutes {
         arguments.toQuery(),
         call.receivedNanos(),
         call.deadlineStartNanos(),
-        createCallback(reply, DataRoutes::describePage));
+        createCallback(call, reply, DataRoutes::describePage));
     return reply;
   }
 
@@ -144,7 +144,7 @@ public final class DataRoutes {
   }
 
   private static <T> ResultCallback<T> createCallback(
-      CompletableFuture<HttpReply> reply, Function<T, HttpReply> describe) {
+      HttpCall call, CompletableFuture<HttpReply> reply, Function<T, HttpReply> describe) {
     return new ResultCallback<>() {
       @Override
       public void onSuccess(T result) {
@@ -154,6 +154,11 @@ public final class DataRoutes {
       @Override
       public void onFailure(ErrorCode code, String message) {
         reply.complete(HttpError.of(code, message).toReply());
+      }
+
+      @Override
+      public boolean isAbandoned() {
+        return !call.isConnected().getAsBoolean();
       }
     };
   }

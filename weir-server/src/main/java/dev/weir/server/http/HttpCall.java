@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the path and query parameters, percent-decoded; keys and writers are binary
  * @param receivedNanos {@link System#nanoTime} at receipt
+ * @param isConnected false once no reply can reach the client; thread-safe
  */
 public record HttpCall(
     Map<String, byte[]> parameters,
     byte[] body,
     String remoteAddress,
     long receivedNanos,
-    long deadlineStartNanos) {
+    long deadlineStartNanos,
+    BooleanSupplier isConnected) {
 
   /** Refuses a parameter outside {@code knownNames}, so that a misspelled one is not ignored. */
   public void checkParameterNames(Set<String> knownNames) {

@@ -1,5 +1,6 @@
 package dev.weir.server.http;
 
+import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
@@ -50,6 +51,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           + " object-src 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
+  private static final HttpReply ABANDONED =
+      HttpError.of(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE).toReply();
+
   /** Fits a percent-encoded key and writer, and the longest context that RESP accepts. */
   private static final int MAX_REQUEST_LINE_BYTES = Limits.MAX_VALUE_BYTES + 8 * 1024;
 
@@ -85,6 +89,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private long headBytes;
   private long spentTimeoutNanos;
   private long startedNanos;
+  private boolean isRead;
   private boolean isWrite;
 
   /** It is a write that any two nodes can store, so its failure predicts that of other writes. */
@@ -182,6 +187,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean hasLargeHead = request.uri().length() > ConnectionSlots.MAX_SMALL_HEAD_BYTES;
     isKeepAlive = HttpUtil.isKeepAlive(request) && !hasLargeHead;
     long bodyBytes = HttpUtil.getContentLength(request, 0L);
+    isRead = request.method().equals(HttpMethod.GET);
     isWrite = request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
     usesSloppyQuorum = false;
     spentTimeoutNanos = deadline.startRequest(gate.getReceivedNanos(), System.nanoTime());
@@ -245,7 +251,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (refusal != null) {
       sendReply(context, refusal.toReply());
     } else if (match != null) {
-      Route route = match.route();
+      Route route = isRead ? skipIfDisconnected(match.route()) : match.route();
       String remoteAddress = String.valueOf(context.channel().remoteAddress());
       var call =
           new HttpCall(
@@ -253,7 +259,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               bytes,
               remoteAddress,
               startedNanos,
-              startedNanos - spentTimeoutNanos);
+              startedNanos - spentTimeoutNanos,
+              context.channel()::isOpen);
       isRouteRunning = true;
       CompletableFuture.completedFuture(call)
           .thenComposeAsync(route::handle, nodeLoop)
@@ -262,6 +269,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           .exceptionallyAsync(this::describeFailure, context.executor())
           .thenAcceptAsync(reply -> sendReply(context, reply), context.executor());
     }
+  }
+
+  private static Route skipIfDisconnected(Route route) {
+    return call ->
+        call.isConnected().getAsBoolean()
+            ? route.handle(call)
+            : CompletableFuture.completedFuture(ABANDONED);
   }
 
   /** Only reads have values, so a write that succeeded is never reported as refused. */
@@ -275,7 +289,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private CompletableFuture<HttpReply> serializeBody(
       ChannelHandlerContext context, HttpReply reply) {
     return CompletableFuture.supplyAsync(
-        () -> HttpReply.ofBytes(reply.status(), reply.contentType(), reply.body().get()),
+        () ->
+            context.channel().isOpen()
+                ? HttpReply.ofBytes(reply.status(), reply.contentType(), reply.body().get())
+                : ABANDONED,
         reply.valueBytes() > BodyBudget.GUARANTEED_BYTES
             ? resources.serializer()
             : context.executor());

@@ -251,7 +251,7 @@ final class DataCommands {
     void start() {
       startedNanos = loop.getNanos();
       if (!session.replies.isOpen()) {
-        onFailure(ErrorCode.ERR, "the connection is closed");
+        onFailure(ErrorCode.ERR, ABANDONED_MESSAGE);
       } else if (command == Command.KV_LOCAL) {
         service.readLocal(key, this);
       } else {

@@ -162,7 +162,11 @@ record DirectCommands(DataCommands data, DataService service) {
 
     @Override
     void start() {
-      service.getDirect().read(key, role, call.receipt.receivedNanos(), this);
+      if (session.replies.isOpen()) {
+        service.getDirect().read(key, role, call.receipt.receivedNanos(), this);
+      } else {
+        onFailure(ErrorCode.ERR, ABANDONED_MESSAGE);
+      }
     }
 
     @Override

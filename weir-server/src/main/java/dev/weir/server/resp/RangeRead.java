@@ -40,7 +40,7 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
 
   @Override
   void start() {
-    if (session.replies.isOpen()) {
+    if (!isAbandoned()) {
       call.startedNanos = loop.getNanos();
       stallTimer =
           loop.schedule(
@@ -48,8 +48,13 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
       service.readRange(
           query, call.receipt.receivedNanos(), session.getDeadlineStartNanos(call), this);
     } else {
-      onFailure(ErrorCode.ERR, "the connection is closed");
+      onFailure(ErrorCode.ERR, ABANDONED_MESSAGE);
     }
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return !session.replies.isOpen();
   }
 
   @Override

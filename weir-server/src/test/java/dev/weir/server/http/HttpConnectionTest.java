@@ -99,6 +99,26 @@ class HttpConnectionTest {
         .matches("(HTTP/1.1 200 OK\r\n(.+\r\n)+\r\nBODY){2}");
   }
 
+  @ParameterizedTest
+  @CsvSource({"GET, 0", "DELETE, 1"})
+  void runsOnlyTheWriteOfAClientThatHasDisconnected(String method, int expectedCallCount) {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(1).buildUninitialized();
+    List<HttpCall> calls = new ArrayList<>();
+    EmbeddedChannel channel =
+        openChannel(
+            cluster,
+            call -> {
+              calls.add(call);
+              return new CompletableFuture<>();
+            });
+
+    channel.writeInbound(Unpooled.copiedBuffer(method + " /key HTTP/1.1\r\n\r\n", US_ASCII));
+    channel.close();
+    cluster.runFor(Duration.ofMillis(10));
+
+    assertThat(calls).hasSize(expectedCallCount);
+  }
+
   @Test
   void decodesLittleOfAPipelineWhoseRepliesAreUnread() {
     EmbeddedChannel channel = openChannel();
