@@ -202,6 +202,19 @@ class HttpApiTest extends SharedCluster {
   }
 
   @Test
+  void authorityOfAnAbsoluteTargetReplacesTheHostHeader() throws IOException {
+    client.call("KV.PUT", "absolute", "v");
+    String target = "http://127.0.0.1:7401/v1/kv/absolute";
+
+    assertThat(http.get(target, "Host: 127.0.0.1").status()).isEqualTo(200);
+    assertThat(http.get(target, "Host: site.invalid").status()).isEqualTo(200);
+    assertThat(http.sendRaw("GET " + target + " HTTP/1.0\r\n\r\n").status()).isEqualTo(200);
+    assertThat(http.get("http://site.invalid/v1/kv/absolute", "Host: localhost").getOutcome())
+        .isEqualTo("403 NOAUTH");
+    assertThat(http.get("http://user@localhost/v1/kv/absolute").getOutcome()).isEqualTo("400 ERR");
+  }
+
+  @Test
   void refusesHugeBodyBeforeItArrives() throws IOException {
     assertThat(
             sendAndCloseOutput("PUT /v1/kv/huge HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n"))

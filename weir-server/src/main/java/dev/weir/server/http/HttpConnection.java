@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static final HttpReply ABANDONED =
       HttpError.of(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE).toReply();
+
+  private static final Pattern ABSOLUTE_FORM = Pattern.compile("(?i)https?://([^/?]*)");
+  private static final Pattern AUTHORITY = Pattern.compile("[\\w.~%:\\[\\]-]{1,300}");
 
   /** Fits a percent-encoded key and writer, and the longest context that RESP accepts. */
   private static final int MAX_REQUEST_LINE_BYTES = Limits.MAX_VALUE_BYTES + 8 * 1024;
@@ -193,7 +197,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     spentTimeoutNanos = deadline.startRequest(gate.getReceivedNanos(), System.nanoTime());
     refusal = null;
     try {
-      match = resources.router().findRoute(request.method().name(), getOriginForm(request));
+      convertToOriginForm(request);
+      match = resources.router().findRoute(request.method().name(), request.uri());
       usesSloppyQuorum =
           isWrite
               && !(match.parameters().containsKey("writer")
@@ -234,12 +239,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** Returns the request's target without the scheme and host of the absolute form. */
-  private static String getOriginForm(HttpRequest request) {
-    String host = request.headers().get(HttpHeaderNames.HOST);
-    return host == null || request.uri().startsWith("/")
-        ? request.uri()
-        : request.uri().replaceFirst("(?i)^https?://" + Pattern.quote(host) + "/", "/");
+  /** The authority of an absolute-form target replaces {@code Host}: RFC 9112, section 3.2.2. */
+  private static void convertToOriginForm(HttpRequest request) {
+    Matcher target = ABSOLUTE_FORM.matcher(request.uri());
+    if (target.lookingAt()) {
+      String authority = target.group(1);
+      if (!AUTHORITY.matcher(authority).matches()) {
+        throw HttpError.createBadRequest("the request target's authority must be HOST[:PORT]");
+      }
+      String pathAndQuery = request.uri().substring(target.end());
+      request.setUri(pathAndQuery.startsWith("/") ? pathAndQuery : "/" + pathAndQuery);
+      request.headers().set(HttpHeaderNames.HOST, authority);
+    }
   }
 
   private void finishRequest(ChannelHandlerContext context) {
