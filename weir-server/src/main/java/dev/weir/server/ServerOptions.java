@@ -8,6 +8,7 @@ import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
 import io.netty.util.NetUtil;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -60,7 +61,8 @@ public final class ServerOptions {
     try {
       return InetAddress.getByName(listen.host());
     } catch (UnknownHostException e) {
-      throw new ConfigurationException("cannot resolve the host of --listen " + listen, e);
+      // The name of a new container or pod can appear late.
+      throw new UncheckedIOException("cannot resolve the host of --listen " + listen, e);
     }
   }
 

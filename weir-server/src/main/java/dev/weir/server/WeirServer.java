@@ -41,6 +41,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,9 @@ public final class WeirServer implements AutoCloseable {
 
   /** Every acknowledged write is durable, so a close that waits for a stalled disk is abandoned. */
   private static final long EXIT_TIMEOUT_SECONDS = 10;
+
+  /** The JDK's defaults, 30 s and 10 s for a failure, would delay the return of a moved node. */
+  private static final String DNS_CACHE_TTL_SECONDS = "1";
 
   private final Deque<AutoCloseable> resources;
   private final NettyEventLoop loop;
@@ -152,9 +156,10 @@ public final class WeirServer implements AutoCloseable {
   /**
    * Recovers the data directory and starts serving.
    *
-   * @throws ConfigurationException for a bad option or setting, a port in use or the directory of
-   *     another node or release
-   * @throws UncheckedIOException for a disk error, which may have ended by the next start
+   * @throws ConfigurationException for a bad option or setting, or the directory of another node or
+   *     release
+   * @throws UncheckedIOException for a disk error, a locked directory or an unavailable address,
+   *     which may have ended by the next start
    */
   public static WeirServer start(ServerOptions options) {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -178,6 +183,9 @@ public final class WeirServer implements AutoCloseable {
    * @return the exit status after an internal error
    */
   public static int run(ServerOptions options) {
+    // The JDK reads these once, at the first lookup of the process.
+    Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_TTL_SECONDS);
+    Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_TTL_SECONDS);
     // Netty's sampling records a stack trace for some buffers, on the event loop.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     WeirServer server = start(options);

@@ -49,7 +49,7 @@ class LifecycleTest {
   void namesAPortInUseAndReleasesEverything() throws IOException {
     try (ServerSocket conflictingSocket = TestSupport.bindLoopback(port + 2)) {
       assertThatThrownBy(this::startNode)
-          .isInstanceOf(ConfigurationException.class)
+          .isInstanceOf(UncheckedIOException.class)
           .hasMessageContainingAll(
               "peer port 127.0.0.1:" + conflictingSocket.getLocalPort(), "in use");
     }
@@ -122,6 +122,16 @@ class LifecycleTest {
         cluster.restartNode(1);
         TestSupport.waitUntil("n0 is ready", () -> http.get("/readyz").status() == 200);
       }
+    }
+  }
+
+  @Test
+  void reportsAHeldLockAsAFailureThatARestartMayEnd() {
+    WeirServer server = startNode();
+    try (server) {
+      assertThatThrownBy(this::startNode)
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining("in use by another running node");
     }
   }
 

@@ -84,8 +84,8 @@ public final class DataDirectory implements AutoCloseable {
         }
       }
     }
-    throw new WrongDirectoryException(
-        "data directory " + path + " is in use by another running node");
+    // A killed process keeps its lock while it is blocked in disk I/O, so a retry can succeed.
+    throw new IOException("data directory " + path + " is in use by another running node");
   }
 
   private void checkIdentity(String nodeName) throws IOException {

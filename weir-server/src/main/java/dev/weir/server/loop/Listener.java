@@ -1,6 +1,5 @@
 package dev.weir.server.loop;
 
-import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.Tls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -15,6 +14,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
@@ -88,12 +88,13 @@ public final class Listener extends ChannelInitializer<Channel> {
     }
   }
 
-  private static ConfigurationException createBindError(
+  /** No {@code ConfigurationException}: a port can become free, and an address can appear late. */
+  private static UncheckedIOException createBindError(
       String purpose, InetSocketAddress address, Throwable cause) {
-    return new ConfigurationException(
+    return new UncheckedIOException(
         "cannot bind the %s port %s: %s; a node uses PORT, PORT+1 and PORT+2 of --listen"
             .formatted(purpose, NetUtil.toSocketAddressString(address), cause.getMessage()),
-        cause);
+        new IOException(cause));
   }
 
   /** Passes each connection to {@code channelAcceptor}, on the thread of this port's group. */
