@@ -3,6 +3,7 @@ package dev.weir.storage;
 import dev.weir.storage.io.FileIdentity;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,13 @@ public final class DirectoryMonitor implements AutoCloseable {
 
   /** A running node never replaces these. */
   private static final List<String> PERMANENT_ENTRIES =
-      List.of("identity", "lock", "blobs", "store/identity", "store/segments", "store/index/LOCK");
+      List.of("identity", "blobs", "store/identity", "store/segments");
+
+  /** Their owners keep these open. Closing another descriptor would release the POSIX lock. */
+  private static final List<String> LOCK_FILES = List.of("lock", "store/index/LOCK");
+
+  /** They keep a replacement from getting the inode number of the entry that it replaces. */
+  private final List<FileChannel> openEntries = new ArrayList<>();
 
   private final List<FileIdentity> entries = new ArrayList<>();
   private final ScheduledExecutorService thread =
@@ -27,8 +34,17 @@ public final class DirectoryMonitor implements AutoCloseable {
 
   /** The stores in {@code directory} must be open. {@code failureHandler} runs on a new thread. */
   public DirectoryMonitor(Path directory, Consumer<Throwable> failureHandler) throws IOException {
-    for (String name : PERMANENT_ENTRIES) {
-      entries.add(FileIdentity.of(directory.resolve(name)));
+    try {
+      for (String name : PERMANENT_ENTRIES) {
+        openEntries.add(FileChannel.open(directory.resolve(name)));
+        entries.add(FileIdentity.of(directory.resolve(name)));
+      }
+      for (String name : LOCK_FILES) {
+        entries.add(FileIdentity.of(directory.resolve(name)));
+      }
+    } catch (IOException e) {
+      close();
+      throw e;
     }
     thread.scheduleWithFixedDelay(() -> verifyEntries(failureHandler), 1, 1, TimeUnit.SECONDS);
   }
@@ -46,7 +62,10 @@ public final class DirectoryMonitor implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     thread.shutdown();
+    for (FileChannel channel : openEntries) {
+      channel.close();
+    }
   }
 }

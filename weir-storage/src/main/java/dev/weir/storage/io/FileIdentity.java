@@ -8,7 +8,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 
 /**
  * The device and inode at a path. Writes to an open file succeed after it is unlinked, although no
- * later process can read them.
+ * later process can read them. The file must stay open, because a freed inode number is reused.
  */
 public record FileIdentity(Path path, Object fileKey) {
   public static FileIdentity of(Path path) throws IOException {

@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.weir.storage.io.CommitPathVerifier;
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
-import dev.weir.storage.io.FileIdentity;
 import dev.weir.storage.io.ReadErrors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -80,7 +80,7 @@ public final class SegmentFiles implements AutoCloseable {
   private final ReadErrors readErrors = new ReadErrors(this::listControlReads);
   private final Set<Integer> badSectorSegmentIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> expiredSegmentIds = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, FileIdentity> createdFiles = new ConcurrentHashMap<>();
+  private final Map<Integer, CommitPathVerifier> createdFiles = new ConcurrentHashMap<>();
   private final ByteBuffer controlBuffer = allocateAligned(Addresses.BLOCK_BYTES);
   private @Nullable ByteBuffer zeros;
 
@@ -232,7 +232,7 @@ public final class SegmentFiles implements AutoCloseable {
     }
     // Without a file system journal, fdatasync of a new file does not cover its directory entry.
     getChannel(segmentId).force(true);
-    createdFiles.put(segmentId, FileIdentity.of(getPath(segmentId)));
+    createdFiles.put(segmentId, new CommitPathVerifier(getPath(segmentId)));
     opener.syncDirectory(directory);
   }
 
