@@ -47,6 +47,7 @@ None reached 50 ms, and none was kept. The shrinking share helped most, but repa
 ## Why no fix is possible
 
 This holds for the rest of the secret's item. One operator writes the secret `ne` with `printf`, and another's write of `new` stops after two bytes. At a node's start, or after a file without a final line feed, the node sees the same bytes.
-The first must work, as on 0.2.0. `acceptsNoTruncatedSecretAtItsStart` and `acceptsNoTruncatedSecretInAFileThatHadNoFinalLineFeed` are expected failures.
+**Partly superseded in 0.4.0.** The files do look the same, but the harm is a secret short enough to guess. A node now refuses a last value without a line feed that has fewer than 16 characters, and names the remedy.
+A longer prefix of the documented hexadecimal secret still has 64 bits. Requiring the line feed always would refuse what `kubectl create secret --from-literal` and `printf` write, so `acceptsNoLongPrefixOfASecretAtItsStart` is an expected failure.
 
 **A further attempt.** A pipeline window of 16 commands cut the errors of `wide-key` from 3,027 to 0, at a p99 of 48 to 53 ms. It also cut one pipeline from 35,000 to 4,900 writes/s, and `mget` still failed, so it was dropped.

@@ -187,7 +187,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-37](CL-37.md) | A removed node that still runs lists a dead node as primary | fixed |
 | [CL-38](CL-38.md) | Invisible characters in a secret file became guessable secrets | fixed |
 | [CL-39](CL-39.md) | Open connections stay refused after their password is put back | fixed |
-| [CL-40](CL-40.md) | A secret that starts with `#` cannot be rotated without failed requests | open (shown impossible) |
+| [CL-40](CL-40.md) | A secret that starts with `#` cannot be rotated without failed requests | fixed |
 | [CL-41](CL-41.md) | Java requests fail beside an isolated node if the other replicas pause or are busy | fixed |
 | [CL-42](CL-42.md) | A `PING` ends a cool-down before the node's requests have failed over | fixed |
 | [CL-43](CL-43.md) | `CLUSTER INFO` reports `ok` without a quorum | fixed |

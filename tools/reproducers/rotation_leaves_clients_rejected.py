@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The steps of docs/security.md (Rotation) must work for every valid password, and so must the rollback of step 4.
 
-hash: the password is #Zq81xk, which a node accepts. Step 1 adds a second line.
+hash: the password is #Zq81xk, which a node accepts. Step 1 puts '#value ' before it and adds a second line.
 rollback: step 4 removes the password that a Java client still uses, and the operator puts it back. 3 s later, which is
 three times the reload time, the client writes 100 keys.
 
@@ -29,8 +29,12 @@ def check_hash_password(cluster, is_control):
     write_passwords(cluster, [old_password], 3)
     if cluster.get_failed_checks():
         return []
-    write_passwords(cluster, [old_password, "new-Kd93ma"], 3)
-    return [f"step 1 raised {code}" for code in cluster.get_failed_checks()]
+    write_passwords(cluster, [old_password if is_control else "#value " + old_password, "new-Kd93ma"], 3)
+    failures = [f"step 1 raised {code}" for code in cluster.get_failed_checks()]
+    if not failures:
+        for password in (old_password, "new-Kd93ma"):
+            cluster.open_connection("n0", password).close()
+    return failures
 
 
 def check_rollback(cluster, is_control):

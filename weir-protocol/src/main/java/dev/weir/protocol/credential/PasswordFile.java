@@ -13,6 +13,12 @@ import java.util.regex.Pattern;
  * whitespace. Blank lines are ignored. A node accepts every password, and a client sends the first.
  */
 public final class PasswordFile {
+  /** Precedes a password that starts with '#'. Release 0.3.0 refuses such a line as a comment. */
+  private static final String VALUE_MARKER = "#value ";
+
+  /** This many hexadecimal digits of a random secret still have 64 bits. */
+  private static final int MIN_UNTERMINATED_LENGTH = 16;
+
   /** A control character but tab, a byte order mark, or a space or format character at an end. */
   private static final Pattern INVISIBLE_CHARACTER =
       Pattern.compile("[\\p{Cc}\\uFEFF&&[^\\t]]|\\A[\\p{Z}\\p{Cf}]|[\\p{Z}\\p{Cf}]\\z");
@@ -25,21 +31,55 @@ public final class PasswordFile {
    * @throws IllegalArgumentException with a message that contains no password
    */
   public static List<String> readPasswords(Path file) {
-    List<String> lines = TextFile.readText(file).lines().map(String::strip).toList();
+    return parsePasswords(file, TextFile.readText(file));
+  }
+
+  /**
+   * As {@link #readPasswords}, for a node. Invariant: no truncation of the file makes the node
+   * accept a password that is short enough to guess. A missing line end alone proves no truncation,
+   * because Kubernetes, {@code printf} and Notepad write none.
+   */
+  public static List<String> readAcceptedPasswords(Path file) {
+    String text = TextFile.readText(file);
+    List<String> passwords = parsePasswords(file, text);
+    if (!getUnterminatedLine(text).isEmpty()
+        && passwords.get(passwords.size() - 1).length() < MIN_UNTERMINATED_LENGTH) {
+      throw new IllegalArgumentException(
+          ("%s may be truncated: its last value has fewer than %d characters and no line feed;"
+                  + " add one if the value is complete")
+              .formatted(file, MIN_UNTERMINATED_LENGTH));
+    }
+    return passwords;
+  }
+
+  private static List<String> parsePasswords(Path file, String text) {
+    List<String> lines = text.lines().map(String::strip).toList();
     for (int index = 0; index < lines.size(); index++) {
       checkVisible(file + " line " + (index + 1), lines.get(index));
     }
-    List<String> passwords = lines.stream().filter(it -> !it.isEmpty()).toList();
-    if (passwords.isEmpty()) {
+    List<String> valueLines = lines.stream().filter(it -> !it.isEmpty()).toList();
+    if (valueLines.isEmpty()) {
       throw new IllegalArgumentException(file + " is empty; expected one password per line");
     }
+    return valueLines.stream().map(line -> parseLine(file, line, valueLines.size())).toList();
+  }
+
+  private static String parseLine(Path file, String line, int valueCount) {
+    boolean isMarked = line.startsWith(VALUE_MARKER + "#");
+    String password = isMarked ? line.substring(VALUE_MARKER.length()) : line;
     // A comment would become a guessable password.
-    if (isComment(passwords.get(0))
-        || (passwords.size() > 1 && passwords.stream().anyMatch(it -> it.startsWith("#")))) {
+    if (isComment(password) || (!isMarked && valueCount > 1 && password.startsWith("#"))) {
       throw new IllegalArgumentException(
-          file + " has a line that starts with '#'; a password file cannot have comments");
+          ("%s has a line that starts with '#'; a password file cannot have comments, and '%s'"
+                  + " must precede a password that starts with '#'")
+              .formatted(file, VALUE_MARKER));
     }
-    return passwords;
+    return password;
+  }
+
+  /** Returns the text after the last line end, without surrounding whitespace. */
+  private static String getUnterminatedLine(String text) {
+    return text.substring(Math.max(text.lastIndexOf('\n'), text.lastIndexOf('\r')) + 1).strip();
   }
 
   /** Returns the password that a client sends. */
@@ -53,8 +93,7 @@ public final class PasswordFile {
    */
   public static void checkNotTruncated(Path file, ByteBuffer loadedBytes, ByteBuffer newBytes) {
     String loadedText = UTF_8.decode(loadedBytes).toString();
-    String newText = UTF_8.decode(newBytes).toString();
-    String lastLine = newText.substring(newText.lastIndexOf('\n') + 1).strip();
+    String lastLine = getUnterminatedLine(UTF_8.decode(newBytes).toString());
     if (loadedText.endsWith("\n")
         && !lastLine.isEmpty()
         && loadedText.lines().map(String::strip).noneMatch(lastLine::equals)) {

@@ -1,5 +1,6 @@
 package dev.weir.protocol.credential;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,11 +22,16 @@ public final class ReloadableValue<T> implements Supplier<T> {
   /** The interval between calls of {@link #pollFiles}. */
   public static final long POLL_INTERVAL_MS = 500;
 
-  /** Refuses a change of one file by throwing. */
+  /**
+   * Refuses a change of one file by throwing. It is skipped if a symbolic link was switched to
+   * another file, which is how Kubernetes publishes a complete version.
+   */
   @FunctionalInterface
   public interface ChangeCheck {
     void checkChange(Path file, ByteBuffer loadedBytes, ByteBuffer newBytes);
   }
+
+  private record FileContent(Path realPath, ByteBuffer bytes) {}
 
   private final List<Path> files;
   private final ChangeCheck changeCheck;
@@ -71,9 +77,11 @@ public final class ReloadableValue<T> implements Supplier<T> {
     try {
       T loaded = loader.get();
       for (int index = 0; index < files.size(); index++) {
-        if (loadedContents.get(index) instanceof ByteBuffer loadedBytes
-            && contents.get(index) instanceof ByteBuffer newBytes) {
-          changeCheck.checkChange(files.get(index), loadedBytes.duplicate(), newBytes.duplicate());
+        if (loadedContents.get(index) instanceof FileContent previous
+            && contents.get(index) instanceof FileContent current
+            && previous.realPath.equals(current.realPath)) {
+          changeCheck.checkChange(
+              files.get(index), previous.bytes.duplicate(), current.bytes.duplicate());
         }
       }
       if (contents.equals(readContents())) {
@@ -98,8 +106,10 @@ public final class ReloadableValue<T> implements Supplier<T> {
   /** Returns a value that is only compared. A pipe is left for the loader, which reads it once. */
   private static Object readContent(Path file) {
     try {
-      return Files.isRegularFile(file) ? TextFile.readBytes(file) : "not a regular file";
-    } catch (IllegalArgumentException e) {
+      return Files.isRegularFile(file)
+          ? new FileContent(file.toRealPath(), TextFile.readBytes(file))
+          : "not a regular file";
+    } catch (IOException | IllegalArgumentException e) {
       return e.toString();
     }
   }

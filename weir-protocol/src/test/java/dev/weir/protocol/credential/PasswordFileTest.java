@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,5 +48,21 @@ class PasswordFileTest {
     Path file = Files.writeString(directory.resolve("password"), password);
 
     assertThat(PasswordFile.readPasswords(file)).containsExactly(password);
+  }
+
+  @Test
+  void readsAMarkedPasswordThatStartsWithANumberSign(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("password"), "#value #Zq81xk\r\nnew\r\n");
+
+    assertThat(PasswordFile.readAcceptedPasswords(file)).containsExactly("#Zq81xk", "new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#production", "#value below", "#value # old", "#value ##"})
+  void refusesACommentAndNamesTheMarker(String line, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("password"), line + "\nnew\n");
+
+    assertThatThrownBy(() -> PasswordFile.readPasswords(file))
+        .hasMessageContainingAll("cannot have comments", "'#value '");
   }
 }

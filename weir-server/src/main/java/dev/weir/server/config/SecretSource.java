@@ -54,7 +54,8 @@ enum SecretSource {
     sourceByValues.put(List.of(environment.getOrDefault(variableName, "")), variableName);
     String file = settings.get(getFileSetting());
     if (!file.isEmpty()) {
-      sourceByValues.put(PasswordFile.readPasswords(Path.of(file)), getFileSetting().name());
+      sourceByValues.put(
+          PasswordFile.readAcceptedPasswords(Path.of(file)), getFileSetting().name());
     }
     sourceByValues.remove(List.of(""));
     if (sourceByValues.size() > 1) {

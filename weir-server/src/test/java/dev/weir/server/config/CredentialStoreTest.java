@@ -9,6 +9,7 @@ import dev.weir.server.TestCertificate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -17,9 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialStoreTest {
+  private static final String LONG_SECRET = "5f1c9a7e03b84d26c1e7f09a3b5d8e42";
   private static TestCertificate first;
   private static TestCertificate second;
   private static TestCertificate expired;
@@ -68,36 +71,89 @@ class CredentialStoreTest {
 
   @Test
   void appliesASecretFileOnlyOnceItIsStable() throws IOException {
-    writeFile("auth.peer_secret_file", "old");
+    writeFile("auth.peer_secret_file", "old\n");
     CredentialStore store = createStore("127.0.0.1");
-    writeFile("auth.peer_secret_file", "old\nne");
+    writeFile("auth.peer_secret_file", "old\nne\n");
     store.pollFiles();
     assertThat(store.getPeerSecret().matches("ne".getBytes(UTF_8))).isFalse();
 
     writeFile("auth.peer_secret_file", "old\nnew\n");
     reloadFiles(store);
-    writeFile("auth.peer_secret_file", "new");
+    writeFile("auth.peer_secret_file", "new\n");
     reloadFiles(store);
 
     assertThat(store.getPeerSecret().matches("new".getBytes(UTF_8))).isTrue();
     assertThat(store.getPeerSecret().matches("old".getBytes(UTF_8))).isFalse();
   }
 
-  @Test
-  @ExpectedToFail("CL-17: a truncated secret file equals a valid one without a final line feed")
-  void acceptsNoTruncatedSecretAtItsStart() throws IOException {
-    writeFile("auth.peer_secret_file", "old\nne");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "old\n", "old\r\n"})
+  void acceptsNoTruncatedSecretAtItsStart(String earlierLines) throws IOException {
+    for (int length = 1; length < 16; length++) {
+      writeFile("auth.peer_secret_file", earlierLines + LONG_SECRET.substring(0, length));
 
-    assertThat(createStore("127.0.0.1").getPeerSecret().matches("ne".getBytes(UTF_8))).isFalse();
+      assertThatThrownBy(() -> createStore("127.0.0.1"))
+          .isInstanceOf(ConfigurationException.class)
+          .hasMessageContainingAll("may be truncated", "line feed");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "old\n%s", "\uFEFFold\r\n%s", "%s\r\nshort\r\n", "%s\nshort\r"})
+  void startsWithAFileAsToolsSaveIt(String format) throws IOException {
+    writeFile("auth.peer_secret_file", format.formatted(LONG_SECRET));
+
+    assertThat(createStore("127.0.0.1").getPeerSecret().matches(LONG_SECRET.getBytes(UTF_8)))
+        .isTrue();
   }
 
   @Test
   @ExpectedToFail("CL-17: a truncated secret file equals a valid one without a final line feed")
-  void acceptsNoTruncatedSecretInAFileThatHadNoFinalLineFeed() throws IOException {
-    writeFile("auth.peer_secret_file", "old");
+  void acceptsNoLongPrefixOfASecretAtItsStart() throws IOException {
+    writeFile("auth.peer_secret_file", LONG_SECRET.substring(0, 16));
+
+    assertThatThrownBy(() -> createStore("127.0.0.1")).isInstanceOf(ConfigurationException.class);
+  }
+
+  @Test
+  void refusesALongValueThatLosesItsLineFeedInPlace() throws IOException {
+    writeFile("auth.peer_secret_file", LONG_SECRET + "\n");
     CredentialStore store = createStore("127.0.0.1");
 
-    writeFile("auth.peer_secret_file", "old\nne");
+    writeFile("auth.peer_secret_file", LONG_SECRET.substring(0, 20));
+    reloadFiles(store);
+
+    assertThat(store.getPeerSecret().matches(LONG_SECRET.getBytes(UTF_8))).isTrue();
+    assertThat(store.getStatus().reloadErrors()).singleElement().asString().contains("truncated");
+  }
+
+  @Test
+  void reloadsAKubernetesSecretThatLosesItsLineFeed() throws IOException {
+    publishSecretVersion("..1", "old\n");
+    Path file = Files.createSymbolicLink(directory.resolve("secret"), Path.of("..data/secret"));
+    settings.put("auth.peer_secret_file", file.toString());
+    CredentialStore store = createStore("127.0.0.1");
+
+    publishSecretVersion("..2", "old\n" + LONG_SECRET);
+    reloadFiles(store);
+
+    assertThat(store.getStatus().reloadErrors()).isEmpty();
+    assertThat(store.getPeerSecret().matches(LONG_SECRET.getBytes(UTF_8))).isTrue();
+  }
+
+  /** Switches the link {@code ..data} to a new directory, as the kubelet does. */
+  private void publishSecretVersion(String name, String text) throws IOException {
+    Files.writeString(Files.createDirectory(directory.resolve(name)).resolve("secret"), text);
+    Path link = Files.createSymbolicLink(directory.resolve("..data_tmp"), Path.of(name));
+    Files.move(link, directory.resolve("..data"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Test
+  void acceptsNoTruncatedSecretInAFileThatHadNoFinalLineFeed() throws IOException {
+    writeFile("auth.peer_secret_file", LONG_SECRET);
+    CredentialStore store = createStore("127.0.0.1");
+
+    writeFile("auth.peer_secret_file", LONG_SECRET + "\nne");
     reloadFiles(store);
 
     assertThat(store.getPeerSecret().matches("ne".getBytes(UTF_8))).isFalse();
@@ -121,17 +177,17 @@ class CredentialStoreTest {
   })
   void keepsThePreviousPasswordAfterAnInvalidChange(String lines, String expectedText)
       throws IOException {
-    writeFile("auth.password_file", "old");
-    writeFile("auth.read_only_password_file", "reader");
+    writeFile("auth.password_file", "old\n");
+    writeFile("auth.read_only_password_file", "reader\n");
     CredentialStore store = createStore("127.0.0.1");
     Credentials previous = store.getAuthenticator().getCredentials();
-    writeFile("auth.password_file", lines.replace(';', '\n'));
+    writeFile("auth.password_file", lines.replace(';', '\n') + "\n");
     assertRefused(store, expectedText);
     Files.delete(directory.resolve("auth.password_file"));
     assertRefused(store, "cannot read");
     assertThat(store.getAuthenticator().getCredentials()).isSameAs(previous);
 
-    writeFile("auth.password_file", "old");
+    writeFile("auth.password_file", "old\n");
     reloadFiles(store);
     assertThat(store.getStatus().reloadErrors()).isEmpty();
   }
