@@ -113,3 +113,20 @@ does, with writers that reuse low sequences.
 
 A replay can still store a write that was refused after its lookup, which the [guarantees](../docs/guarantees.md) allow, and
 `ReplayTest` allows for it. Removing a delivered hint is still not logged.
+
+## The review of 0.3.0
+
+The measured rows are single runs on real processes with JDK 25.
+
+| Wrong assumption | 0.3.0 | Now |
+|---|---|---|
+| Docker's `on-failure` starts a node after a reboot. | Not run | `unless-stopped`; not run |
+| Each lookup asks DNS. | A seed's new address was dialed after 30.0 s. | 1.1 s |
+| A held lock or a bind error is permanent. | Status 2, which the unit does not restart | Status 1 |
+| A `stat` costs nothing. | See [the path check](commit-path-check.md). | |
+| An inode number identifies a closed file. | A replaced `blobs` went undetected. | The entries stay open: `DirectoryMonitorTest`. |
+| A lost final line feed means truncation. | A Kubernetes rotation would be refused. | Accepted if the real path has changed: `CredentialStoreTest`. |
+| `Host` equals an absolute target's authority. | 404 | 200 |
+
+Spring Data Redis fails on `KV.GET` with `ByteArrayOutput does not support set(long)`. The documented `ArrayOutput` was run with Spring Data Redis 3.5.4 and 4.0.0, with RESP2 and RESP3,
+on plain and cluster connections, for two siblings, an absent key, `KV.MGET` and `KV.RANGE`.
