@@ -65,9 +65,10 @@ class PartitionLatencyTest {
     assertThat(checkedCount).isBetween(1_000, 16_000);
   }
 
-  @Test
-  void readFailsAtOnceWhenTwoReplicasHaveBeenSilentAndSucceedsWhenTheyResume() {
-    SimulatedCluster cluster = SimulatedCluster.builder().build();
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4})
+  void readFailsAtOnceWhenTwoReplicasHaveBeenSilentAndSucceedsWhenTheyResume(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.builder().seed(seed).build();
     List<SimulatedHost> replicas = cluster.getReplicas(KEY);
     cluster.writeValue(replicas.get(0), KEY, "v");
     replicas.subList(1, 3).forEach(host -> host.getLoop().pause());
@@ -78,6 +79,8 @@ class PartitionLatencyTest {
     assertThat(read.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
 
     replicas.subList(1, 3).forEach(host -> host.getLoop().resume());
+    // The coordinator skips both until the first message of either has crossed the network.
+    cluster.runFor(Duration.ofMillis(2));
     assertThat(cluster.readValues(replicas.get(0), KEY)).containsExactly("v");
   }
 

@@ -106,6 +106,7 @@ public final class Coordinator {
 
   public void start() {
     dispatcher.start();
+    new DotTokenService(context).start();
     context.loop().scheduleRepeating(ADMISSION_INTERVAL_MS, this::adaptAdmission);
     context
         .loop()

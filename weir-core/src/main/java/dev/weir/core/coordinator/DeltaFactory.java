@@ -16,6 +16,7 @@ import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +30,11 @@ final class DeltaFactory {
       new ContextToken.Decoded(VersionVector.EMPTY, true);
 
   private final NodeContext context;
-  private final DotGenerator dotGenerator;
   private final long graceMs;
 
   DeltaFactory(NodeContext context) {
     this.context = context;
     this.graceMs = context.settings().get(StampClock.GRACE);
-    this.dotGenerator = new DotGenerator(context.loop().getRandom());
-    context.stamps().addSuspensionListener(dotGenerator::dropActors);
   }
 
   /**
@@ -50,65 +48,49 @@ final class DeltaFactory {
     return token == null ? NO_CONTEXT : decodeContext(clusterId, request.key(), token);
   }
 
+  /** For a request with a writer. Every node builds the same delta from the same {@code time}. */
+  KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time) {
+    Dot dot =
+        DotGenerator.createWriterDot(
+            Objects.requireNonNull(request.writer()),
+            request.epoch(),
+            request.sequence(),
+            request.value(),
+            request.context());
+    return createDelta(request, replaced, time, dot);
+  }
+
   /**
-   * For a request with a writer, every node builds the same delta from the same {@code time}.
+   * For a request without a writer. The delta has the current times.
    *
    * @throws RefusedException if {@code replaced} covers the generated dot
    */
-  KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time) {
-    return createDelta(request, replaced, time, null, /* renewsDot= */ false);
+  KeyState generateDelta(WriteRequest request, VersionVector replaced, DotGenerator generator) {
+    WriteTime time = context.stamps().getWriteTime();
+    long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
+    generator.followClocks(time.stampMs() - monotonicMs, time.wallMs() - monotonicMs);
+    DotGenerator.Generated generated =
+        generator.generateDot(
+            request.key(), request.value() == null ? 0 : getTtlMs(request), monotonicMs);
+    return createDelta(request, replaced.merge(generated.expired()), time, generated.dot());
+  }
+
+  private static long getTtlMs(WriteRequest request) {
+    return request.ttlSeconds() == 0
+        ? Version.NEVER_EXPIRES
+        : TimeUnit.SECONDS.toMillis(request.ttlSeconds());
   }
 
   /**
-   * Builds the delta again after a node refused the times of {@code previous}. It keeps its dot, so
-   * that a context which saw an earlier copy replaces it. Only a generated dot with a new horizon
-   * does not, because a floor may already cover it; no node may then hold {@code previous}.
+   * Also builds a delta again after a node refused its times. It keeps its dot, so that a context
+   * which saw an earlier copy replaces it. A generated dot must keep its horizon too, because a
+   * floor may already cover the earlier one.
    *
-   * @param renewsDot whether a generated dot may have been used before a memory snapshot was
-   *     restored; no node may then hold {@code previous} either
-   * @throws RefusedException as {@link #createDelta(WriteRequest, VersionVector, WriteTime)} does
+   * @throws RefusedException if {@code replaced} covers a generated {@code dot}
    */
-  KeyState restampDelta(
-      WriteRequest request,
-      VersionVector replaced,
-      KeyState previous,
-      WriteTime time,
-      boolean renewsDot) {
-    return createDelta(request, replaced, time, previous, renewsDot);
-  }
-
-  private KeyState createDelta(
-      WriteRequest request,
-      VersionVector replaced,
-      WriteTime time,
-      @Nullable KeyState previous,
-      boolean renewsDot) {
+  KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time, Dot dot) {
     byte[] value = request.value();
-    byte[] writer = request.writer();
-    long ttlMs =
-        request.ttlSeconds() == 0
-            ? Version.NEVER_EXPIRES
-            : TimeUnit.SECONDS.toMillis(request.ttlSeconds());
-    Dot dot;
-    if (previous != null
-        && !renewsDot
-        && previous.versions().get(0).horizonMs() == time.horizonMs()) {
-      dot = previous.versions().get(0).dot();
-    } else if (writer == null) {
-      if (previous != null) {
-        finishWrite(request.key(), previous, DotGenerator.Outcome.REFUSED);
-      }
-      long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
-      dotGenerator.followClocks(time.stampMs() - monotonicMs, time.wallMs() - monotonicMs);
-      DotGenerator.Generated generated =
-          dotGenerator.generateDot(request.key(), value == null ? 0 : ttlMs, monotonicMs);
-      dot = generated.dot();
-      replaced = replaced.merge(generated.expired());
-    } else {
-      dot =
-          DotGenerator.createWriterDot(
-              writer, request.epoch(), request.sequence(), value, request.context());
-    }
+    long ttlMs = getTtlMs(request);
     boolean needsLagMark = context.stamps().needsLagMark();
     long expiresAtMs =
         ttlMs == Version.NEVER_EXPIRES
@@ -140,13 +122,6 @@ final class DeltaFactory {
     return replaced.isEmpty()
         ? null
         : WriteRule.findRefusal(new KeyState(replaced, List.of()), version);
-  }
-
-  /** Lets later writes close the gap that the generated dot of {@code delta} may leave. */
-  void finishWrite(Key key, KeyState delta, DotGenerator.Outcome outcome) {
-    if (!delta.versions().get(0).dot().actor().isWriter()) {
-      dotGenerator.finishWrite(key, delta, outcome);
-    }
   }
 
   static String describeSuperseded(Dot dot, ApplyResult refusal) {

@@ -34,6 +34,7 @@ final class Dispatcher {
   final PeerHealth health;
   final FallbackSelector fallbacks;
   final OwnCopyQueue ownCopies;
+  final DotAllocator dots;
   final DeadlineMargin margin;
   private final Long2ObjectOpenHashMap<Attempt> pendingAttempts = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Operation<?>> operations = new ArrayDeque<>();
@@ -55,6 +56,7 @@ final class Dispatcher {
         new DeadlineMargin(
             context.loop(), MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS)));
     this.nextRequestId = context.loop().getRandom().nextLong();
+    this.dots = new DotAllocator(this);
   }
 
   void start() {

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Holds each write with a context until its {@link ContextVerification} and {@link SequenceCheck},
- * if it needs them, have ended.
+ * Holds each write until its {@link ContextVerification} and {@link SequenceCheck}, if it needs
+ * them, have ended, and until it has its dot.
  *
  * <p>Invariant: writes of one key leave in the order of their arrival.
  *
@@ -31,16 +31,17 @@ final class SequenceChecker {
     ContextToken.Decoded untrusted = operation.getUntrustedContext();
     if (untrusted == null
         && !operation.needsSequenceCheck()
+        && operation.hasDot()
         && (writesByKey.isEmpty() || !writesByKey.containsKey(operation.key))) {
       operation.start(operation.startNanos);
       return;
     }
     CompletableFuture<Void> check =
         untrusted == null
-            ? checkSequence(operation)
+            ? prepareWrite(operation)
             : new ContextVerification(operation, untrusted)
                 .askOwners()
-                .thenCompose(verified -> checkSequence(operation));
+                .thenCompose(verified -> prepareWrite(operation));
     writesByKey
         .computeIfAbsent(operation.key, key -> new ArrayDeque<>())
         .addLast(new HeldWrite(operation, check));
@@ -48,7 +49,10 @@ final class SequenceChecker {
         dispatcher.context.loop(), check.thenRun(() -> releaseWrites(operation.key)));
   }
 
-  private static CompletableFuture<Void> checkSequence(WriteOperation operation) {
+  private static CompletableFuture<Void> prepareWrite(WriteOperation operation) {
+    if (operation.isActive() && !operation.hasDot()) {
+      return operation.allocateDot();
+    }
     return operation.isActive() && operation.needsSequenceCheck()
         ? new SequenceCheck(operation).runRounds()
         : CompletableFuture.completedFuture(null);

@@ -7,6 +7,7 @@ import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Transfer;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,16 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private @Nullable WriteRequest request;
   private VersionVector replaced;
   private ContextToken.@Nullable Decoded untrustedToken;
+
+  /** Empty while a write without a writer waits for its dot. */
   private KeyState delta;
+
+  /** The source of the dot of a write without a writer. */
+  private @Nullable DotGenerator generator;
+
+  /** Set while the write is in the {@link DotAllocator}. */
+  private @Nullable CompletableFuture<Void> dotAllocation;
+
   private final boolean sendsSpareCopy;
 
   /** False while {@link SequenceChecker} holds the write. */
@@ -136,9 +147,11 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.replaced = token.context();
     this.untrustedToken = token.isTrusted() ? null : token;
     this.delta =
-        deltaFactory.createDelta(request, replaced, dispatcher.context.stamps().getWriteTime());
-
-    this.sizeBytes = getWriteBytes(delta);
+        request.writer() == null
+            ? KeyState.EMPTY
+            : deltaFactory.createDelta(
+                request, replaced, dispatcher.context.stamps().getWriteTime());
+    this.sizeBytes = key.getBytes().length + (request.value() == null ? 0 : request.value().length);
     this.sendsSpareCopy = sendsSpareCopy;
     admission.acquire(sizeBytes);
   }
@@ -154,12 +167,56 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** Keeps the dot and the times. {@code verified} covers no more than the client's context. */
   void setVerifiedContext(VersionVector verified) {
-    Version version = delta.versions().get(0);
-    var time = new WriteTime(version.timestampMs(), version.horizonMs(), version.writtenAtMs());
     replaced = verified;
-    delta =
-        deltaFactory.restampDelta(
-            Objects.requireNonNull(request), replaced, delta, time, /* renewsDot= */ false);
+    if (hasDot()) {
+      Version version = delta.versions().get(0);
+      var time = new WriteTime(version.timestampMs(), version.horizonMs(), version.writtenAtMs());
+      delta =
+          deltaFactory.createDelta(Objects.requireNonNull(request), replaced, time, version.dot());
+    }
+  }
+
+  boolean hasDot() {
+    return !delta.isEmpty();
+  }
+
+  /** Completes when the write has a generated dot, or has ended. */
+  CompletableFuture<Void> allocateDot() {
+    var allocation = new CompletableFuture<Void>();
+    dotAllocation = allocation;
+    dispatcher.dots.addWrite(this);
+    return allocation;
+  }
+
+  /** Returns this write with the next dot of {@code source}, or fails it and returns null. */
+  @Nullable KeyState tryGenerateDelta(DotGenerator source) {
+    try {
+      return deltaFactory.generateDelta(Objects.requireNonNull(request), replaced, source);
+    } catch (RefusedException e) {
+      fail(e.code, e.reason);
+      return null;
+    }
+  }
+
+  /** No other write has the dot of {@code generatedDelta}. */
+  void acceptDelta(DotGenerator source, KeyState generatedDelta) {
+    generator = source;
+    delta = generatedDelta;
+    suspensionCount = dispatcher.context.stamps().getSuspensionCount();
+    finishDotAllocation();
+  }
+
+  private void finishDotAllocation() {
+    CompletableFuture<Void> allocation = Objects.requireNonNull(dotAllocation);
+    dotAllocation = null;
+    allocation.complete(null);
+  }
+
+  /** Lets later writes close the gap that a generated dot may leave. */
+  private void finishDot(DotGenerator.Outcome outcome) {
+    if (generator != null && hasDot()) {
+      generator.finishWrite(key, delta, outcome);
+    }
   }
 
   /** Returns the time from the start to the deadline. */
@@ -225,15 +282,32 @@ final class WriteOperation extends Operation<WriteOutcome> {
     laggingOwnerMask = 0;
     resentOwnerMask = 0;
     isSpareCopyDue = false;
+    if (generator != null && (renewsDot || time.horizonMs() != horizonMs)) {
+      renewDot(isDotReused ? DotGenerator.Outcome.UNKNOWN : getDotOutcome());
+      return;
+    }
+    Dot dot = delta.versions().get(0).dot();
     try {
-      delta =
-          deltaFactory.restampDelta(
-              Objects.requireNonNull(request), replaced, delta, time, renewsDot);
+      delta = deltaFactory.createDelta(Objects.requireNonNull(request), replaced, time, dot);
     } catch (RefusedException e) {
       failAsRefused(e.code, e.reason);
       return;
     }
     sendToOwners(nowNanos);
+  }
+
+  private void renewDot(DotGenerator.Outcome previousOutcome) {
+    finishDot(previousOutcome);
+    delta = KeyState.EMPTY;
+    Futures.detachFuture(
+        dispatcher.context.loop(),
+        allocateDot()
+            .thenRun(
+                () -> {
+                  if (isActive()) {
+                    sendToOwners(dispatcher.context.loop().getNanos());
+                  }
+                }));
   }
 
   /** Sends the write to the usable replicas, with a fallback in place of each other one. */
@@ -270,8 +344,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (stamps != null
         || (status != ApplyResult.Status.DURABLE && status != ApplyResult.Status.FAILED)) {
       possibleCopyCount--;
-      if (possibleCopyCount == 0 && !isActive() && !delta.isEmpty()) {
-        deltaFactory.finishWrite(key, delta, DotGenerator.Outcome.REFUSED);
+      if (possibleCopyCount == 0 && !isActive()) {
+        finishDot(DotGenerator.Outcome.REFUSED);
       }
     }
     if (reply.result().equals(ApplyResult.DOT_EXISTS)
@@ -402,6 +476,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
     // Catch-up waits one deadline for writes in flight, so a paused coordinator must not say OK.
     if (isOverdue(nowNanos)) {
       expire();
+      return;
+    }
+    if (dotAllocation != null) {
+      dispatcher.dots.sendRequests();
       return;
     }
     if (!isStarted) {
@@ -538,6 +616,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
       failAsRefused(ErrorCode.SUPERSEDED, describeSuperseded(refusal));
     } else if (hasTwoCopies()) {
       succeed(WriteOutcome.HINTED);
+    } else if (dotAllocation != null) {
+      fail(
+          ErrorCode.UNAVAILABLE,
+          "node "
+              + dispatcher.context.selfId()
+              + " reached no other member in time, which a write without a writer needs for its id");
     } else if (!isStarted) {
       fail(ErrorCode.OVERLOADED, "the replicas did not check the sequence in time; retry later");
     } else if (attempts.isEmpty() && possibleCopyCount == 0) {
@@ -596,17 +680,20 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   @Override
   void releaseResources() {
-    deltaFactory.finishWrite(key, delta, getDotOutcome());
+    finishDot(getDotOutcome());
     request = null;
     replaced = VersionVector.EMPTY;
     untrustedToken = null;
     admission.release(sizeBytes);
-    Version version = delta.versions().get(0);
     // The outstanding replies can still show that no node has stored the generated dot.
     delta =
-        version.dot().actor().isWriter() || getDotOutcome() != DotGenerator.Outcome.UNKNOWN
-            ? KeyState.EMPTY
-            : KeyState.ofWrite(version.withLocation(0), VersionVector.EMPTY);
+        generator != null && hasDot() && getDotOutcome() == DotGenerator.Outcome.UNKNOWN
+            ? KeyState.ofWrite(delta.versions().get(0).withLocation(0), VersionVector.EMPTY)
+            : KeyState.EMPTY;
+    if (dotAllocation != null) {
+      dispatcher.dots.removeWrite(this);
+      finishDotAllocation();
+    }
   }
 
   /** A later write covers a refused dot, so no node may hold it, whatever the client was told. */

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -1006,7 +1007,7 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-48: queued writes of a process that was paused at its reboot get a lag")
+  @Disabled("VE-48: the seed shows the bug on release 0.3.0, and has another history now")
   void pauseAtARebootProlongsNoValue() {
     RandomSimulation.runSeed(53_038_081, null, null);
   }

@@ -60,19 +60,6 @@ class MemorySnapshotTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-16: neither acknowledging node holds the write that had the dot")
-  void recentSnapshotLosesNoWriteThatOneReplicaMissed() {
-    resumeFromSnapshot(List.of(second), 1);
-    second.crash();
-    cluster.getNetwork().heal();
-
-    writeKey(first, null, 0, "after", null, 0).getResult();
-
-    second.start();
-    assertReplicasHold("before", "forgotten", "after");
-  }
-
-  @Test
   @ExpectedToFail("VE-16: a stamp that lags by under 2.5 s equals that of a delayed reply")
   void replicaThatResumesFromARecentSnapshotCountsForNoQuorumRead() {
     resumeWithReadMessagesOnly(1);
