@@ -38,6 +38,8 @@ public final class FanOut {
   }
 
   /**
+   * The outcome of one call to all members.
+   *
    * @param unreachableNodes the members without a response
    * @param failedNodes those of them to which a call failed; the others may not have been called
    */

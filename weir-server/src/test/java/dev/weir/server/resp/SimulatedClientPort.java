@@ -99,7 +99,7 @@ public final class SimulatedClientPort implements AutoCloseable {
       }
 
       @Override
-      public void close() {
+      public synchronized void close() {
         TestSupport.runOnLoop(outputLoop, channel::close);
       }
 

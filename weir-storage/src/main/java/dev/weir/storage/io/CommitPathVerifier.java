@@ -48,7 +48,7 @@ public final class CommitPathVerifier {
       isVerified =
           nowNanos - attributesChangeNanos > TIMESTAMP_RESOLUTION_NANOS
               && attributes.get("ctime") instanceof FileTime time
-              && time.toInstant().getNano() != 0;
+              && time.to(TimeUnit.NANOSECONDS) % TimeUnit.SECONDS.toNanos(1) != 0;
     }
   }
 
