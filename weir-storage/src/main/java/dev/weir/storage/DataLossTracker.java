@@ -65,7 +65,7 @@ final class DataLossTracker {
           key.partitionIndex(),
           segmentId);
     }
-    if (expiryTime.hasExpired(corrupt)) {
+    if (expiryTime.hasExpired(corrupt, index::getStoredUptimeMs)) {
       index.relocateValue(key, current, corrupt, expiryTime);
       return;
     }

@@ -317,11 +317,7 @@ final class KeyIndex {
     for (int i = 0; i < stored.versions().size(); i++) {
       Version version = stored.versions().get(i);
       if (version.location() != 0 && findVersionAt(oldState, version.location()) == null) {
-        resources.segments.addValue(
-            version.location(),
-            RecordFormat.getValueFrameBytes(key, version),
-            version.expiresAtMs(),
-            version.getExpiryStampMs());
+        resources.segments.addValue(version, RecordFormat.getValueFrameBytes(key, version));
       }
     }
     for (int i = 0; i < oldState.versions().size(); i++) {
@@ -378,11 +374,18 @@ final class KeyIndex {
 
   /** Takes {@code loaded}, a version of the current {@code state}, out of its segment. */
   void relocateValue(PartitionKey owner, KeyState state, Version loaded, ExpiryTime expiryTime) {
-    Version moved = expiryTime.hasExpired(loaded) ? loaded.toExpired() : moveValue(owner, loaded);
+    Version moved =
+        expiryTime.hasExpired(loaded, this::getStoredUptimeMs)
+            ? loaded.toExpired()
+            : moveValue(owner, loaded);
     replaceState(
         owner,
         state,
         state.mapVersions(each -> each.location() == loaded.location() ? moved : each));
+  }
+
+  long getStoredUptimeMs(Version version) {
+    return resources.segments.getStoredUptimeMs(version);
   }
 
   static @Nullable Version findVersionAt(KeyState state, long location) {

@@ -128,7 +128,7 @@ public final class LogStore implements Store, AutoCloseable {
     scanner = new KeyScanner(resources, index);
     treeRebuilder = new TreeRebuilder(resources, index);
     rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
-    collector = new TombstoneCollector(resources, index);
+    collector = new TombstoneCollector(resources, index, checkpointer::getExpiryTime);
     cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
     fileCheck = new SegmentFileCheck(resources, dataLoss);
     maintenance =
@@ -277,6 +277,7 @@ public final class LogStore implements Store, AutoCloseable {
       int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
     var owner = new PartitionKey(partitionIndex, key);
     remover.cancelRemoval(owner);
+
     if (origin == Origin.REPAIR) {
       repairWrites.applyPage(partitionIndex, List.of(new KeyEntry(key, delta)), callback);
     } else if (origin == Origin.CLIENT && (diskSpace.isLow() || deferredDeletes.hasDeletes())) {
@@ -290,6 +291,7 @@ public final class LogStore implements Store, AutoCloseable {
   public void applyRepairs(
       int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
     KeyIndex.listPartitionKeys(partitionIndex, deltas).forEach(remover::cancelRemoval);
+
     repairWrites.applyPage(partitionIndex, deltas, callback);
   }
 
@@ -510,6 +512,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public void setExpiryTime(ExpiryTime time) {
+    resources.segments.markStoredBefore(time);
     checkpointer.setExpiryTime(time);
     dataLoss.setExpiryTime(time);
   }

@@ -4,6 +4,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.migration.Format1Replay;
 import dev.weir.core.migration.Format1Settings;
+import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -158,7 +159,7 @@ final class Recovery {
       if (manifest.replayStart().isReplayed(segmentId)) {
         replayIds.add(segmentId);
         if (!isKnown) {
-          resources.segments.addSegment(new Segment(segmentId, 0, 0, 0, 0));
+          resources.segments.addSegment(new Segment(segmentId, 0, 0, ExpiryRange.EMPTY));
         }
       } else if (!isKnown && Addresses.isLogSegment(segmentId)) {
         resources.files.removeSegment(segmentId, false);
@@ -172,7 +173,8 @@ final class Recovery {
     return resources.files.hasExpiryMarker(segment.id())
         || (!manifest.hasExpiryMarkers()
             && !manifest.replayStart().isReplayed(segment.id())
-            && segment.lastExpiryMs() <= System.currentTimeMillis() + Version.MAX_CLOCK_SKEW_MS);
+            && segment.expiry().lastExpiryMs()
+                <= System.currentTimeMillis() + Version.MAX_CLOCK_SKEW_MS);
   }
 
   private void checkFileLength(int segmentId, long expectedBytes) throws IOException {
@@ -208,7 +210,7 @@ final class Recovery {
     if (fileIds.contains(segmentId)) {
       SegmentTable segments = resources.segments;
       if (!segments.hasSegment(segmentId)) {
-        segments.addSegment(new Segment(segmentId, 0, 0, 0, 0));
+        segments.addSegment(new Segment(segmentId, 0, 0, ExpiryRange.EMPTY));
       }
       segments.setFileBytes(segmentId, Math.max(fileBytes, segments.getFileBytes(segmentId)));
       segments.recordLogReference(segmentId, nextSequence);

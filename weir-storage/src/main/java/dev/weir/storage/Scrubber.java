@@ -201,7 +201,7 @@ final class Scrubber {
         continue;
       }
       Version copy = KeyIndex.findVersionAt(loaded, version.location());
-      if (expiryTime.hasExpired(version)) {
+      if (expiryTime.hasExpired(version, index::getStoredUptimeMs)) {
         index.relocateValue(key, index.getCurrentState(key, state), version, expiryTime);
       } else if (copy != null && copy.value() != null && diskSpace.hasQuota(SpaceUse.DELETION)) {
         diskSpace.chargeBytes(RecordFormat.getValueFrameBytes(key.key(), version));

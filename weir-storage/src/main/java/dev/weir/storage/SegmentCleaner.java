@@ -114,7 +114,8 @@ final class SegmentCleaner {
   }
 
   private static boolean isUnexpiringLog(Segment segment) {
-    return Addresses.isLogSegment(segment.id()) && segment.lastExpiryMs() == Version.NEVER_EXPIRES;
+    return Addresses.isLogSegment(segment.id())
+        && segment.expiry().lastExpiryMs() == Version.NEVER_EXPIRES;
   }
 
   /** A log segment that was closed early may still occupy a whole recycled file. */

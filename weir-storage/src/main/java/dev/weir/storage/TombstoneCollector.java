@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.PageLimit;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,7 @@ final class TombstoneCollector {
 
   private final StoreResources resources;
   private final KeyIndex index;
+  private final Supplier<ExpiryTime> expiryTime;
 
   /** Each partition's watermark at the start of its last scan. */
   private final Int2LongMap scannedWatermarksMs = new Int2LongOpenHashMap();
@@ -71,7 +74,8 @@ final class TombstoneCollector {
   /** The key count at the start of the last step, less the keys that it removed. */
   private long lastKeyCount;
 
-  TombstoneCollector(StoreResources resources, KeyIndex index) {
+  TombstoneCollector(StoreResources resources, KeyIndex index, Supplier<ExpiryTime> expiryTime) {
+    this.expiryTime = expiryTime;
     this.resources = resources;
     this.index = index;
   }
@@ -194,6 +198,10 @@ final class TombstoneCollector {
   /** Not logged: no merge depends on a collection, so one that a crash undoes is only repeated. */
   private void collectKey(PartitionKey key, KeyState scannedState, long watermarkMs) {
     KeyState state = index.getCurrentState(key, scannedState);
-    index.pruneState(key, state, index.errors.collectState(key, state, watermarkMs));
+    long limitMs =
+        expiryTime
+            .get()
+            .limitWatermark(index.markFreedValues(state), watermarkMs, index::getStoredUptimeMs);
+    index.pruneState(key, state, index.errors.collectState(key, state, limitMs));
   }
 }

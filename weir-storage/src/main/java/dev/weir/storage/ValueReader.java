@@ -166,7 +166,9 @@ final class ValueReader {
   }
 
   KeyState markExpiredValues(KeyState state) {
-    return expiryTime.get().dropExpiredValues(index.markFreedValues(state));
+    return expiryTime
+        .get()
+        .dropExpiredValues(index.markFreedValues(state), index::getStoredUptimeMs);
   }
 
   /**

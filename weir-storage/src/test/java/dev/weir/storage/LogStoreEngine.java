@@ -1,7 +1,6 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.ApplyResult;
-import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Key;
@@ -40,7 +39,7 @@ record LogStoreEngine(LogStore store) implements BenchmarkEngine {
 
   @Override
   public CompletableFuture<Void> advanceTime(long nowMs, long watermarkMs) {
-    store.setExpiryTime(new ExpiryTime(nowMs, nowMs));
+    store.setExpiryTime(StoreFixture.createExpiryTime(nowMs, nowMs));
     for (int i = 0; i < PARTITION_COUNT; i++) {
       store.setWatermarkMs(i, watermarkMs);
     }

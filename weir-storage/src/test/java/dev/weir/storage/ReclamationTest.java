@@ -7,6 +7,7 @@ import static dev.weir.storage.Writes.createDot;
 import static dev.weir.storage.Writes.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.store.AgeProof;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.Origin;
@@ -195,11 +196,69 @@ class ReclamationTest extends StoreTestBase {
     fixture.writeCheckpoint();
     fixture.restartAfterPowerLoss();
     for (ExpiryTime time :
-        List.of(new ExpiryTime(expiresAtMs, START_MS), new ExpiryTime(START_MS, expiresAtMs))) {
+        List.of(
+            StoreFixture.createExpiryTime(expiresAtMs, START_MS),
+            StoreFixture.createExpiryTime(START_MS, expiresAtMs))) {
       fixture.loop.execute(() -> fixture.store.setExpiryTime(time));
       fixture.writeCheckpoint();
       assertThat(fixture.listSegments(".values")).hasSize(3);
     }
+  }
+
+  @Test
+  void segmentKeepsItsRangeOfStampsAcrossARestart() throws IOException {
+    long expiresAtMs = START_MS + 10 * MINUTE_MS;
+    fixture.writeKeys(0, 600, number -> createPutAt(0, expiresAtMs));
+    long stampMs = fixture.read(0, KEY).versions().get(0).timestampMs();
+    fixture.writeCheckpoint();
+    fixture.restartAfterPowerLoss();
+    for (long provenStampMs : List.of(stampMs - 1, stampMs + 1, stampMs)) {
+      assertThat(fixture.listSegments(".values")).isNotEmpty();
+      AgeProof ages =
+          (minMs, maxMs) -> minMs == provenStampMs && maxMs == provenStampMs ? expiresAtMs : 0;
+      fixture.loop.execute(
+          () -> fixture.store.setExpiryTime(new ExpiryTime(expiresAtMs, expiresAtMs, 0, ages)));
+      fixture.writeCheckpoint();
+    }
+    assertThat(fixture.listSegments(".values")).isEmpty();
+  }
+
+  @Test
+  void watermarkDropsNoValueWhoseAgeIsUnproven() throws IOException {
+    long expiresAtMs = START_MS + 10 * MINUTE_MS;
+    fixture.writeKeys(0, 600, number -> createPutAt(0, expiresAtMs));
+    fixture.advanceExpiryTime(expiresAtMs - 1);
+    fixture.setWatermarkMs(expiresAtMs + RETENTION_MS);
+    fixture.runMaintenance();
+    assertThat(fixture.getStatus().keyCount()).isEqualTo(600);
+    assertThat(fixture.read(0, KEY).versions().get(0).value()).isNotNull();
+
+    fixture.advanceExpiryTime(expiresAtMs);
+    fixture.setWatermarkMs(expiresAtMs + 2 * RETENTION_MS);
+    fixture.runMaintenance();
+    assertThat(fixture.getStatus().keyCount()).isZero();
+  }
+
+  @Test
+  void uptimeFreesASegmentOneTtlAfterItsLastValueAcrossARestart() throws IOException {
+    long expiresAtMs = START_MS + 10 * MINUTE_MS;
+    fixture.writeKeys(0, 600, number -> createPutAt(0, expiresAtMs));
+    long ttlMs = fixture.read(0, KEY).versions().get(0).getTtlMs();
+    setUptimeUnderFastClocks(DAY_MS);
+    fixture.restartAfterPowerLoss();
+
+    setUptimeUnderFastClocks(DAY_MS + ttlMs - 1);
+    assertThat(fixture.read(0, KEY).versions().get(0).value()).isNotNull();
+
+    setUptimeUnderFastClocks(DAY_MS + ttlMs);
+    assertThat(fixture.listSegments(".values")).isEmpty();
+  }
+
+  private void setUptimeUnderFastClocks(long uptimeMs) {
+    long timeMs = START_MS + 100 * DAY_MS;
+    var time = new ExpiryTime(timeMs, timeMs, uptimeMs, ExpiryTime.NONE.ages());
+    fixture.loop.execute(() -> fixture.store.setExpiryTime(time));
+    fixture.writeCheckpoint();
   }
 
   @Test

@@ -250,7 +250,12 @@ final class StoreFixture implements AutoCloseable {
   }
 
   void advanceExpiryTime(long nowMs) {
-    loop.execute(() -> store.setExpiryTime(new ExpiryTime(nowMs, nowMs)));
+    loop.execute(() -> store.setExpiryTime(createExpiryTime(nowMs, nowMs)));
+  }
+
+  /** Returns a time at which every value is as old as its stamp says. */
+  static ExpiryTime createExpiryTime(long wallMs, long stampMs) {
+    return new ExpiryTime(wallMs, stampMs, 0, (minStampMs, maxStampMs) -> stampMs);
   }
 
   StoreStatus getStatus() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The form of a {@link StampState} on disk.
  *
  * @param hostTime the host's clocks at {@code stampMs}; null if 0.2.0 saved it
+ * @param ages null if a release before 0.4.0 saved it
  */
 public record SavedClock(
     long stampMs,
@@ -28,7 +29,10 @@ public record SavedClock(
     long outageEndStampMs,
     RestorePeriod restores,
     BackwardStep backwardStep,
-    @Nullable HostTime hostTime) {
+    @Nullable HostTime hostTime,
+    @Nullable AgeSnapshot ages,
+    long uptimeMs) {
+
   /**
    * Processes with one {@code lineageId} ran in one boot.
    *
@@ -58,7 +62,11 @@ public record SavedClock(
   }
 
   public static SavedClock of(
-      StampState state, BackwardStep backwardStep, @Nullable HostTime hostTime) {
+      StampState state,
+      BackwardStep backwardStep,
+      @Nullable HostTime hostTime,
+      @Nullable AgeSnapshot ages,
+      long uptimeMs) {
     return new SavedClock(
         state.stampMs(),
         state.horizonMs(),
@@ -70,7 +78,9 @@ public record SavedClock(
         state.extension().outageEndStampMs(),
         state.extension().restores(),
         backwardStep,
-        hostTime);
+        hostTime,
+        ages,
+        uptimeMs);
   }
 
   /**
@@ -130,6 +140,15 @@ public record SavedClock(
             /* continuousSinceMs= */ 0,
             /* isJumpCheckPending= */ false,
             List.of()));
+  }
+
+  /** Returns the time since the save if one monotonic clock has measured it, or else 0. */
+  long computeElapsedMs(HostTime now) {
+    return hostTime != null
+            && hostTime.lineageId == now.lineageId
+            && hostTime.monotonicClockId == now.monotonicClockId
+        ? Math.max(0, NANOSECONDS.toMillis(now.monotonicNanos - hostTime.monotonicNanos))
+        : 0;
   }
 
   /** Returns whether the clock has not stopped since the save, by a reboot or a suspension. */

@@ -67,6 +67,7 @@ public final class StampClock {
   private final DiskLineage lineage;
   private final long graceMs;
   private final boolean countsDowntime;
+  private final CopyAges ages;
   private final LagTracker lags;
   private final DowntimeTracker downtimes;
   private final HiddenPauseTracker hiddenPauses;
@@ -135,7 +136,7 @@ public final class StampClock {
     byte[] bytes = blobs.get(BLOB_NAME);
     SavedClock savedClock =
         bytes == null
-            ? SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null)
+            ? SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null, AgeSnapshot.EMPTY, 0)
             : SavedClock.CODEC.fromBytes(bytes);
     SavedClock.HostTime now = readHostTime();
     StampState saved = savedClock.computeStartState(now, bytes == null ? 0 : store.getEndStampMs());
@@ -153,6 +154,12 @@ public final class StampClock {
     savedTimeline = saved.timeline();
     lags = new LagTracker(savedTimeline, saved.extension().previousTimelineId());
     downtimes = new DowntimeTracker(wallClock, saved);
+    ages = new CopyAges(() -> Math.floorDiv(loop.getNanos(), 1_000_000), savedClock.uptimeMs());
+    if (savedClock.ages() == null) {
+      ages.trustStamps(horizonMs, saved.stampMs() - savedTimeline.lag().lagMs());
+    } else {
+      ages.adoptSnapshot(savedClock.ages(), savedClock.computeElapsedMs(now));
+    }
     long newTimelineId = createTimelineId();
     if (!isStarted() || !savedClock.isContinuous(now)) {
       lags.startTimeline(newTimelineId);
@@ -167,6 +174,10 @@ public final class StampClock {
     lags.startTimeline(createTimelineId());
     checkedUntilMs = hasHeardFromPeer ? getMillis() : checkedUntilMs;
     hasHeardFromPeer = false;
+  }
+
+  public CopyAges getAges() {
+    return ages;
   }
 
   public boolean isStarted() {
@@ -552,12 +563,16 @@ public final class StampClock {
   public CompletableFuture<StampState> saveState() {
     wallClock.detectStep();
     StampState state = createState(getLocalTimeline(), List.of());
+    // In this order, the next process counts no time twice.
+    AgeSnapshot agesSnapshot = ages.takeSnapshot();
+    SavedClock.HostTime hostTime = readHostTime();
     CompletableFuture<StampState> save =
         blobs
             .put(
                 BLOB_NAME,
                 SavedClock.CODEC.toBytes(
-                    SavedClock.of(state, detectBackwardStep(), readHostTime())))
+                    SavedClock.of(
+                        state, detectBackwardStep(), hostTime, agesSnapshot, ages.getUptimeMs())))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {

@@ -1,5 +1,7 @@
 package dev.weir.sim.disk;
 
+import dev.weir.core.store.ExpiryRange;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
@@ -9,12 +11,16 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A partition as a running process sees it, including the writes that are not durable yet. */
@@ -29,12 +35,43 @@ final class MemoryPartition {
   /** Whether it has changes that the log does not record, and that only a checkpoint persists. */
   boolean needsCheckpoint;
 
+  /** The values that arrived between two expiry times, as a file groups them. */
+  private static final class Batch {
+    long storedUptimeMs = ExpiryRange.NO_UPTIME;
+  }
+
+  /** Not durable: a restart counts as a new arrival, as for a replayed log. */
+  private final Map<Key, Map<Version, Batch>> batchesByKey = new HashMap<>();
+
+  private Batch openBatch = new Batch();
+
+  void markStoredBefore(ExpiryTime time) {
+    openBatch.storedUptimeMs = time.uptimeMs();
+    openBatch = new Batch();
+  }
+
+  ToLongFunction<Version> getStoredUptimes(Key key) {
+    return version -> getBatch(key, version).storedUptimeMs;
+  }
+
+  private Batch getBatch(Key key, Version version) {
+    return batchesByKey.getOrDefault(key, Map.of()).getOrDefault(version, openBatch);
+  }
+
   KeyState getState(Key key) {
     return states.getOrDefault(key, KeyState.EMPTY);
   }
 
   void setState(Key key, KeyState state) {
     tree.updateKey(key, getState(key), state);
+    if (state.hasExpiringVersion()) {
+      batchesByKey.put(
+          key,
+          state.versions().stream()
+              .collect(Collectors.toMap(it -> it.withLocation(0), it -> getBatch(key, it))));
+    } else {
+      batchesByKey.remove(key);
+    }
     if (state.isEmpty()) {
       states.remove(key);
     } else {

@@ -34,7 +34,9 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +134,7 @@ public final class MemoryStore implements Store {
         throw new IllegalArgumentException("the value of " + version + " is not loaded");
       }
     }
+
     MemoryPartition partition = getPartition(partitionIndex);
     WriteRule.Decision decision =
         WriteRule.decideWrite(
@@ -166,7 +169,7 @@ public final class MemoryStore implements Store {
       long maxValueBytes,
       Predicate<Version> isSelected,
       Consumer<@Nullable KeyState> callback) {
-    readKeys(() -> expiryTime.dropExpiredValues(getState(partitionIndex, key)))
+    readKeys(() -> dropExpiredValues(partitionIndex, key, getState(partitionIndex, key)))
         .thenApply(
             state ->
                 state.getValueBytes(isSelected) > maxValueBytes
@@ -186,8 +189,16 @@ public final class MemoryStore implements Store {
   public CompletableFuture<List<KeyState>> readStates(
       int partitionIndex, List<Key> keys, UnaryOperator<List<KeyState>> selector) {
     return readStoredStates(partitionIndex, keys)
-        .thenApply(states -> states.stream().map(expiryTime::dropExpiredValues).toList())
+        .thenApply(
+            states ->
+                IntStream.range(0, states.size())
+                    .mapToObj(i -> dropExpiredValues(partitionIndex, keys.get(i), states.get(i)))
+                    .toList())
         .thenApply(states -> checkLoad(selector.apply(states), ValueBudget.Use.BACKGROUND_LOAD));
+  }
+
+  private KeyState dropExpiredValues(int partitionIndex, Key key, KeyState state) {
+    return expiryTime.dropExpiredValues(state, getPartition(partitionIndex).getStoredUptimes(key));
   }
 
   /** Refuses a load that alone exceeds the budget. */
@@ -363,6 +374,7 @@ public final class MemoryStore implements Store {
   @Override
   public void setExpiryTime(ExpiryTime time) {
     expiryTime = time;
+    partitions.values().forEach(partition -> partition.markStoredBefore(time));
   }
 
   @Override
@@ -396,20 +408,18 @@ public final class MemoryStore implements Store {
   private void collectGarbage(int partitionIndex, MemoryPartition partition) {
     long watermarkMs = partition.watermarkMs;
     for (Key key : List.copyOf(partition.states.keySet())) {
+      ToLongFunction<Version> uptimes = partition.getStoredUptimes(key);
       if (partition.getState(key).getCollectionTimeMs() < watermarkMs) {
-        pruneKey(partitionIndex, key, state -> state.collect(watermarkMs));
+        long limitMs = expiryTime.limitWatermark(partition.getState(key), watermarkMs, uptimes);
+        pruneKey(partitionIndex, key, state -> state.collect(limitMs));
       }
       KeyState state = partition.getState(key);
-      if (state.versions().stream().anyMatch(this::isFreeable)) {
-        partition.setState(
-            key, state.mapVersions(version -> isFreeable(version) ? version.toExpired() : version));
+      if (state.versions().stream()
+          .anyMatch(it -> it.kind() == Version.Kind.VALUE && expiryTime.hasExpired(it, uptimes))) {
+        partition.setState(key, expiryTime.dropExpiredValues(state, uptimes));
         partition.needsCheckpoint = true;
       }
     }
-  }
-
-  private boolean isFreeable(Version version) {
-    return version.kind() == Version.Kind.VALUE && expiryTime.hasExpired(version);
   }
 
   @Override

@@ -371,7 +371,7 @@ class StampClockTest extends SingleKeyScenario {
   @Test
   void savedHorizonAboveItsStampIsReplacedByThePeersState() {
     var state = StampState.createInitial(getStamps(first).getMillis(), 1L << 60, Downtime.NONE);
-    byte[] blob = SavedClock.CODEC.toBytes(SavedClock.of(state, BackwardStep.NONE, null));
+    byte[] blob = SavedClock.CODEC.toBytes(SavedClock.of(state, BackwardStep.NONE, null, null, 0));
     cluster.callNode(first, node -> node.getContext().blobs().put("stamp-clock", blob));
     first.crash();
     first.start();

@@ -187,7 +187,7 @@ class UpgradeTest extends SingleKeyScenario {
             blobs.put(
                 "stamp-clock",
                 SavedClock.CODEC.toBytes(
-                    SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null))));
+                    SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null, null, 0))));
     host.cutPower();
   }
 }

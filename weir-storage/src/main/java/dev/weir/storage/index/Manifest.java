@@ -2,16 +2,19 @@ package dev.weir.storage.index;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.version.Key;
 import dev.weir.storage.log.ReplayPosition;
 import dev.weir.storage.log.SegmentTable.Segment;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * The store-wide part of a checkpoint.
@@ -41,25 +44,33 @@ public record Manifest(
   private static final Codec<List<Long>> LONGS_CODEC =
       Codec.listOf(Codec.of((value, output) -> output.writeLong(value), ByteBuf::readLong));
 
-  private static final Codec<List<Segment>> SEGMENTS_CODEC =
-      Codec.listOf(
-          Codec.of(
-              (segment, output) ->
-                  output
-                      .writeInt(segment.id())
-                      .writeLong(segment.fileBytes())
-                      .writeLong(segment.liveBytes())
-                      .writeLong(segment.lastExpiryMs()),
-              input ->
-                  new Segment(
-                      input.readInt(), input.readLong(), input.readLong(), input.readLong(), 0)));
+  /** The part of a segment that every format has. */
+  private record SegmentHead(int id, long fileBytes, long liveBytes, long lastExpiryMs) {
+    static final Codec<List<SegmentHead>> LIST_CODEC =
+        Codec.listOf(
+            Codec.of(
+                (head, output) ->
+                    output
+                        .writeInt(head.id)
+                        .writeLong(head.fileBytes)
+                        .writeLong(head.liveBytes)
+                        .writeLong(head.lastExpiryMs),
+                input ->
+                    new SegmentHead(
+                        input.readInt(), input.readLong(), input.readLong(), input.readLong())));
+
+    static SegmentHead of(Segment segment) {
+      return new SegmentHead(
+          segment.id(), segment.fileBytes(), segment.liveBytes(), segment.expiry().lastExpiryMs());
+    }
+  }
 
   void encode(ByteBuf output) {
     output.writeLong(generation).writeLong(replayStart.address()).writeLong(replayStart.sequence());
     LONGS_CODEC.encode(unmergedAddresses, output.writeLong(snapshotAddress));
     output.writeInt(nextValueSegmentId).writeBoolean(hasDataLoss);
-    SEGMENTS_CODEC.encode(segments, output);
-    LONGS_CODEC.encode(segments.stream().map(Segment::lastExpiryStampMs).toList(), output);
+    SegmentHead.LIST_CODEC.encode(segments.stream().map(SegmentHead::of).toList(), output);
+    encodeColumn(ExpiryRange::lastExpiryStampMs, output);
     Wire.writeVarLong(output, withheldStates.size());
     withheldStates.forEach(
         (key, state) -> {
@@ -67,6 +78,14 @@ public record Manifest(
           Key.CODEC.encode(key.key(), output);
           Wire.writeBytes(output, state);
         });
+    encodeColumn(ExpiryRange::minStampMs, output);
+    encodeColumn(ExpiryRange::maxStampMs, output);
+    encodeColumn(ExpiryRange::maxTtlMs, output);
+    encodeColumn(ExpiryRange::storedUptimeMs, output);
+  }
+
+  private void encodeColumn(Function<ExpiryRange, Long> getter, ByteBuf output) {
+    LONGS_CODEC.encode(segments.stream().map(Segment::expiry).map(getter).toList(), output);
   }
 
   /** A manifest of format 1 or 2 ends before these. */
@@ -79,19 +98,8 @@ public record Manifest(
     return states;
   }
 
-  /** A manifest of format 1 ends before the expiry stamps, which were equal to wall time. */
-  private static List<Segment> decodeSegments(ByteBuf input) {
-    List<Segment> segments = SEGMENTS_CODEC.decode(input);
-    Iterator<Long> stampsMs =
-        input.isReadable()
-            ? LONGS_CODEC.decode(input).iterator()
-            : segments.stream().map(Segment::lastExpiryMs).iterator();
-    return segments.stream()
-        .map(
-            it ->
-                new Segment(
-                    it.id(), it.fileBytes(), it.liveBytes(), it.lastExpiryMs(), stampsMs.next()))
-        .toList();
+  private static List<Long> decodeColumn(ByteBuf input, List<Long> defaults) {
+    return input.isReadable() ? LONGS_CODEC.decode(input) : defaults;
   }
 
   /** Returns the last checkpoint's manifest, or that of an empty store. */
@@ -101,16 +109,46 @@ public record Manifest(
       return INITIAL;
     }
     ByteBuf input = Wire.wrapBytes(value);
+    long generation = input.readLong();
+    var replayStart = new ReplayPosition(input.readLong(), input.readLong());
+    long snapshotAddress = input.readLong();
+    List<Long> unmergedAddresses = LONGS_CODEC.decode(input);
+    int nextValueSegmentId = input.readInt();
+    boolean hasDataLoss = input.readBoolean();
+    List<SegmentHead> heads = SegmentHead.LIST_CODEC.decode(input);
+    // Format 1 ends here. Its stamps were equal to wall time.
+    List<Long> expiryStampsMs =
+        decodeColumn(input, heads.stream().map(SegmentHead::lastExpiryMs).toList());
+    boolean hasExpiryMarkers = input.isReadable();
+    Map<PartitionKey, byte[]> withheldStates = decodeWithheldStates(input);
+    // Format 3 ends here. No value's stamp or TTL exceeds its expiry stamp.
+    List<Long> minStampsMs = decodeColumn(input, Collections.nCopies(heads.size(), 0L));
+    List<Long> maxStampsMs = decodeColumn(input, expiryStampsMs);
+    List<Long> maxTtlsMs = decodeColumn(input, expiryStampsMs);
+    List<Long> uptimesMs = decodeColumn(input, Collections.nCopies(heads.size(), 0L));
+    List<Segment> segments = new ArrayList<>();
+    for (int i = 0; i < heads.size(); i++) {
+      SegmentHead head = heads.get(i);
+      var expiry =
+          new ExpiryRange(
+              minStampsMs.get(i),
+              maxStampsMs.get(i),
+              head.lastExpiryMs,
+              expiryStampsMs.get(i),
+              maxTtlsMs.get(i),
+              uptimesMs.get(i));
+      segments.add(new Segment(head.id, head.fileBytes, head.liveBytes, expiry));
+    }
     return new Manifest(
-        input.readLong(),
-        new ReplayPosition(input.readLong(), input.readLong()),
-        input.readLong(),
-        LONGS_CODEC.decode(input),
-        input.readInt(),
-        input.readBoolean(),
-        decodeSegments(input),
-        /* hasExpiryMarkers= */ input.isReadable(),
-        decodeWithheldStates(input));
+        generation,
+        replayStart,
+        snapshotAddress,
+        unmergedAddresses,
+        nextValueSegmentId,
+        hasDataLoss,
+        segments,
+        hasExpiryMarkers,
+        withheldStates);
   }
 
   /** Returns the last checkpoint's summaries by partition index. */

@@ -1,6 +1,8 @@
 package dev.weir.storage.log;
 
+import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.ExpiryTime;
+import dev.weir.core.version.Version;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
@@ -18,13 +20,11 @@ public final class SegmentTable {
    * A snapshot of one segment.
    *
    * @param fileBytes the length of its complete commits; a recycled file can be longer
-   * @param lastExpiryMs the latest expiry time of any value that was ever live in it
-   * @param lastExpiryStampMs the same on the stamp clock
+   * @param expiry covers every value that was ever live in it
    */
-  public record Segment(
-      int id, long fileBytes, long liveBytes, long lastExpiryMs, long lastExpiryStampMs) {
+  public record Segment(int id, long fileBytes, long liveBytes, ExpiryRange expiry) {
     public boolean hasExpired(ExpiryTime time) {
-      return time.hasPassed(lastExpiryMs, lastExpiryStampMs);
+      return time.hasExpired(expiry);
     }
   }
 
@@ -34,8 +34,7 @@ public final class SegmentTable {
   private static final class Usage {
     long fileBytes;
     long liveBytes;
-    long lastExpiryMs;
-    long lastExpiryStampMs;
+    ExpiryRange expiry = ExpiryRange.EMPTY;
     boolean isOpen;
     int pinCount;
 
@@ -63,14 +62,13 @@ public final class SegmentTable {
   public void addSegment(Segment segment) {
     var usage = new Usage();
     usage.liveBytes = segment.liveBytes();
-    usage.lastExpiryMs = segment.lastExpiryMs();
-    usage.lastExpiryStampMs = segment.lastExpiryStampMs();
+    usage.expiry = segment.expiry();
     usages.put(segment.id(), usage);
     setFileBytes(segment.id(), segment.fileBytes());
   }
 
   void openSegment(int segmentId) {
-    addSegment(new Segment(segmentId, 0, 0, 0, 0));
+    addSegment(new Segment(segmentId, 0, 0, ExpiryRange.EMPTY));
     Usage usage = usages.get(segmentId);
     usage.isOpen = true;
     usage.liveFrames = new LiveFrames();
@@ -113,14 +111,28 @@ public final class SegmentTable {
     return usages.containsKey(segmentId);
   }
 
-  public void addValue(long address, int frameBytes, long expiresAtMs, long expiryStampMs) {
+  public void addValue(Version version, int frameBytes) {
+    long address = version.location();
     Usage usage = usages.get(Addresses.getSegmentId(address));
     usage.liveBytes += frameBytes;
     if (usage.liveFrames != null) {
       usage.liveFrames.addFrame(Addresses.getOffset(address), frameBytes);
     }
-    usage.lastExpiryMs = Math.max(usage.lastExpiryMs, expiresAtMs);
-    usage.lastExpiryStampMs = Math.max(usage.lastExpiryStampMs, expiryStampMs);
+    usage.expiry = usage.expiry.merge(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
+  }
+
+  /** Starts the ages of the values that have been added since the previous call. */
+  public void markStoredBefore(ExpiryTime time) {
+    for (Usage usage : usages.values()) {
+      usage.expiry = usage.expiry.markStoredBefore(time);
+    }
+  }
+
+  /** Returns the {@link ExpiryRange#storedUptimeMs} of the segment that holds {@code version}. */
+  public long getStoredUptimeMs(Version version) {
+    Usage usage =
+        version.location() == 0 ? null : usages.get(Addresses.getSegmentId(version.location()));
+    return usage == null ? ExpiryRange.NO_UPTIME : usage.expiry.storedUptimeMs();
   }
 
   public void removeValue(long address, int frameBytes) {
@@ -160,13 +172,7 @@ public final class SegmentTable {
     var segments = new ArrayList<Segment>(usages.size());
     for (Int2ObjectMap.Entry<Usage> entry : usages.int2ObjectEntrySet()) {
       Usage usage = entry.getValue();
-      segments.add(
-          new Segment(
-              entry.getIntKey(),
-              usage.fileBytes,
-              usage.liveBytes,
-              usage.lastExpiryMs,
-              usage.lastExpiryStampMs));
+      segments.add(new Segment(entry.getIntKey(), usage.fileBytes, usage.liveBytes, usage.expiry));
     }
     return segments;
   }

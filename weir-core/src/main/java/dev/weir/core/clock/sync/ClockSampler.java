@@ -3,6 +3,7 @@ package dev.weir.core.clock.sync;
 import static dev.weir.core.clock.ClusterClock.MAX_ROUND_TRIP_MS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.weir.core.clock.AgeSnapshot;
 import dev.weir.core.clock.ClusterClock;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
@@ -46,9 +47,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class ClockSampler {
+  /** {@code ages} is null in most samples. */
   record Sample(
       long wallClockMs,
       StampState stamps,
+      @Nullable AgeSnapshot ages,
       long format1WatermarkMs,
       long format1TimeMs,
       Format1Guard.@Nullable PartitionWatermarks format1Partitions) {}
@@ -66,6 +69,9 @@ public final class ClockSampler {
 
   private static final long TICK_MS = 100;
   private static final int VERIFIED_INTERVAL_TICKS = 20;
+
+  /** Every running node records the same ages, so only one that has stopped needs a peer's. */
+  private static final int AGES_INTERVAL_TICKS = 300;
 
   /** A node with few or no partitions still needs enough samples for a median. */
   private static final int MIN_SOURCE_COUNT = 8;
@@ -92,6 +98,9 @@ public final class ClockSampler {
   private long format1TimeMs;
 
   private final Map<NodeId, NodeDescriptor> descriptorsByPeer = new HashMap<>();
+
+  /** The peers that were sent the ages in this interval, on their present connections. */
+  private final Set<NodeId> peersWithAges = new HashSet<>();
 
   /** The peers that have connected with two descriptors, as a copied directory does. */
   private final Set<NodeId> movedPeers = new HashSet<>();
@@ -142,6 +151,9 @@ public final class ClockSampler {
           } else {
             sampleIfUnverified();
           }
+          if (tickCount % AGES_INTERVAL_TICKS == 0) {
+            peersWithAges.clear();
+          }
           if (context.stamps().isJumpCheckPending()) {
             sampleMembersAfterJump();
             context.stamps().expireJumpCheck();
@@ -169,6 +181,7 @@ public final class ClockSampler {
     return new Sample(
         loop.getWallClockMillis(),
         isMember ? context.stamps().getStateForSample() : StampState.NOT_STARTED,
+        isMember && peersWithAges.add(requester) ? context.stamps().getAges().takeSnapshot() : null,
         format1Guard.getClusterWatermarkMs(),
         format1TimeMs,
         needsPartitions ? format1Guard.getOwnWatermarks() : null);
@@ -176,6 +189,7 @@ public final class ClockSampler {
 
   private void handlePeerIdentified(NodeDescriptor descriptor) {
     NodeId peer = descriptor.id();
+    peersWithAges.remove(peer);
     NodeDescriptor previous = descriptorsByPeer.put(peer, descriptor);
     if (previous != null && !previous.equals(descriptor)) {
       movedPeers.add(peer);
@@ -319,6 +333,9 @@ public final class ClockSampler {
     if (isTimely || context.stamps().isStarted()) {
       context.stamps().adoptState(sample.stamps());
     }
+    if (sample.ages() != null) {
+      context.stamps().getAges().adoptSnapshot(sample.ages(), /* elapsedMs= */ 0);
+    }
     if (isTimely) {
       context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);
       context
@@ -364,6 +381,7 @@ public final class ClockSampler {
     long importEndMs = stampMs + MAX_FORMAT_1_LEAD_MS;
     Downtime downtime =
         dataTimeMs == 0 ? Downtime.NONE : new Downtime(importEndMs, stampMs - wallMs, importEndMs);
+    context.stamps().getAges().trustStamps(horizonMs, stampMs);
     context.stamps().adoptState(StampState.createInitial(stampMs, horizonMs, downtime));
   }
 

@@ -1,14 +1,13 @@
 package dev.weir.core.clock.sync;
 
+import dev.weir.core.clock.CopyAges;
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.store.ExpiryTime;
-import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
-import dev.weir.core.version.WriteRange;
 
 /**
- * Tells the store up to which time it may free values. That cannot be undone, so the stamp clock
- * alone must prove it. A wrong wall clock can only delay it.
+ * Tells the store which values it may free. That cannot be undone, so {@link CopyAges} must prove
+ * it. A wrong wall clock can only delay it.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -35,22 +34,10 @@ public final class ExpiryClock {
     if (context.clock().isVerified() && !context.clock().isSkewed()) {
       wallMs = context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS;
     }
-    context.store().setReadTime(context.stamps().getReadTime());
-    context.store().setExpiryTime(computeExpiryTime(context.stamps().getLag()));
-  }
-
-  /**
-   * Limiting either time protects the lagging writes, so it limits the one that delays the other
-   * values less. Under correct wall clocks that delays nothing.
-   */
-  private ExpiryTime computeExpiryTime(StampLag lag) {
-    long stampMs = context.stamps().getMillis();
-    if (lag.writes().equals(WriteRange.EMPTY)) {
-      return new ExpiryTime(wallMs, stampMs);
-    }
-    long maxWallMs = stampMs - lag.offsetMs();
-    return wallMs - maxWallMs < lag.lagMs()
-        ? new ExpiryTime(Math.min(wallMs, maxWallMs), stampMs)
-        : new ExpiryTime(wallMs, stampMs - lag.lagMs());
+    StampClock stamps = context.stamps();
+    CopyAges ages = stamps.getAges();
+    ages.recordHorizon(stamps.getState().horizonMs());
+    context.store().setReadTime(stamps.getReadTime());
+    context.store().setExpiryTime(ages.createExpiryTime(wallMs, stamps.getMillis()));
   }
 }

@@ -10,6 +10,8 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ExpiryRange;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
@@ -154,7 +156,9 @@ final class EntryFetcher {
    * first, because its collectable part may still replace a local version.
    */
   KeyState collectState(Target target, KeyState state) {
-    return state.collect(store.getWatermarkMs(target.partitionIndex()));
+    ExpiryTime time = context.node().stamps().getAges().createExpiryTime(0, 0);
+    long watermarkMs = store.getWatermarkMs(target.partitionIndex());
+    return state.collect(time.limitWatermark(state, watermarkMs, version -> ExpiryRange.NO_UPTIME));
   }
 
   CompletableFuture<Void> fetchEntries(Target target, List<KeyEntry> entries) {

@@ -1,0 +1,53 @@
+package dev.weir.core.store;
+
+import dev.weir.core.version.Version;
+
+/**
+ * What a file records about its values, so that it can be freed with no work per key.
+ *
+ * @param lastExpiryMs the latest expiry in wall time, or {@link Version#NEVER_EXPIRES}
+ * @param lastExpiryStampMs the highest stamp plus TTL
+ * @param storedUptimeMs an {@link ExpiryTime#uptimeMs} that the store was given after the last
+ *     value had arrived, or {@link #NO_UPTIME} until then
+ */
+public record ExpiryRange(
+    long minStampMs,
+    long maxStampMs,
+    long lastExpiryMs,
+    long lastExpiryStampMs,
+    long maxTtlMs,
+    long storedUptimeMs) {
+  public static final long NO_UPTIME = Long.MAX_VALUE;
+
+  /** The range of a file without values. */
+  public static final ExpiryRange EMPTY =
+      new ExpiryRange(Long.MAX_VALUE, Long.MIN_VALUE, 0, 0, 0, 0);
+
+  public static ExpiryRange of(Version version, long storedUptimeMs) {
+    return new ExpiryRange(
+        version.timestampMs(),
+        version.timestampMs(),
+        version.expiresAtMs(),
+        version.getExpiryStampMs(),
+        version.getTtlMs(),
+        storedUptimeMs);
+  }
+
+  public ExpiryRange merge(ExpiryRange other) {
+    return new ExpiryRange(
+        Math.min(minStampMs, other.minStampMs),
+        Math.max(maxStampMs, other.maxStampMs),
+        Math.max(lastExpiryMs, other.lastExpiryMs),
+        Math.max(lastExpiryStampMs, other.lastExpiryStampMs),
+        Math.max(maxTtlMs, other.maxTtlMs),
+        Math.max(storedUptimeMs, other.storedUptimeMs));
+  }
+
+  /** Records that all the values arrived before the store was given {@code time}. */
+  public ExpiryRange markStoredBefore(ExpiryTime time) {
+    return storedUptimeMs <= time.uptimeMs()
+        ? this
+        : new ExpiryRange(
+            minStampMs, maxStampMs, lastExpiryMs, lastExpiryStampMs, maxTtlMs, time.uptimeMs());
+  }
+}
