@@ -4,6 +4,7 @@ import dev.weir.core.Node;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.NodeReport;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
@@ -171,6 +172,9 @@ public final class WeirServer implements AutoCloseable {
       throw e instanceof DataDirectory.WrongDirectoryException
           ? new ConfigurationException(message, e)
           : new UncheckedIOException(message, e);
+    } catch (Format1Settings.MissingGraceException e) {
+      closeResources(resources);
+      throw new ConfigurationException(String.valueOf(e.getMessage()), e);
     } catch (RuntimeException | Error e) {
       closeResources(resources);
       throw e;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.BindException;
@@ -165,6 +166,7 @@ class FormatCompatibilityTest {
               () ->
                   WeirServer.start(
                       TestCluster.createOptions(directory, "n0", PORTS[0], List.of()).build()))
+          .isInstanceOf(ConfigurationException.class)
           .hasMessageContaining("set upgrade.previous_grace_ms");
     }
 
