@@ -56,6 +56,11 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long readSuspendedMillis() {
+    return 0;
+  }
+
+  @Override
   public long getMonotonicClockId() {
     return 1;
   }

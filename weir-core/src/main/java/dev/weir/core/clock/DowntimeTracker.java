@@ -1,6 +1,7 @@
 package dev.weir.core.clock;
 
 import dev.weir.core.version.Downtime;
+import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.RestorePeriod;
 
 /**
@@ -17,7 +18,11 @@ import dev.weir.core.version.RestorePeriod;
 final class DowntimeTracker {
   private final ClusterClock wallClock;
   private Downtime recorded;
+  private OffsetHistory offsets;
   private boolean mayHaveStopped;
+
+  /** Whether frames from before a kernel suspension may still arrive. */
+  private boolean isAwaitingSample;
 
   /** The stamp and offset at which a confirmed wall clock first measured the assumed outage. */
   private Downtime outage;
@@ -27,9 +32,10 @@ final class DowntimeTracker {
 
   private RestorePeriod restores;
 
-  DowntimeTracker(ClusterClock wallClock, StampState start) {
+  DowntimeTracker(ClusterClock wallClock, StampState start, OffsetHistory savedOffsets) {
     this.wallClock = wallClock;
     recorded = start.downtime();
+    offsets = savedOffsets.addDowntime(recorded);
     mayHaveStopped = start.mayHaveStopped();
     outage = start.extension().assumedOutage();
     outageEndStampMs = start.extension().outageEndStampMs();
@@ -38,6 +44,30 @@ final class DowntimeTracker {
 
   Downtime getRecorded() {
     return recorded;
+  }
+
+  OffsetHistory getOffsets() {
+    return offsets;
+  }
+
+  void adoptOffsets(OffsetHistory peerOffsets) {
+    offsets = offsets.merge(peerOffsets);
+  }
+
+  private void recordDowntime(Downtime downtime) {
+    Downtime merged = recorded.merge(downtime);
+    if (!merged.equals(recorded)) {
+      recorded = merged;
+      offsets = offsets.addDowntime(merged);
+    }
+  }
+
+  /** The kernel was suspended just before {@code stampMs}, which counts as a reboot does. */
+  void recordSuspension(long stampMs) {
+    mayHaveStopped = true;
+    isAwaitingSample = true;
+    outage = Downtime.NONE;
+    outageEndStampMs = Math.max(outageEndStampMs, stampMs + 1);
   }
 
   boolean mayHaveStopped() {
@@ -80,6 +110,8 @@ final class DowntimeTracker {
 
   /** {@code stampMs} has just been compared with the clock of {@code peer}. */
   void recordSample(StampState peer, long stampMs) {
+    isAwaitingSample = false;
+    mayHaveStopped &= peer.mayHaveStopped();
     // Peer protocol 4 does not say at which stamp a node started.
     if (peer.mayHaveStopped() && peer.extension().outageEndStampMs() == 0) {
       outageEndStampMs = Math.max(outageEndStampMs, peer.stampMs() + SavedClock.MAX_UNSAVED_MS);
@@ -102,16 +134,16 @@ final class DowntimeTracker {
   }
 
   void adoptState(StampState peer) {
-    recorded = recorded.merge(peer.downtime());
+    recordDowntime(peer.downtime());
     restores = restores.merge(peer.extension().restores());
     outageEndStampMs = Math.max(outageEndStampMs, peer.extension().outageEndStampMs());
-    mayHaveStopped &= peer.mayHaveStopped();
+    mayHaveStopped &= isAwaitingSample || peer.mayHaveStopped();
   }
 
   /** No member's clock is ahead, so none kept running. */
   void confirmOutage() {
     if (mayHaveStopped && isOutageMeasured()) {
-      recorded = addMeasuredOutage();
+      recordDowntime(addMeasuredOutage());
       mayHaveStopped = false;
     }
   }
@@ -119,7 +151,7 @@ final class DowntimeTracker {
   /** The versions stamped up to {@code stampMs} have only wall times for their expiry. */
   void recordImport(long stampMs) {
     long endMs = Math.max(stampMs + 1, recorded.endStampMs());
-    recorded = recorded.merge(new Downtime(endMs, computeOffsetMs(stampMs), stampMs + 1));
+    recordDowntime(new Downtime(endMs, computeOffsetMs(stampMs), stampMs + 1));
     restores =
         restores.merge(
             new RestorePeriod(

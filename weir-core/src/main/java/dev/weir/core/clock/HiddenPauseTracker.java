@@ -63,7 +63,10 @@ final class HiddenPauseTracker {
 
   private Map<NodeId, WriteRange> currentRoundWrites = new HashMap<>();
   private Map<NodeId, WriteRange> previousRoundWrites = new HashMap<>();
-  private WriteRange reportedWrites = WriteRange.EMPTY;
+
+  /** The writes of all reported jumps, with the gaps between those jumps. */
+  private StampLag reported = StampLag.NONE;
+
   private long currentRoundStartMs;
   private long previousRoundStartMs;
   private Report ownReport = Report.NONE;
@@ -115,7 +118,7 @@ final class HiddenPauseTracker {
     dropRecentWrites(newStampMs);
     reportBoundMs = newStampMs - jumpMs - totalJumpMs + REPORT_LIFETIME_MS;
     check.discardAnswers();
-    if (reportedWrites.equals(WriteRange.EMPTY)) {
+    if (reported.writes().equals(WriteRange.EMPTY)) {
       return StampLag.NONE;
     }
     totalJumpMs += jumpMs;
@@ -126,7 +129,7 @@ final class HiddenPauseTracker {
 
   private void addReportedWrites(NodeId coordinator, WriteRange writes) {
     reportedWritesByCoordinator.merge(coordinator, writes, WriteRange::merge);
-    reportedWrites = reportedWrites.merge(writes);
+    reported = reported.merge(new StampLag(writes, 0, 0));
   }
 
   /**
@@ -183,8 +186,8 @@ final class HiddenPauseTracker {
   void compareReport(Report other) {
     if (!hasSecondReport
         && other.reporterId != reporterId
-        && other.minStampMs <= reportedWrites.maxStampMs()
-        && other.maxStampMs >= reportedWrites.minStampMs()) {
+        && other.minStampMs <= reported.writes().maxStampMs()
+        && other.maxStampMs >= reported.writes().minStampMs()) {
       hasSecondReport = true;
       updateSharedLag();
     }
@@ -210,7 +213,7 @@ final class HiddenPauseTracker {
         .removeIf(report -> report.maxStampMs + REPORT_LIFETIME_MS <= horizonMs);
     if (reportBoundMs <= horizonMs && !isCheckPending()) {
       reportedWritesByCoordinator.clear();
-      reportedWrites = WriteRange.EMPTY;
+      reported = StampLag.NONE;
       ownReport = Report.NONE;
       totalJumpMs = 0;
       hasSecondReport = false;
@@ -219,6 +222,7 @@ final class HiddenPauseTracker {
   }
 
   private StampLag createLag(WriteRange writes) {
-    return new StampLag(writes, totalJumpMs, reportedWrites.maxOffsetMs() + totalJumpMs);
+    return new StampLag(
+        writes, totalJumpMs, reported.writes().maxOffsetMs() + totalJumpMs, reported.gaps());
   }
 }

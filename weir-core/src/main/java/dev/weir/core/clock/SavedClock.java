@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Downtime;
+import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.RestorePeriod;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +33,25 @@ public record SavedClock(
     BackwardStep backwardStep,
     @Nullable HostTime hostTime,
     @Nullable AgeSnapshot ages,
-    long uptimeMs) {
+    long uptimeMs,
+    OffsetHistory offsets) {
 
   /**
    * Processes with one {@code lineageId} ran in one boot.
    *
    * @param monotonicClockId see {@code EventLoop.getMonotonicClockId}; 0 if the blob has none
+   * @param suspendedMs see {@code EventLoop.readSuspendedMillis}; null before release 0.4.0
    */
-  public record HostTime(long lineageId, long monotonicClockId, long monotonicNanos, long wallMs) {}
+  public record HostTime(
+      long lineageId,
+      long monotonicClockId,
+      long monotonicNanos,
+      long wallMs,
+      @Nullable Long suspendedMs) {
+    private boolean hasSameClocks(HostTime other) {
+      return lineageId == other.lineageId && monotonicClockId == other.monotonicClockId;
+    }
+  }
 
   public static final Codec<SavedClock> CODEC =
       Codec.json(
@@ -56,6 +69,7 @@ public record SavedClock(
 
   /** An older blob omits these records. */
   public SavedClock {
+    offsets = Objects.requireNonNullElse(offsets, OffsetHistory.EMPTY);
     assumedOutage = Objects.requireNonNullElse(assumedOutage, Downtime.NONE);
     restores = Objects.requireNonNullElse(restores, RestorePeriod.NONE);
     backwardStep = Objects.requireNonNullElse(backwardStep, BackwardStep.NONE);
@@ -66,7 +80,8 @@ public record SavedClock(
       BackwardStep backwardStep,
       @Nullable HostTime hostTime,
       @Nullable AgeSnapshot ages,
-      long uptimeMs) {
+      long uptimeMs,
+      OffsetHistory offsets) {
     return new SavedClock(
         state.stampMs(),
         state.horizonMs(),
@@ -80,7 +95,8 @@ public record SavedClock(
         backwardStep,
         hostTime,
         ages,
-        uptimeMs);
+        uptimeMs,
+        offsets);
   }
 
   /**
@@ -144,18 +160,20 @@ public record SavedClock(
 
   /** Returns the time since the save if one monotonic clock has measured it, or else 0. */
   long computeElapsedMs(HostTime now) {
-    return hostTime != null
-            && hostTime.lineageId == now.lineageId
-            && hostTime.monotonicClockId == now.monotonicClockId
+    return hostTime != null && hostTime.hasSameClocks(now)
         ? Math.max(0, NANOSECONDS.toMillis(now.monotonicNanos - hostTime.monotonicNanos))
         : 0;
+  }
+
+  /** Returns the saved suspension time if it is comparable with that of {@code now}. */
+  Optional<Long> findSuspendedMs(HostTime now) {
+    return Optional.ofNullable(hostTime).filter(now::hasSameClocks).map(HostTime::suspendedMs);
   }
 
   /** Returns whether the clock has not stopped since the save, by a reboot or a suspension. */
   boolean isContinuous(HostTime now) {
     return hostTime != null
-        && hostTime.lineageId == now.lineageId
-        && hostTime.monotonicClockId == now.monotonicClockId
+        && hostTime.hasSameClocks(now)
         && now.wallMs
                 - hostTime.wallMs
                 - NANOSECONDS.toMillis(now.monotonicNanos - hostTime.monotonicNanos)

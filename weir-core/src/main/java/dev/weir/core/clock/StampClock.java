@@ -13,6 +13,7 @@ import dev.weir.core.store.Store;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Downtime;
+import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.RestorePeriod;
 import dev.weir.core.version.StampLag;
@@ -95,6 +96,9 @@ public final class StampClock {
 
   private int suspensionCount;
 
+  /** The last reading of {@link EventLoop#readSuspendedMillis}. */
+  private long suspendedMs;
+
   /** The timeline with which the clock last agreed. Only a suspension puts it behind that one. */
   private long joinedTimelineId = -1;
 
@@ -107,7 +111,7 @@ public final class StampClock {
   /** The nodes whose clocks have been sampled since then. */
   private final Set<NodeId> sampledNodes = new HashSet<>();
 
-  /** The coordinators that have answered a request since the last detected suspension. */
+  /** The coordinators that have answered a request since the start or the last suspension. */
   private final Set<NodeId> checkedCoordinators = new HashSet<>();
 
   private Timeline savedTimeline;
@@ -136,8 +140,15 @@ public final class StampClock {
     byte[] bytes = blobs.get(BLOB_NAME);
     SavedClock savedClock =
         bytes == null
-            ? SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null, AgeSnapshot.EMPTY, 0)
+            ? SavedClock.of(
+                StampState.NOT_STARTED,
+                BackwardStep.NONE,
+                null,
+                AgeSnapshot.EMPTY,
+                0,
+                OffsetHistory.EMPTY)
             : SavedClock.CODEC.fromBytes(bytes);
+    suspendedMs = loop.readSuspendedMillis();
     SavedClock.HostTime now = readHostTime();
     StampState saved = savedClock.computeStartState(now, bytes == null ? 0 : store.getEndStampMs());
     backwardSteps =
@@ -153,7 +164,7 @@ public final class StampClock {
     horizonFloorMs = saved.horizonFloorMs();
     savedTimeline = saved.timeline();
     lags = new LagTracker(savedTimeline, saved.extension().previousTimelineId());
-    downtimes = new DowntimeTracker(wallClock, saved);
+    downtimes = new DowntimeTracker(wallClock, saved, savedClock.offsets());
     ages = new CopyAges(() -> Math.floorDiv(loop.getNanos(), 1_000_000), savedClock.uptimeMs());
     if (savedClock.ages() == null) {
       ages.trustStamps(horizonMs, saved.stampMs() - savedTimeline.lag().lagMs());
@@ -164,10 +175,23 @@ public final class StampClock {
     if (!isStarted() || !savedClock.isContinuous(now)) {
       lags.startTimeline(newTimelineId);
     }
+    savedClock.findSuspendedMs(now).ifPresent(this::detectKernelSuspension);
     wallClock.setStepListener(this::handleSuspension);
   }
 
+  /**
+   * The kernel takes the length of a suspension from the host's real-time clock. It is therefore
+   * only downtime: added to this clock, one host's error would age every value for ever.
+   */
+  private void detectKernelSuspension(long previousSuspendedMs) {
+    suspendedMs = loop.readSuspendedMillis();
+    if (suspendedMs - previousSuspendedMs >= ClusterClock.MIN_STEP_MS) {
+      downtimes.recordSuspension(getMillis());
+    }
+  }
+
   private void handleSuspension() {
+    detectKernelSuspension(suspendedMs);
     hasSteppedForward = true;
     checkedCoordinators.clear();
     wasConfirmed |= lags.isConfirmed();
@@ -178,6 +202,14 @@ public final class StampClock {
 
   public CopyAges getAges() {
     return ages;
+  }
+
+  public OffsetHistory getOffsets() {
+    return downtimes.getOffsets();
+  }
+
+  public void adoptOffsets(OffsetHistory peerOffsets) {
+    downtimes.adoptOffsets(peerOffsets);
   }
 
   public boolean isStarted() {
@@ -195,11 +227,12 @@ public final class StampClock {
   }
 
   /**
-   * Returns whether the clock is unconfirmed and has met another such clock, which accepts its
+   * Returns 0 unless the clock is unconfirmed and has met another such clock, which accepts its
    * stamps, or has met none. In a large cluster, a write can be the first frame between the two.
    */
-  public boolean needsLagMark() {
-    return lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer);
+  public int getTimelineTag() {
+    boolean mayLag = lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer);
+    return mayLag ? (int) (lags.getTimeline().id() >> RANDOM_ID_BITS) | 1 : 0;
   }
 
   /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
@@ -303,7 +336,7 @@ public final class StampClock {
         getLag(),
         downtimeByStamp.apply(stampMs),
         countsDowntime ? RestorePeriod.NONE : downtimes.getRestores(),
-        downtimes.getRestores(),
+        downtimes.getOffsets(),
         detectBackwardStep());
   }
 
@@ -393,13 +426,13 @@ public final class StampClock {
   }
 
   /**
-   * Returns whether a write may have waited in its connection during a suspension of this host. The
-   * next jump would count as its lag, and as that of all writes with similar stamps.
+   * Returns whether a write may have waited in its connection during a stop of this host, or a
+   * pause at its start. The next jump would count as its lag, and as that of all writes with
+   * similar stamps.
    */
   public boolean mayPrecedeResumption(NodeId coordinator, Version version) {
     return lags.tracksWrites()
         && wallClock.getMillis() - version.writtenAtMs() > LagTracker.TOLERANCE_MS
-        && hasSteppedForward
         && !checkedCoordinators.contains(coordinator)
         && Bounds.computeBoundMs(version, version.timestampMs(), graceMs) != Bounds.PERMANENT;
   }
@@ -572,7 +605,12 @@ public final class StampClock {
                 BLOB_NAME,
                 SavedClock.CODEC.toBytes(
                     SavedClock.of(
-                        state, detectBackwardStep(), hostTime, agesSnapshot, ages.getUptimeMs())))
+                        state,
+                        detectBackwardStep(),
+                        hostTime,
+                        agesSnapshot,
+                        ages.getUptimeMs(),
+                        downtimes.getOffsets())))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {
@@ -640,7 +678,7 @@ public final class StampClock {
   private SavedClock.HostTime readHostTime() {
     EventLoop.ClockReading reading = loop.readClocks();
     return new SavedClock.HostTime(
-        lineage.id(), loop.getMonotonicClockId(), reading.nanos(), reading.wallMs());
+        lineage.id(), loop.getMonotonicClockId(), reading.nanos(), reading.wallMs(), suspendedMs);
   }
 
   private void setMillis(long timeMs) {

@@ -27,7 +27,7 @@ public record StampState(
       new StampState(0, 0, 0, Timeline.INITIAL, Downtime.NONE, true, StampExtension.NONE);
 
   /**
-   * The form at the end of a buffer. A peer of protocol 4 ignores the bytes after its own fields.
+   * The form at the end of a buffer. A peer of protocol 5 ignores the bytes after its own fields.
    */
   public static final Codec<StampState> TRAILING_CODEC =
       Codec.of(StampState::encodeWithExtension, StampState::decodeWithExtension);
@@ -90,18 +90,25 @@ public record StampState(
 
   private void encodeWithExtension(ByteBuf output) {
     encodeBase(output);
-    if (!extension.equals(StampExtension.NONE) || !timeline.equals(timeline.dropWrites())) {
+    boolean hasWrites = !timeline.equals(timeline.dropWrites());
+    if (hasWrites || !extension.equals(StampExtension.NONE)) {
       timeline.encodeExtension(output);
       StampExtension.CODEC.encode(extension, output);
+    }
+    if (hasWrites) {
+      timeline.encodeTagsAndGaps(output);
     }
   }
 
   private static StampState decodeWithExtension(ByteBuf input) {
     StampState base = decodeBase(input);
-    return input.isReadable()
-        ? base.withTimeline(
-            base.timeline.decodeExtension(input), StampExtension.CODEC.decode(input))
-        : base;
+    if (!input.isReadable()) {
+      return base;
+    }
+    Timeline timeline = base.timeline.decodeExtension(input);
+    StampExtension extension = StampExtension.CODEC.decode(input);
+    return base.withTimeline(
+        input.isReadable() ? timeline.decodeTagsAndGaps(input) : timeline, extension);
   }
 
   private StampState withTimeline(Timeline newTimeline, StampExtension newExtension) {

@@ -1,9 +1,12 @@
 package dev.weir.core.clock;
 
 import dev.weir.core.codec.Codec;
+import dev.weir.core.version.Interval;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.WriteRange;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,7 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
 
   static final Timeline INITIAL = new Timeline(0, Unconfirmed.EMPTY, StampLag.NONE);
   static final Codec<Timeline> CODEC = Codec.of(Timeline::encode, Timeline::decode);
+  private static final Codec<List<Interval>> GAPS_CODEC = Codec.listOf(Interval.CODEC);
 
   boolean hasUnconfirmedWrites() {
     return unconfirmed != null && unconfirmed.hasWrites();
@@ -49,14 +53,34 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
 
   Timeline decodeExtension(ByteBuf input) {
     var newLag = new StampLag(lag.writes().decodeExtension(input), lag.lagMs(), lag.offsetMs());
+    return mapWrites(newLag, writes -> writes.decodeExtension(input));
+  }
+
+  /** Writes what peer protocol 5 omits. Without it, the ranges are supersets. */
+  void encodeTagsAndGaps(ByteBuf output) {
+    Interval.CODEC.encode(lag.writes().timelineTags(), output);
+    GAPS_CODEC.encode(lag.gaps(), output);
+    if (unconfirmed != null) {
+      Interval.CODEC.encode(unconfirmed.writes.timelineTags(), output);
+    }
+  }
+
+  Timeline decodeTagsAndGaps(ByteBuf input) {
+    UnaryOperator<WriteRange> decoder =
+        writes -> writes.withTimelineTags(Interval.CODEC.decode(input));
+    return mapWrites(
+        new StampLag(
+            decoder.apply(lag.writes()), lag.lagMs(), lag.offsetMs(), GAPS_CODEC.decode(input)),
+        decoder);
+  }
+
+  private Timeline mapWrites(StampLag newLag, UnaryOperator<WriteRange> mapper) {
     return new Timeline(
         id,
         unconfirmed == null
             ? null
             : new Unconfirmed(
-                unconfirmed.timelineId,
-                unconfirmed.writes.decodeExtension(input),
-                unconfirmed.earlierLagMs),
+                unconfirmed.timelineId, mapper.apply(unconfirmed.writes), unconfirmed.earlierLagMs),
         newLag);
   }
 

@@ -91,16 +91,15 @@ final class DeltaFactory {
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time, Dot dot) {
     byte[] value = request.value();
     long ttlMs = getTtlMs(request);
-    boolean needsLagMark = context.stamps().needsLagMark();
-    long expiresAtMs =
-        ttlMs == Version.NEVER_EXPIRES
-            ? ttlMs
-            : time.wallMs() + ttlMs + (needsLagMark ? Version.LAG_MARK_MS : 0);
+    boolean hasTtl = ttlMs != Version.NEVER_EXPIRES;
+    long expiresAtMs = hasTtl ? time.wallMs() + ttlMs : ttlMs;
     Version version =
         (value == null
                 ? Version.ofTombstone(dot, time.wallMs())
                 : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
-            .withStamp(time.stampMs(), time.horizonMs());
+            .withStamp(time.stampMs(), time.horizonMs())
+            .withTimelineTag(
+                hasTtl && context.features().isOpen() ? context.stamps().getTimelineTag() : 0);
     if (findRefusal(replaced, version) != null) {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;

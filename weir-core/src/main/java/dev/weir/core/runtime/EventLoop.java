@@ -24,6 +24,12 @@ public interface EventLoop extends Executor {
   /** Within one boot, processes with the same id have the same {@link #getNanos}. It is not 0. */
   long getMonotonicClockId();
 
+  /**
+   * Returns how long the kernel has been suspended, which {@link #getNanos} omits. Only differences
+   * are meaningful. A pause by a hypervisor is not included. It is too slow for a request's path.
+   */
+  long readSuspendedMillis();
+
   /** Returns the host's uncorrected wall clock. Protocol code uses {@code ClusterClock}. */
   long getWallClockMillis();
 

@@ -19,6 +19,8 @@ public record ExpiryRange(
     long storedUptimeMs) {
   public static final long NO_UPTIME = Long.MAX_VALUE;
 
+  private static final long UNKNOWN_TTL = Version.NEVER_EXPIRES - 1;
+
   /** The range of a file without values. */
   public static final ExpiryRange EMPTY =
       new ExpiryRange(Long.MAX_VALUE, Long.MIN_VALUE, 0, 0, 0, 0);
@@ -33,6 +35,12 @@ public record ExpiryRange(
         storedUptimeMs);
   }
 
+  /** For a file of format 1 to 3, which recorded neither the stamps nor the TTLs. */
+  public static ExpiryRange ofExpiryTimes(long lastExpiryMs, long lastExpiryStampMs) {
+    return new ExpiryRange(
+        0, lastExpiryStampMs, lastExpiryMs, lastExpiryStampMs, UNKNOWN_TTL, NO_UPTIME);
+  }
+
   public ExpiryRange merge(ExpiryRange other) {
     return new ExpiryRange(
         Math.min(minStampMs, other.minStampMs),
@@ -43,11 +51,18 @@ public record ExpiryRange(
         Math.max(storedUptimeMs, other.storedUptimeMs));
   }
 
-  /** Records that all the values arrived before the store was given {@code time}. */
+  /**
+   * Records that all the values arrived before the store was given {@code time}. An unknown TTL
+   * becomes the time that remains on the stamp clock, once that clock has started.
+   */
   public ExpiryRange markStoredBefore(ExpiryTime time) {
-    return storedUptimeMs <= time.uptimeMs()
+    long ttlMs =
+        maxTtlMs == UNKNOWN_TTL && time.stampMs() > 0
+            ? Math.max(0, lastExpiryStampMs - time.stampMs())
+            : maxTtlMs;
+    return storedUptimeMs <= time.uptimeMs() && ttlMs == maxTtlMs
         ? this
         : new ExpiryRange(
-            minStampMs, maxStampMs, lastExpiryMs, lastExpiryStampMs, maxTtlMs, time.uptimeMs());
+            minStampMs, maxStampMs, lastExpiryMs, lastExpiryStampMs, ttlMs, time.uptimeMs());
   }
 }

@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>Each {@code storedUptimes} returns a version's {@link ExpiryRange#storedUptimeMs}.
  *
- * @param stampMs the stamp clock, which proves no age
+ * @param stampMs the stamp clock less any known lag, which proves no age
  * @param uptimeMs how long processes have run on this directory. It never outruns real time.
  */
 public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages) {

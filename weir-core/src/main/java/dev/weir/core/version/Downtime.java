@@ -34,18 +34,16 @@ public record Downtime(long endStampMs, long offsetMs, long importEndStampMs) {
   }
 
   /**
-   * Returns whether the TTL has ended at {@code stampMs} if the downtime counts. The stamp clock
-   * never runs ahead of real time, so a wall time below the version's stamp plus its {@code lagMs}
-   * was slow.
+   * Returns whether the TTL has ended at {@code stampMs} if the downtime counts. The version's wall
+   * time may have been slow, so its stamp plus {@code lagMs} must agree, unless it was imported.
    */
-  boolean hasExpired(Version version, long lagMs, long stampMs, RestorePeriod restores) {
+  boolean hasExpired(Version version, long lagMs, long stampMs, OffsetHistory offsets) {
     long wallMs = stampMs - offsetMs;
-    long laggingExpiryMs =
-        version.timestampMs() < importEndStampMs
-            ? Math.min(version.expiresAtMs(), restores.computeWallExpiryMs(version, lagMs))
-            : version.getExpiryStampMs();
-    return version.timestampMs() < endStampMs
+    long writeStampMs = version.timestampMs() + lagMs;
+    boolean mayBeImported = lagMs == 0 && writeStampMs < importEndStampMs;
+    return writeStampMs < endStampMs
         && version.expiresAtMs() <= wallMs
-        && laggingExpiryMs <= wallMs - lagMs;
+        && (mayBeImported
+            || version.getTtlMs() <= wallMs - (writeStampMs - offsets.getOffsetMs(writeStampMs)));
   }
 }

@@ -59,6 +59,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static final Version.Kind[] KINDS = Version.Kind.values();
 
+  /** In the byte of a version's kind. */
+  private static final int HAS_TIMELINE_TAG = 0x80;
+
   @Override
   public void encode(KeyState state, ByteBuf output) {
     output.writeShort(HEADER);
@@ -102,7 +105,11 @@ public enum KeyStateCodec implements Codec<KeyState> {
     writeDifference(output, version.horizonMs() - version.timestampMs());
     writeDifference(output, version.writtenAtMs() - version.timestampMs());
     writeOptionalTime(output, version.getTtlMs());
-    output.writeByte(version.kind().ordinal());
+    if (version.timelineTag() == 0) {
+      output.writeByte(version.kind().ordinal());
+    } else {
+      output.writeByte(version.kind().ordinal() | HAS_TIMELINE_TAG).writeInt(version.timelineTag());
+    }
     if (version.kind() == Version.Kind.VALUE) {
       Wire.writeVarLong(output, version.valueLength());
       if (this == WITH_LOADED_VALUES) {
@@ -169,10 +176,23 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long writtenAtMs = timestampMs + readDifference(input);
     long ttlMs = readOptionalTime(input);
     long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : writtenAtMs + ttlMs;
-    Version.Kind kind = Wire.readEnum(input, KINDS);
+    int kindByte = input.readUnsignedByte();
+    int ordinal = kindByte & ~HAS_TIMELINE_TAG;
+    requireValid(ordinal < KINDS.length, "unknown kind");
+    int timelineTag = kindByte == ordinal ? 0 : input.readInt();
     Version version =
         decodePayload(
-            new Version(dot, timestampMs, horizonMs, writtenAtMs, expiresAtMs, kind, 0, null, 0),
+            new Version(
+                dot,
+                timestampMs,
+                horizonMs,
+                writtenAtMs,
+                expiresAtMs,
+                KINDS[ordinal],
+                0,
+                null,
+                0,
+                timelineTag),
             input);
     requireValid(coverage.covers(version), "uncovered dot");
     return version;

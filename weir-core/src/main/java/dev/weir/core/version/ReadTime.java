@@ -8,7 +8,6 @@ import dev.weir.core.codec.Codec;
  * restore.
  *
  * @param restores the restores whose values keep their absolute expiry time without a downtime
- * @param allRestores the restores with either value of {@code ttl.count_downtime}
  */
 public record ReadTime(
     long wallMs,
@@ -16,17 +15,21 @@ public record ReadTime(
     StampLag lag,
     Downtime downtime,
     RestorePeriod restores,
-    RestorePeriod allRestores,
+    OffsetHistory offsets,
     BackwardStep backwardStep) {
   public static final ReadTime INITIAL = new ReadTime(0, 0, StampLag.NONE, Downtime.NONE);
 
-  /** Omits the last three components, so the receiver finds a superset of the values live. */
+  /**
+   * Omits the last three components, and a downtime that depends on them, so the receiver finds a
+   * superset of the values live.
+   */
   public static final Codec<ReadTime> CODEC =
       Codec.of(
           (time, output) -> {
             output.writeLong(time.wallMs).writeLong(time.stampMs);
             StampLag.CODEC.encode(time.lag, output);
-            Downtime.CODEC.encode(time.downtime, output);
+            Downtime.CODEC.encode(
+                time.offsets.hasEntryBefore(time.downtime) ? Downtime.NONE : time.downtime, output);
           },
           input ->
               new ReadTime(
@@ -39,19 +42,14 @@ public record ReadTime(
   private static final int TTL_PER_MAX_DELAY = 8;
 
   public ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtime) {
-    this(wallMs, stampMs, lag, downtime, RestorePeriod.NONE, RestorePeriod.NONE, BackwardStep.NONE);
+    this(
+        wallMs, stampMs, lag, downtime, RestorePeriod.NONE, OffsetHistory.EMPTY, BackwardStep.NONE);
   }
 
   /** Returns the time of a read that runs when {@code write} is stamped. */
   public ReadTime withTimesOf(Version write) {
     return new ReadTime(
-        write.writtenAtMs(),
-        write.timestampMs(),
-        lag,
-        downtime,
-        restores,
-        allRestores,
-        backwardStep);
+        write.writtenAtMs(), write.timestampMs(), lag, downtime, restores, offsets, backwardStep);
   }
 
   public static ReadTime ofWallTime(long wallMs) {
@@ -69,7 +67,7 @@ public record ReadTime(
     return (version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version, lagMs))
         ? overdueMs < version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS
         : overdueMs < 0
-            && !downtime.hasExpired(version, lagMs, stampMs, allRestores)
+            && !downtime.hasExpired(version, lagMs, stampMs, offsets)
             && !restores.hasExpired(version, countedMs);
   }
 

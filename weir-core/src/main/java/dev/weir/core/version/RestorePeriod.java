@@ -29,18 +29,6 @@ public record RestorePeriod(long minStampMs, long maxStampMs, long offsetMs) {
         Math.min(minStampMs, other.minStampMs), later.maxStampMs, later.offsetMs);
   }
 
-  /**
-   * Converts the expiry stamp to wall time by the clocks of the latest restore, without the
-   * writer's wall clock. Returns {@link Version#NEVER_EXPIRES} unless the write preceded that
-   * restore in spite of its {@code lagMs}, since {@link #offsetMs} lacks any later outage.
-   */
-  long computeWallExpiryMs(Version version, long lagMs) {
-    return version.timestampMs() + lagMs > maxStampMs
-            || version.expiresAtMs() == Version.NEVER_EXPIRES
-        ? Version.NEVER_EXPIRES
-        : version.getExpiryStampMs() - Math.min(0, offsetMs);
-  }
-
   boolean hasExpired(Version version, long stampMs) {
     return version.timestampMs() >= minStampMs
         && version.timestampMs() <= maxStampMs

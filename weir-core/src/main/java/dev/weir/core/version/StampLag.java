@@ -1,16 +1,25 @@
 package dev.weir.core.version;
 
 import dev.weir.core.codec.Codec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Says that {@code writes} were stamped by a clock that later jumped by up to {@code lagMs}. That
  * jump does not count towards their lifetimes.
  *
  * @param offsetMs the highest stamp minus wall time that any of them would have had without a lag
+ * @param gaps the stamps between separate lags, which none of the writes has, in ascending order
  */
-public record StampLag(WriteRange writes, long lagMs, long offsetMs) {
+public record StampLag(WriteRange writes, long lagMs, long offsetMs, List<Interval> gaps) {
+  private static final int MAX_GAP_COUNT = 8;
+
   public static final StampLag NONE = new StampLag(WriteRange.EMPTY, 0, Long.MIN_VALUE);
 
+  /** Omits {@code gaps}, and so decodes to a superset. */
   public static final Codec<StampLag> CODEC =
       Codec.of(
           (lag, output) -> {
@@ -20,17 +29,59 @@ public record StampLag(WriteRange writes, long lagMs, long offsetMs) {
           input ->
               new StampLag(WriteRange.CODEC.decode(input), input.readLong(), input.readLong()));
 
+  /** A blob of release 0.3.0 has no gaps. */
+  public StampLag {
+    gaps = Objects.requireNonNullElse(gaps, List.of());
+  }
+
+  public StampLag(WriteRange writes, long lagMs, long offsetMs) {
+    this(writes, lagMs, offsetMs, List.of());
+  }
+
   public long getLagMs(Version version) {
     return writes.contains(version)
+            && gaps.stream().noneMatch(gap -> gap.contains(version.timestampMs()))
         ? Math.min(lagMs, Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
         : 0;
   }
 
   public StampLag merge(StampLag other) {
+    if (other.equals(NONE) || other.equals(this)) {
+      return this;
+    }
     return new StampLag(
         writes.merge(other.writes),
         Math.max(lagMs, other.lagMs),
-        Math.max(offsetMs, other.offsetMs));
+        Math.max(offsetMs, other.offsetMs),
+        findGaps(Stream.concat(streamStamps(), other.streamStamps())));
+  }
+
+  private Stream<Interval> streamStamps() {
+    List<Interval> stamps = new ArrayList<>();
+    long startMs = writes.minStampMs();
+    for (Interval gap : gaps) {
+      stamps.add(new Interval(startMs, Math.min(gap.min() - 1, writes.maxStampMs())));
+      startMs = Math.max(startMs, gap.max() + 1);
+    }
+    stamps.add(new Interval(startMs, writes.maxStampMs()));
+    return stamps.stream().filter(it -> it.min() <= it.max());
+  }
+
+  /** Returns the widest gaps between {@code stamps}. */
+  private static List<Interval> findGaps(Stream<Interval> stamps) {
+    List<Interval> gaps = new ArrayList<>();
+    Interval covered = Interval.EMPTY;
+    for (Interval next : stamps.sorted(Comparator.comparingLong(Interval::min)).toList()) {
+      if (!covered.equals(Interval.EMPTY) && next.min() - 1 > covered.max()) {
+        gaps.add(new Interval(covered.max() + 1, next.min() - 1));
+      }
+      covered = covered.merge(next);
+    }
+    return gaps.stream()
+        .sorted(Comparator.comparingLong(gap -> gap.min() - gap.max()))
+        .limit(MAX_GAP_COUNT)
+        .sorted(Comparator.comparingLong(Interval::min))
+        .toList();
   }
 
   /** Returns {@link #NONE} if {@code horizonMs} has passed the bounds of all the writes. */

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param valueLength 0 unless {@code kind} is {@link Kind#VALUE}
  * @param value null unless {@code kind} is {@link Kind#VALUE} and the value has been loaded
  * @param location where the local store keeps the value, or 0; never sent to another node
+ * @param timelineTag names the unconfirmed clock that issued the stamp, or is 0. It separates a
+ *     lagging write from those that got the same times from another clock. The tag of any copy will
+ *     do, so equality and the hash ignore it.
  */
 public record Version(
     Dot dot,
@@ -27,7 +30,8 @@ public record Version(
     Kind kind,
     int valueLength,
     byte @Nullable [] value,
-    long location) {
+    long location,
+    int timelineTag) {
 
   public static final long NEVER_EXPIRES = Long.MAX_VALUE;
 
@@ -37,11 +41,8 @@ public record Version(
    */
   public static final long MAX_CLOCK_SKEW_MS = 2_000;
 
-  /**
-   * Added to the TTL, which is in whole seconds, of a write whose stamp may lag. It separates that
-   * write from those that got the same times from a confirmed clock, with no field in any format.
-   */
-  public static final long LAG_MARK_MS = 1;
+  /** Release 0.3.0 added this to a TTL, which is in whole seconds, in place of a timeline tag. */
+  private static final long LAG_MARK_MS = 1;
 
   /**
    * The longest TTL wins, so no acknowledged TTL is cut short. Otherwise a retry changes nothing.
@@ -61,6 +62,29 @@ public record Version(
     TOMBSTONE,
     /** A former {@link #VALUE} whose bytes were freed after its expiry time. */
     EXPIRED
+  }
+
+  public Version(
+      Dot dot,
+      long timestampMs,
+      long horizonMs,
+      long writtenAtMs,
+      long expiresAtMs,
+      Kind kind,
+      int valueLength,
+      byte @Nullable [] value,
+      long location) {
+    this(
+        dot,
+        timestampMs,
+        horizonMs,
+        writtenAtMs,
+        expiresAtMs,
+        kind,
+        valueLength,
+        value,
+        location,
+        /* timelineTag= */ 0);
   }
 
   /** Returns a value with {@code timeMs} on every clock. */
@@ -84,7 +108,24 @@ public record Version(
         kind,
         valueLength,
         value,
-        location);
+        location,
+        timelineTag);
+  }
+
+  public Version withTimelineTag(int newTag) {
+    return newTag == timelineTag
+        ? this
+        : new Version(
+            dot,
+            timestampMs,
+            horizonMs,
+            writtenAtMs,
+            expiresAtMs,
+            kind,
+            valueLength,
+            value,
+            location,
+            newTag);
   }
 
   /** Returns this version as an index keeps it: without the value, and with its location. */
@@ -106,7 +147,8 @@ public record Version(
         kind,
         newLength,
         newValue,
-        newLocation);
+        newLocation,
+        timelineTag);
   }
 
   public Version toExpired() {
@@ -124,7 +166,7 @@ public record Version(
     return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : expiresAtMs - writtenAtMs;
   }
 
-  public boolean hasLagMark() {
+  private boolean hasLagMark() {
     return getTtlMs() % 1_000 == LAG_MARK_MS;
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Describes a superset of some deletes and writes with a TTL. An offset is a stamp minus its wall
  * time. The offsets exclude the writes that got the same stamps from other clocks.
  *
- * @param requiresLagMark whether every value among the writes has {@link Version#LAG_MARK_MS}
+ * @param timelineTags those of the values among the writes
  */
 public record WriteRange(
     long minStampMs,
@@ -18,13 +18,10 @@ public record WriteRange(
     long minOffsetMs,
     long maxOffsetMs,
     long maxBoundMs,
-    boolean requiresLagMark) {
+    Interval timelineTags) {
   public static final WriteRange EMPTY = ofBound(0);
 
-  /**
-   * The form of peer protocol 4, which omits {@code minOffsetMs} and {@code requiresLagMark}, and
-   * so decodes to a superset.
-   */
+  /** Omits {@code minOffsetMs} and {@code timelineTags}, and so decodes to a superset. */
   public static final Codec<WriteRange> CODEC =
       Codec.of(
           (range, output) ->
@@ -40,7 +37,7 @@ public record WriteRange(
                   null,
                   input.readLong(),
                   input.readLong(),
-                  false));
+                  null));
 
   @JsonCreator
   static WriteRange decode(
@@ -49,7 +46,8 @@ public record WriteRange(
       @JsonProperty("minOffsetMs") @Nullable Long minOffsetMs,
       @JsonProperty("maxOffsetMs") long maxOffsetMs,
       @JsonProperty("maxBoundMs") long maxBoundMs,
-      @JsonProperty("requiresLagMark") boolean requiresLagMark) {
+      @JsonProperty("timelineTags") @Nullable Interval timelineTags) {
+    Interval defaultTags = minStampMs == Long.MAX_VALUE ? Interval.EMPTY : Interval.ALL;
     long defaultMinOffsetMs = minStampMs == Long.MAX_VALUE ? Long.MAX_VALUE : Long.MIN_VALUE;
     return new WriteRange(
         minStampMs,
@@ -57,12 +55,13 @@ public record WriteRange(
         minOffsetMs == null ? defaultMinOffsetMs : minOffsetMs,
         maxOffsetMs,
         maxBoundMs,
-        requiresLagMark || minStampMs == Long.MAX_VALUE);
+        timelineTags == null ? defaultTags : timelineTags);
   }
 
   /** Returns a range that contains no write, but lasts until the horizon passes {@code boundMs}. */
   public static WriteRange ofBound(long boundMs) {
-    return new WriteRange(Long.MAX_VALUE, 0, Long.MAX_VALUE, Long.MIN_VALUE, boundMs, true);
+    return new WriteRange(
+        Long.MAX_VALUE, 0, Long.MAX_VALUE, Long.MIN_VALUE, boundMs, Interval.EMPTY);
   }
 
   public static WriteRange ofWrite(Version version, long boundMs) {
@@ -73,11 +72,13 @@ public record WriteRange(
         offsetMs,
         offsetMs,
         boundMs,
-        isMarkedOrDelete(version));
+        isDelete(version)
+            ? Interval.EMPTY
+            : new Interval(version.timelineTag(), version.timelineTag()));
   }
 
-  private static boolean isMarkedOrDelete(Version version) {
-    return version.hasLagMark() || version.kind() == Version.Kind.TOMBSTONE;
+  private static boolean isDelete(Version version) {
+    return version.kind() == Version.Kind.TOMBSTONE;
   }
 
   /**
@@ -91,7 +92,7 @@ public record WriteRange(
         minOffsetMs - offsetMs,
         maxOffsetMs + offsetMs,
         maxBoundMs + laterMs,
-        requiresLagMark);
+        timelineTags);
   }
 
   public boolean contains(Version version) {
@@ -100,7 +101,7 @@ public record WriteRange(
         && version.timestampMs() <= maxStampMs
         && offsetMs >= minOffsetMs
         && offsetMs <= maxOffsetMs
-        && (!requiresLagMark || isMarkedOrDelete(version));
+        && (isDelete(version) || timelineTags.contains(version.timelineTag()));
   }
 
   public WriteRange limitStamps(long limitMs) {
@@ -110,7 +111,7 @@ public record WriteRange(
         minOffsetMs,
         maxOffsetMs,
         maxBoundMs,
-        requiresLagMark);
+        timelineTags);
   }
 
   public WriteRange raiseMinStamp(long limitMs) {
@@ -120,17 +121,23 @@ public record WriteRange(
         minOffsetMs,
         maxOffsetMs,
         maxBoundMs,
-        requiresLagMark);
+        timelineTags);
   }
 
-  /** Writes what {@link #CODEC} omits. */
+  /** Writes {@code minOffsetMs}, and for release 0.3.0 whether all values have its lag mark. */
   public void encodeExtension(ByteBuf output) {
-    output.writeLong(minOffsetMs).writeBoolean(requiresLagMark);
+    output.writeLong(minOffsetMs).writeBoolean(timelineTags.equals(Interval.EMPTY));
   }
 
   public WriteRange decodeExtension(ByteBuf input) {
+    long newMinOffsetMs = input.readLong();
+    input.skipBytes(1);
     return new WriteRange(
-        minStampMs, maxStampMs, input.readLong(), maxOffsetMs, maxBoundMs, input.readBoolean());
+        minStampMs, maxStampMs, newMinOffsetMs, maxOffsetMs, maxBoundMs, timelineTags);
+  }
+
+  public WriteRange withTimelineTags(Interval tags) {
+    return new WriteRange(minStampMs, maxStampMs, minOffsetMs, maxOffsetMs, maxBoundMs, tags);
   }
 
   public WriteRange merge(WriteRange other) {
@@ -140,6 +147,6 @@ public record WriteRange(
         Math.min(minOffsetMs, other.minOffsetMs),
         Math.max(maxOffsetMs, other.maxOffsetMs),
         Math.max(maxBoundMs, other.maxBoundMs),
-        requiresLagMark && other.requiresLagMark);
+        timelineTags.merge(other.timelineTags));
   }
 }

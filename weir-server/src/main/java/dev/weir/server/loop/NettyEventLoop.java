@@ -194,6 +194,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long readSuspendedMillis() {
+    return BootClock.readSuspendedMillis();
+  }
+
+  @Override
   public long getMonotonicClockId() {
     return monotonicClockId;
   }

@@ -215,9 +215,11 @@ public final class KeyOracle {
    * Promise 1: at any time, two disks hold each acknowledged write, or held it until their loss.
    */
   public Optional<String> checkDurability(List<DiskContent> disks, long nowNanos) {
-    var now = RequestInterval.ofInstant(nowNanos);
+
     List<Accounting> accountings =
-        disks.stream().map(disk -> new Accounting(disk.values(), now)).toList();
+        disks.stream()
+            .map(disk -> new Accounting(disk.values(), it -> mayBeFreed(it, nowNanos)))
+            .toList();
     for (int i = attempts.size() - 1; i >= 0; i--) {
       WriteAttempt attempt = attempts.get(i);
       int missingCount = attempt.outcome == null ? 0 : 2;
@@ -268,7 +270,7 @@ public final class KeyOracle {
 
   private Optional<String> findMissingWrite(
       Set<String> values, RequestInterval read, List<WriteAttempt> required) {
-    var accounting = new Accounting(values, read);
+    var accounting = new Accounting(values, it -> mayHaveExpired(it, read));
     for (int i = required.size() - 1; i >= 0; i--) {
       if (!accounting.isAccountedFor(required.get(i))) {
         return Optional.of("acknowledged write is missing: " + required.get(i));
@@ -433,6 +435,12 @@ public final class KeyOracle {
             >= ttlNanos + maxDelayNanos + EXPIRY_TOLERANCE_NANOS;
   }
 
+  /** No clock fault excuses a copy that leaves its disk before its TTL has passed. */
+  private static boolean mayBeFreed(WriteAttempt attempt, long nowNanos) {
+    long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
+    return ttlNanos > 0 && nowNanos - attempt.interval.startNanos >= ttlNanos;
+  }
+
   /** Wrong wall time ends no TTL early, unless it measured an outage of all nodes. */
   private static boolean mayHaveExpired(WriteAttempt attempt, RequestInterval read) {
     long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
@@ -458,13 +466,13 @@ public final class KeyOracle {
   /** Explains the absent values of one observation. */
   private final class Accounting {
     private final Set<String> values;
-    private final RequestInterval read;
+    private final Predicate<WriteAttempt> mayHaveExpired;
     private final Set<WriteAttempt> accountedAttempts = new HashSet<>();
     private final Set<WriteAttempt> unaccountedAttempts = new HashSet<>();
 
-    Accounting(Set<String> values, RequestInterval read) {
+    Accounting(Set<String> values, Predicate<WriteAttempt> mayHaveExpired) {
       this.values = values;
-      this.read = read;
+      this.mayHaveExpired = mayHaveExpired;
     }
 
     boolean isAccountedFor(WriteAttempt attempt) {
@@ -480,7 +488,7 @@ public final class KeyOracle {
     private boolean isAccountedFor(WriteAttempt attempt, Set<WriteAttempt> visited) {
       if (attempt.write.isDelete()
           || values.contains(attempt.write.name())
-          || mayHaveExpired(attempt, read)
+          || mayHaveExpired.test(attempt)
           || accountedAttempts.contains(attempt)) {
         return true;
       }

@@ -106,8 +106,17 @@ final class ClockHistory {
     suspensionEndNanos =
         updateEnd(
             suspensionEndNanos,
-            hosts.stream().anyMatch(host -> host.isRunning() && host.getLoop().isSuspended()));
-    outageEndNanos = updateEnd(outageEndNanos, !hosts.stream().allMatch(SimulatedHost::isRunning));
+            hosts.stream()
+                .anyMatch(
+                    host ->
+                        host.isRunning()
+                            && host.getLoop().isSuspended()
+                            && !host.getLoop().isKernelSuspended()));
+    outageEndNanos =
+        updateEnd(
+            outageEndNanos,
+            hosts.stream()
+                .anyMatch(host -> !host.isRunning() || host.getLoop().isKernelSuspended()));
     openIntervals.forEach(this::recordAllClockFaults);
   }
 

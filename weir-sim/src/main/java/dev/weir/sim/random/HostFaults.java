@@ -95,8 +95,12 @@ final class HostFaults {
     SimulatedLoop loop = host.getLoop();
     long wallClockMs = loop.getWallClockMillis();
     long startNanos = simulator.getNanos();
-    loop.suspend();
     hostsWithoutEvidence.add(host);
+    if (random.nextInt(4) == 0) {
+      loop.suspendKernel();
+      return loop::resume;
+    }
+    loop.suspend();
     return () -> {
       loop.resume();
       if (random.nextInt(3) == 0) {

@@ -63,6 +63,8 @@ public final class SimulatedLoop implements EventLoop {
   private long monotonicClockId = 1;
   private long suspensionStartNanos;
   private boolean isSuspended;
+  private boolean isKernelSuspended;
+  private long kernelSuspendedNanos;
 
   private final Queue<Timer> deferredTimers = new ArrayDeque<>();
   private long clockSkewMs;
@@ -80,6 +82,11 @@ public final class SimulatedLoop implements EventLoop {
   @Override
   public long getNanos() {
     return originNanos + (isSuspended ? suspensionStartNanos : simulator.getNanos());
+  }
+
+  @Override
+  public long readSuspendedMillis() {
+    return kernelSuspendedNanos / 1_000_000;
   }
 
   @Override
@@ -122,6 +129,7 @@ public final class SimulatedLoop implements EventLoop {
   /** Takes the monotonic clock of the host's previous process. Precedes any use of this loop. */
   public void continueClockOf(SimulatedLoop previous) {
     originNanos = previous.originNanos;
+    kernelSuspendedNanos = previous.kernelSuspendedNanos;
     monotonicClockId = previous.monotonicClockId;
   }
 
@@ -145,7 +153,7 @@ public final class SimulatedLoop implements EventLoop {
     return pauseCount;
   }
 
-  /** Pauses the loop and stops its monotonic clock, as a host suspension does. */
+  /** Pauses the loop and stops its monotonic clock, as a hypervisor does. */
   public void suspend() {
     pause();
     if (!isSuspended) {
@@ -154,12 +162,24 @@ public final class SimulatedLoop implements EventLoop {
     }
   }
 
+  /** As {@link #suspend}, but {@link #readSuspendedMillis} counts it. */
+  public void suspendKernel() {
+    suspend();
+    isKernelSuspended = true;
+  }
+
+  public boolean isKernelSuspended() {
+    return isKernelSuspended;
+  }
+
   public boolean isSuspended() {
     return isSuspended;
   }
 
   /** Ends a pause or a suspension. */
   public void resume() {
+    kernelSuspendedNanos += isKernelSuspended ? simulator.getNanos() - suspensionStartNanos : 0;
+    isKernelSuspended = false;
     originNanos = getNanos() - simulator.getNanos();
     isSuspended = false;
     isPaused = false;

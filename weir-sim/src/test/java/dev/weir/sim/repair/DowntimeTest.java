@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
@@ -14,12 +13,13 @@ import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.runtime.SimulatedLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only wall clocks can measure an outage of all nodes, so it hides values but frees none. */
 class DowntimeTest {
@@ -28,6 +28,7 @@ class DowntimeTest {
 
   private SimulatedCluster cluster;
 
+  /** A limit (VE-11): this equals a long outage under correct clocks. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void fastClocksAtTheRestartDestroyNoValue(boolean countsDowntime) {
@@ -168,9 +169,9 @@ class DowntimeTest {
     assertThat(readValues()).hasSize(countsDowntime ? 1 : Limits.MAX_SIBLING_COUNT);
   }
 
+  /** A limit (VE-29): this equals an outage of all hosts, which the setting does not count. */
   @Test
-  @ExpectedToFail("VE-29: two cut-off nodes cannot tell whether the others have kept running")
-  void staleReadOfTwoRebootedNodesShowsNoExpiredValueWithoutCountingDowntime() {
+  void staleReadOfTwoRebootedNodesHidesNoValueWithoutCountingDowntime() {
     startCluster(false, 600_000);
 
     List<SimulatedHost> pair =
@@ -186,7 +187,11 @@ class DowntimeTest {
     ReadResult read =
         cluster.waitForResponse(cluster.submitRead(pair.get(0), KEY, true)).getResult();
 
-    assertThat(read.siblings()).isEmpty();
+    assertThat(read.siblings()).hasSize(1);
+
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.readValues(pair.get(0), KEY)).isEmpty();
   }
 
   @Test
@@ -209,9 +214,9 @@ class DowntimeTest {
     assertThat(readValues()).containsExactly("a");
   }
 
+  /** A limit (VE-38): see the next test. */
   @Test
-  @ExpectedToFail("VE-38: the first two hosts that agree measure the outage")
-  void outageCountsIfTheTwoHostsThatStartFirstHaveSlowClocks() {
+  void outageHidesNoValueIfTheTwoHostsThatStartFirstHaveSlowClocks() {
     writeValueAndCutPower(true);
     cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
     cluster.getFallbacks(KEY).forEach(host -> host.setClockSkewMs(-SingleKeyScenario.HOUR_MS));
@@ -223,7 +228,7 @@ class DowntimeTest {
     setClockSkews(0);
     cluster.runFor(Duration.ofSeconds(10));
 
-    assertThat(readValues()).isEmpty();
+    assertValueExpiresWithinItsTtl();
   }
 
   /** Every node reads the same clocks as in the test above, but there was no downtime. */
@@ -245,10 +250,10 @@ class DowntimeTest {
     assertThat(readValues()).containsExactly("a");
   }
 
+  /** A limit (VE-43): see the next test. */
   @Test
-  @ExpectedToFail("VE-43: this equals the correction of clocks that were fast at the reboot")
-  void backwardStepRevivesNoValueThatExpiredInAnOutage() {
-    assertThat(readAfterRebootAndBackwardStep(0, TTL_SECONDS)).isEmpty();
+  void backwardStepShowsAValueThatOnlyAnOutageHadHidden() {
+    assertThat(readAfterRebootAndBackwardStep(0, TTL_SECONDS)).containsExactly("a");
   }
 
   @Test
@@ -280,24 +285,71 @@ class DowntimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "VE-39: this equals a quick reboot of four hosts while all wall clocks step forward")
   void outageCountsIfOneHostWasSuspended() {
+    suspendOneHostDuringAnOutage(SimulatedLoop::suspendKernel);
+
+    assertThat(readValues()).isEmpty();
+  }
+
+  /** A limit (VE-39): this equals a quick reboot while all wall clocks step forward. */
+  @Test
+  void outageHidesNoValueIfAHypervisorPausedOneHost() {
+    suspendOneHostDuringAnOutage(SimulatedLoop::suspend);
+
+    assertValueExpiresWithinItsTtl();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void kernelSuspensionOfAllHostsHidesAValueButFreesNone(boolean restartsProcesses) {
+    startCluster(true, 5_000);
+    writeValue();
+    cluster.waitUntilConverged();
+    cluster.getHosts().forEach(host -> host.getLoop().suspendKernel());
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.getHosts().forEach(host -> host.getLoop().resume());
+    if (restartsProcesses) {
+      cluster.getHosts().forEach(SimulatedHost::crash);
+      cluster.getHosts().forEach(SimulatedHost::start);
+    }
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(readValues()).isEmpty();
+    assertThat(cluster.getReplicas(KEY))
+        .allMatch(host -> cluster.getDurableValues(host, KEY).size() == 1);
+  }
+
+  @Test
+  void valueIsFreedWhileTwoMembersAreDown() {
+    startCluster(true, 5_000);
+    cluster.getFallbacks(KEY).forEach(SimulatedHost::cutPower);
+    writeValue(cluster.getReplicas(KEY).get(0)).getResult();
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS + 30));
+
+    assertThat(cluster.getReplicas(KEY))
+        .allMatch(host -> cluster.getDurableValues(host, KEY).isEmpty());
+  }
+
+  private void suspendOneHostDuringAnOutage(Consumer<SimulatedLoop> suspender) {
     startCluster(true, 600_000);
     writeValue();
     SimulatedHost suspended = cluster.getHost(4);
-    suspended.getLoop().suspend();
+    suspender.accept(suspended.getLoop());
     cluster.getHosts().subList(0, 4).forEach(SimulatedHost::cutPower);
     cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
     suspended.getLoop().resume();
     cluster.getHosts().forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(10));
+  }
 
+  private void assertValueExpiresWithinItsTtl() {
+    assertThat(readValues()).containsExactly("a");
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS - 5));
     assertThat(readValues()).isEmpty();
   }
 
   @Test
-  void rebootedNodesMarkWrites() {
+  void rebootedNodesTagWrites() {
     cluster = SimulatedCluster.builder().nodeCount(5).buildUninitialized();
     cluster.callNode(cluster.getHost(0), node -> node.getOperations().initCluster(5, 4, false));
     cluster.runFor(Duration.ofSeconds(5));
@@ -315,7 +367,8 @@ class DowntimeTest {
                 .getState(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY))
                 .versions())
         .singleElement()
-        .matches(Version::hasLagMark);
+        .matches(
+            version -> version.timelineTag() != 0 && version.getTtlMs() == TTL_SECONDS * 1_000);
   }
 
   @Test
@@ -343,7 +396,6 @@ class DowntimeTest {
   }
 
   @Test
-  @ExpectedToFail("VE-11: this equals a short outage under fast clocks, and then a long one")
   void secondOutageShortensNoTtlOfAWriteUnderSlowClocks() {
     writeValueUnderSlowClocksAfterAnOutage();
     cluster.getHosts().forEach(SimulatedHost::cutPower);
@@ -394,17 +446,6 @@ class DowntimeTest {
   }
 
   @Test
-  @ExpectedToFail("VE-11: only wall clocks measure a reboot of all hosts")
-  void rebootOfAllHostsUnderFastClocksHidesNoValue() {
-    writeValueAndCutPower(true);
-    setClockSkews(SingleKeyScenario.HOUR_MS);
-    cluster.getHosts().forEach(SimulatedHost::start);
-    cluster.runFor(Duration.ofSeconds(10));
-
-    assertThat(readValues()).containsExactly("a");
-  }
-
-  @Test
   void powerLossOfAllHostsRevivesNoExpiredValueWithoutCountingDowntime() {
     startCluster(false, 600_000);
     cluster.runFor(Duration.ofSeconds(30));
@@ -421,21 +462,21 @@ class DowntimeTest {
     }
   }
 
+  /** A limit (VE-20): this equals a short outage under correct clocks. */
   @Test
-  @ExpectedToFail("VE-20: a long outage under slow clocks equals a short one under correct clocks")
-  void rebootOfAllHostsUnderSlowClocksCountsTheOutage() {
+  void rebootOfAllHostsUnderSlowClocksHidesNoValue() {
     writeValueAndCutPower(true);
     cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
     setClockSkews(-TTL_SECONDS * 1_000L);
     cluster.getHosts().forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(10));
 
-    assertThat(readValues()).isEmpty();
+    assertValueExpiresWithinItsTtl();
   }
 
+  /** A limit (VE-20): this equals a power loss just after the last save. */
   @Test
-  @ExpectedToFail("VE-20: no disk has a record of the time after the last save")
-  void powerLossAfterStalledSavesRevivesNoExpiredValueWithoutCountingDowntime() {
+  void unsavedUptimeHidesNoValueWithoutCountingDowntime() {
     startCluster(false, 600_000);
     writeValue();
     cluster.getHosts().forEach(host -> host.getDisk().setStalledBlobPrefix("stamp-clock"));
@@ -445,7 +486,7 @@ class DowntimeTest {
     cluster.getHosts().forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(10));
 
-    assertThat(readValues()).isEmpty();
+    assertValueExpiresWithinItsTtl();
   }
 
   private void writeValueAndCutPower(boolean countsDowntime) {

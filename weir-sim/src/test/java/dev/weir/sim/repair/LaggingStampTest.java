@@ -19,14 +19,13 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
-import dev.weir.sim.random.RandomSimulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -416,14 +415,13 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-12: while no clock is confirmed, all writes have the lag mark")
   void lagProlongsNoValueOfTheOtherNodesWhileNoClockIsConfirmed() {
     rebootAllHostsExceptOneFallback();
     checkLagUnderClocksThatAreSlowByTheStop();
   }
 
   @Test
-  void retryWithTheLagMarkRevivesNoExpiredValue() {
+  void retryWithATimelineTagRevivesNoExpiredValue() {
     putSequence(first, 1, 2).getResult();
     rebootAllHostsExceptOneFallback();
 
@@ -433,27 +431,74 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-29: a suspension of both hosts equals a forward step of their wall clocks")
+  void queuedFramesOfRunningNodesEraseNoKernelSuspension() {
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    writeKey(third, "other", 1, "other:1", null, OUTAGE_SECONDS + 10).getResult();
+    pair.forEach(host -> host.getLoop().suspendKernel());
+    fixture.runSeconds(3); // The pair later reads the frames of running nodes from this period.
+    separateHosts(pair);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    pair.forEach(host -> host.getLoop().resume());
+    fixture.runSeconds(3);
+
+    assertThat(readStaleValues(first)).containsExactly("other:1");
+  }
+
+  private List<String> readStaleValues(SimulatedHost coordinator) {
+    return SimulatedCluster.decodeValues(
+        cluster.waitForResponse(cluster.submitRead(coordinator, KEY, true)).getResult().siblings());
+  }
+
+  @Test
   void quorumReadOfTwoResumedNodesInIsolationShowsNoExpiredValue() {
     putSequence(first, 1, TTL_SECONDS).getResult();
-    pauseBothClocks(pair);
-    pair.forEach(host -> host.setClockSkewMs(0));
+    pair.forEach(host -> host.getLoop().suspendKernel());
+    separateHosts(pair);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    pair.forEach(host -> host.getLoop().resume());
     fixture.runSeconds(3);
 
     assertThat(cluster.readValues(first, KEY)).isEmpty();
   }
 
+  /** A limit (VE-29): this equals a forward step of both wall clocks. */
   @Test
-  @ExpectedToFail("VE-15: this equals a write that precedes an ordinary suspension of the two")
-  void valueOfTwoNodesWithHiddenPausesOutlastsTheirClockCorrection() {
-    pauseBothClocks(pair);
+  void hypervisorPauseOfTwoIsolatedNodesHidesNoValueUntilTheyRejoin() {
     putSequence(first, 1, TTL_SECONDS).getResult();
+    pauseBothClocks(pair);
     pair.forEach(host -> host.setClockSkewMs(0));
-    fixture.runSeconds(1);
-    healFaults();
-    fixture.runSeconds(20);
+    fixture.runSeconds(3);
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
 
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+    healFaults();
+    fixture.runSeconds(10);
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  /** A limit (VE-15): this equals a write that precedes a pause by a hypervisor. */
+  @Test
+  void valueOfTwoNodesWithHiddenPausesOutlastsTheirClockCorrection() {
+    checkValueIsHiddenButStoredForItsTtl(
+        () -> {
+          pair.forEach(host -> host.setClockSkewMs(0));
+          fixture.runSeconds(1);
+        });
+  }
+
+  private void checkValueIsHiddenButStoredForItsTtl(Runnable secondFault) {
+    pauseBothClocks(pair);
+    long expiryMs = fixture.getNowMs() + TTL_SECONDS * 1_000;
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    secondFault.run();
+    healFaults();
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds((expiryMs - fixture.getNowMs() - 100) / 1_000.0);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+    for (SimulatedHost host : pair) {
+      assertThat(cluster.getDurableValues(host, KEY)).containsExactly("writer:1");
+    }
+    waitUntilCollected(replicas);
   }
 
   @Test
@@ -487,15 +532,17 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
   }
 
+  /** A limit (VE-12): a second stop equals a longer first one under slow wall clocks. */
   @Test
-  @ExpectedToFail("VE-12: a second stop equals a longer first one under slow wall clocks")
-  void secondStopOfThePairProlongsNoValue() {
+  void secondStopOfThePairDoesNotCountTowardsItsOwnWrites() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();
     restartInIsolation(pair, 0);
     healFaults();
-    fixture.runSeconds(10);
+    fixture.runSeconds(TTL_SECONDS - 10);
+    assertReplicasHold("writer:1");
 
+    fixture.runSeconds(10);
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
@@ -585,17 +632,30 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(cluster.getHosts()).allMatch(host -> getStamps(host).getLag().lagMs() == 0);
   }
 
+  /** A limit (VE-15): this equals a write that precedes an ordinary power loss of the two. */
   @Test
-  @ExpectedToFail("VE-15: this equals a write that precedes an ordinary power loss of the two")
   void valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss() {
-    pauseBothClocks(pair);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    pair.forEach(SimulatedHost::cutPower);
-    healFaults();
-    pair.forEach(SimulatedHost::start);
-    fixture.runSeconds(20);
+    checkValueIsHiddenButStoredForItsTtl(() -> pair.forEach(SimulatedHost::cutPower));
+  }
 
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  @Test
+  void twoHiddenPausesProlongNoValueBetweenThem() {
+    fallbacks.get(0).cutPower();
+    fixture.runSeconds(10);
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      pauseBothClocks(pair);
+      putSequence(first, sequence, TTL_SECONDS).getResult();
+      cluster.getNetwork().heal();
+      fixture.runSeconds(10);
+      healFaults();
+      fixture.runSeconds(10);
+      if (sequence == 1) {
+        writeKey(third, "other", 1, "other:1", null, TTL_SECONDS).getResult();
+      }
+      fixture.runSeconds(10);
+    }
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:2");
   }
 
   @Test
@@ -755,7 +815,6 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-40: no record says whether an outage fell between the restore and the write")
   void laggingValueEndsWithItsTtlAfterARestoreDuringTheStopAndAnOutage() {
     restoreWhileThePairIsDown();
     restartInIsolation(pair, 0);
@@ -1006,9 +1065,29 @@ class LaggingStampTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
   }
 
+  /** The first node reads a frame of the second, then unconfirmed, and then the queued write. */
   @Test
-  @Disabled("VE-48: the seed shows the bug on release 0.3.0, and has another history now")
   void pauseAtARebootProlongsNoValue() {
-    RandomSimulation.runSeed(53_038_081, null, null);
+    pair.forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    cluster.getNetwork().setFrameFilter((from, to, id) -> !pair.contains(cluster.getHost(to)));
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(2);
+    first.getLoop().pause();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                pair.contains(cluster.getHost(from)) || !pair.contains(cluster.getHost(to)));
+    fixture.runSeconds(0.5);
+    cluster.getNetwork().heal();
+    putSequence(third, 1, 11).getResult();
+    fixture.runSeconds(10);
+    first.getLoop().resume();
+    fixture.runSeconds(5);
+
+    assertThat(cluster.getHosts()).allMatch(host -> getStamps(host).getLag().lagMs() == 0);
+    fixture.waitUntilCaughtUp();
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 }

@@ -10,6 +10,7 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall-clock errors, suspensions and outages neither lose nor block a write. */
 class StampClockTest extends SingleKeyScenario {
@@ -217,9 +217,9 @@ class StampClockTest extends SingleKeyScenario {
     assertThat(read.siblings()).extracting(Version::getTtlMs).containsExactly(600_000L);
   }
 
+  /** A limit (VE-29): no clock that the node can read has measured its stop. */
   @Test
-  @ExpectedToFail("VE-29: no clock that the node can read has measured its stop")
-  void staleReadOfAnIsolatedNodeWithAHiddenPauseShowsNoExpiredValue() {
+  void staleReadOfAnIsolatedNodeCountsNoHiddenPause() {
     putSequence(first, 1, 20).getResult();
     fixture.runSeconds(0.1);
     first.getLoop().suspend();
@@ -228,6 +228,11 @@ class StampClockTest extends SingleKeyScenario {
     first.setClockSkewMs(-30_000);
     first.getLoop().resume();
     fixture.runSeconds(2);
+    assertThat(cluster.waitForResponse(cluster.submitRead(first, KEY, true)).getResult().siblings())
+        .hasSize(1);
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(5);
 
     assertThat(cluster.waitForResponse(cluster.submitRead(first, KEY, true)).getResult().siblings())
         .isEmpty();
@@ -371,7 +376,9 @@ class StampClockTest extends SingleKeyScenario {
   @Test
   void savedHorizonAboveItsStampIsReplacedByThePeersState() {
     var state = StampState.createInitial(getStamps(first).getMillis(), 1L << 60, Downtime.NONE);
-    byte[] blob = SavedClock.CODEC.toBytes(SavedClock.of(state, BackwardStep.NONE, null, null, 0));
+    byte[] blob =
+        SavedClock.CODEC.toBytes(
+            SavedClock.of(state, BackwardStep.NONE, null, null, 0, OffsetHistory.EMPTY));
     cluster.callNode(first, node -> node.getContext().blobs().put("stamp-clock", blob));
     first.crash();
     first.start();

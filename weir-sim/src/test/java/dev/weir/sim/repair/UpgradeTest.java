@@ -13,6 +13,7 @@ import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.sim.SimulatedHost;
@@ -187,7 +188,13 @@ class UpgradeTest extends SingleKeyScenario {
             blobs.put(
                 "stamp-clock",
                 SavedClock.CODEC.toBytes(
-                    SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null, null, 0))));
+                    SavedClock.of(
+                        StampState.NOT_STARTED,
+                        BackwardStep.NONE,
+                        null,
+                        null,
+                        0,
+                        OffsetHistory.EMPTY))));
     host.cutPower();
   }
 }

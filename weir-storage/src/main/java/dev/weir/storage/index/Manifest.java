@@ -9,7 +9,6 @@ import dev.weir.storage.log.SegmentTable.Segment;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,22 +120,24 @@ public record Manifest(
         decodeColumn(input, heads.stream().map(SegmentHead::lastExpiryMs).toList());
     boolean hasExpiryMarkers = input.isReadable();
     Map<PartitionKey, byte[]> withheldStates = decodeWithheldStates(input);
-    // Format 3 ends here. No value's stamp or TTL exceeds its expiry stamp.
-    List<Long> minStampsMs = decodeColumn(input, Collections.nCopies(heads.size(), 0L));
-    List<Long> maxStampsMs = decodeColumn(input, expiryStampsMs);
-    List<Long> maxTtlsMs = decodeColumn(input, expiryStampsMs);
-    List<Long> uptimesMs = decodeColumn(input, Collections.nCopies(heads.size(), 0L));
+    boolean isFormat4 = input.isReadable();
+    List<Long> minStampsMs = decodeColumn(input, List.of());
+    List<Long> maxStampsMs = decodeColumn(input, List.of());
+    List<Long> maxTtlsMs = decodeColumn(input, List.of());
+    List<Long> uptimesMs = decodeColumn(input, List.of());
     List<Segment> segments = new ArrayList<>();
     for (int i = 0; i < heads.size(); i++) {
       SegmentHead head = heads.get(i);
-      var expiry =
-          new ExpiryRange(
-              minStampsMs.get(i),
-              maxStampsMs.get(i),
-              head.lastExpiryMs,
-              expiryStampsMs.get(i),
-              maxTtlsMs.get(i),
-              uptimesMs.get(i));
+      ExpiryRange expiry =
+          isFormat4
+              ? new ExpiryRange(
+                  minStampsMs.get(i),
+                  maxStampsMs.get(i),
+                  head.lastExpiryMs,
+                  expiryStampsMs.get(i),
+                  maxTtlsMs.get(i),
+                  uptimesMs.get(i))
+              : ExpiryRange.ofExpiryTimes(head.lastExpiryMs, expiryStampsMs.get(i));
       segments.add(new Segment(head.id, head.fileBytes, head.liveBytes, expiry));
     }
     return new Manifest(

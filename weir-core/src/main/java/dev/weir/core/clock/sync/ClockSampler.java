@@ -25,6 +25,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Downtime;
+import dev.weir.core.version.OffsetHistory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,11 +48,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class ClockSampler {
-  /** {@code ages} is null in most samples. */
+  /** Every running node records the same, so only one that has stopped needs a peer's. */
+  public record History(AgeSnapshot ages, OffsetHistory offsets) {}
+
+  /** {@code history} is null in most samples. */
   record Sample(
       long wallClockMs,
       StampState stamps,
-      @Nullable AgeSnapshot ages,
+      @Nullable History history,
       long format1WatermarkMs,
       long format1TimeMs,
       Format1Guard.@Nullable PartitionWatermarks format1Partitions) {}
@@ -70,8 +74,7 @@ public final class ClockSampler {
   private static final long TICK_MS = 100;
   private static final int VERIFIED_INTERVAL_TICKS = 20;
 
-  /** Every running node records the same ages, so only one that has stopped needs a peer's. */
-  private static final int AGES_INTERVAL_TICKS = 300;
+  private static final int HISTORY_INTERVAL_TICKS = 300;
 
   /** A node with few or no partitions still needs enough samples for a median. */
   private static final int MIN_SOURCE_COUNT = 8;
@@ -99,8 +102,8 @@ public final class ClockSampler {
 
   private final Map<NodeId, NodeDescriptor> descriptorsByPeer = new HashMap<>();
 
-  /** The peers that were sent the ages in this interval, on their present connections. */
-  private final Set<NodeId> peersWithAges = new HashSet<>();
+  /** The peers that were sent the history in this interval, on their present connections. */
+  private final Set<NodeId> peersWithHistory = new HashSet<>();
 
   /** The peers that have connected with two descriptors, as a copied directory does. */
   private final Set<NodeId> movedPeers = new HashSet<>();
@@ -151,8 +154,8 @@ public final class ClockSampler {
           } else {
             sampleIfUnverified();
           }
-          if (tickCount % AGES_INTERVAL_TICKS == 0) {
-            peersWithAges.clear();
+          if (tickCount % HISTORY_INTERVAL_TICKS == 0) {
+            peersWithHistory.clear();
           }
           if (context.stamps().isJumpCheckPending()) {
             sampleMembersAfterJump();
@@ -181,7 +184,9 @@ public final class ClockSampler {
     return new Sample(
         loop.getWallClockMillis(),
         isMember ? context.stamps().getStateForSample() : StampState.NOT_STARTED,
-        isMember && peersWithAges.add(requester) ? context.stamps().getAges().takeSnapshot() : null,
+        isMember && peersWithHistory.add(requester)
+            ? new History(context.stamps().getAges().takeSnapshot(), context.stamps().getOffsets())
+            : null,
         format1Guard.getClusterWatermarkMs(),
         format1TimeMs,
         needsPartitions ? format1Guard.getOwnWatermarks() : null);
@@ -189,7 +194,7 @@ public final class ClockSampler {
 
   private void handlePeerIdentified(NodeDescriptor descriptor) {
     NodeId peer = descriptor.id();
-    peersWithAges.remove(peer);
+    peersWithHistory.remove(peer);
     NodeDescriptor previous = descriptorsByPeer.put(peer, descriptor);
     if (previous != null && !previous.equals(descriptor)) {
       movedPeers.add(peer);
@@ -333,8 +338,10 @@ public final class ClockSampler {
     if (isTimely || context.stamps().isStarted()) {
       context.stamps().adoptState(sample.stamps());
     }
-    if (sample.ages() != null) {
-      context.stamps().getAges().adoptSnapshot(sample.ages(), /* elapsedMs= */ 0);
+    History history = sample.history();
+    if (history != null) {
+      context.stamps().getAges().adoptSnapshot(history.ages(), /* elapsedMs= */ 0);
+      context.stamps().adoptOffsets(history.offsets());
     }
     if (isTimely) {
       context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);

@@ -38,6 +38,8 @@ public final class ExpiryClock {
     CopyAges ages = stamps.getAges();
     ages.recordHorizon(stamps.getState().horizonMs());
     context.store().setReadTime(stamps.getReadTime());
-    context.store().setExpiryTime(ages.createExpiryTime(wallMs, stamps.getMillis()));
+    context
+        .store()
+        .setExpiryTime(ages.createExpiryTime(wallMs, stamps.getMillis() - stamps.getLag().lagMs()));
   }
 }
