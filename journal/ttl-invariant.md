@@ -1,5 +1,7 @@
 # A TTL ends only on monotonic proof
 
+[copy-age.md](copy-age.md) supersedes this entry for freeing. It still describes how reads hide a value.
+
 ## Problem
 
 The [stamp clock](stamp-clock.md) never runs faster than real time, but a clock that has stopped jumps forward when it meets one that has not.

@@ -46,16 +46,16 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-8](VE-8.md) | A `SUPERSEDED` write appeared after one disk was lost | partly fixed |
 | [VE-9](VE-9.md) | A restarted sequence made a key's quorum reads fail while any member was down | partly fixed |
 | [VE-10](VE-10.md) | Past 256 writers, a retry revives a deleted value | partly fixed |
-| [VE-11](VE-11.md) | Fast clocks at a restart of all nodes hide live values | partly fixed |
+| [VE-11](VE-11.md) | Fast clocks at a restart of all nodes hide live values | fixed, with a documented limit |
 | [VE-12](VE-12.md) | The lag of two restarted nodes prolongs other nodes' values | partly fixed |
 | [VE-13](VE-13.md) | After fast clocks are corrected, a key without siblings refuses a 65th | fixed |
 | [VE-14](VE-14.md) | A made-up context hides later writes, or stops nodes | fixed |
-| [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | partly fixed |
+| [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | fixed, with a documented limit |
 | [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | partly fixed |
 | [VE-17](VE-17.md) | One bad horizon spreads, is saved and blocks every write | fixed |
 | [VE-18](VE-18.md) | `repair verify` fails although no write is missing | fixed |
 | [VE-19](VE-19.md) | At the metadata limit, a known writer cannot delete its value | fixed |
-| [VE-20](VE-20.md) | A restart of all nodes revives expired values | partly fixed |
+| [VE-20](VE-20.md) | A restart of all nodes revives expired values | fixed, with a documented limit |
 | [VE-21](VE-21.md) | Writes to other keys fill a key's metadata | fixed |
 | [VE-22](VE-22.md) | An uncounted outage lifts the sibling limit | fixed |
 | [VE-23](VE-23.md) | `SUPERSEDED` rested on a write that one node held | fixed |
@@ -64,7 +64,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-26](VE-26.md) | A delayed own copy is overtaken by the next write | fixed |
 | [VE-27](VE-27.md) | A delayed own copy lets a fallback store a refused write | fixed |
 | [VE-28](VE-28.md) | A jump of the stamp clock that arrives in small steps is not noticed | fixed |
-| [VE-29](VE-29.md) | A node that reboots cut off shows expired values to STALE reads | partly fixed |
+| [VE-29](VE-29.md) | A node that reboots cut off shows expired values to STALE reads | fixed, with a documented limit |
 | [VE-30](VE-30.md) | Two rebooted nodes that meet first prolong the values of an unconfirmed cluster | fixed |
 | [VE-31](VE-31.md) | Reads of a key with many markers stalled other keys | fixed |
 | [VE-32](VE-32.md) | One node that stops twice prolongs values | fixed |
@@ -73,17 +73,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-35](VE-35.md) | An outage does not count if the hosts that stopped first start first | fixed |
 | [VE-36](VE-36.md) | With one replica down, a write with a TTL takes two syncs | fixed |
 | [VE-37](VE-37.md) | A link with a delay of over 2.5 s stalls the metadata log | fixed |
-| [VE-38](VE-38.md) | Two slow clocks of five erase an outage of all hosts | open (tried) |
-| [VE-39](VE-39.md) | An outage of all hosts does not count if one was suspended | open (tried) |
-| [VE-40](VE-40.md) | A recorded lag delays expiry after an outage of all hosts | partly fixed |
+| [VE-38](VE-38.md) | Two slow clocks of five erase an outage of all hosts | documented limit |
+| [VE-39](VE-39.md) | An outage of all hosts does not count if one was suspended | fixed, with a documented limit |
+| [VE-40](VE-40.md) | A recorded lag delays expiry after an outage of all hosts | fixed |
 | [VE-41](VE-41.md) | A hidden pause of two hosts prolongs the values just before it | partly fixed |
 | [VE-42](VE-42.md) | One replica that refuses every stamp fails a write | fixed |
-| [VE-43](VE-43.md) | A backward step of two hosts revives expired values in `STALE` reads | open (tried) |
+| [VE-43](VE-43.md) | A backward step of two hosts revives expired values in `STALE` reads | documented limit |
 | [VE-44](VE-44.md) | Two paused nodes that exchange no frames free their values early | fixed |
 | [VE-45](VE-45.md) | Corrected clocks leave a lagging value hidden | fixed |
 | [VE-46](VE-46.md) | One lagging copy of a restamped write shortens its TTL | fixed |
 | [VE-47](VE-47.md) | A clock that starts from an overdue sample records a false lag | fixed |
-| [VE-48](VE-48.md) | A process that is paused at its reboot records a false lag | open (not reached) |
+| [VE-48](VE-48.md) | A process that is paused at its reboot records a false lag | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |

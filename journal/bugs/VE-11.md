@@ -1,6 +1,6 @@
 # VE-11: Fast clocks at a restart of all nodes hide live values
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **Found by** the promise check, and shown again by the independent history tester (a model): 50 of 50 values were missing while `HEALTHY`.
 
@@ -26,3 +26,9 @@ The disks and clocks are equal again. If the first history runs on after its cor
 3,000 seeds then had no expiry failure. `fast_clocks_at_restart_hide_live_values.py` passes.
 
 **Cost.** The saved clock and the clock samples have a few more numbers.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+A history of offsets now dates a write between two outages, so no earlier outage counts towards its TTL, and `secondOutageShortensNoTtlOfAWriteUnderSlowClocks` passes. That takes the other side of the second proof: its mirror history now expires late. An outage enters the history once all members have returned, so with a member down the old side remains. Fast clocks at the reboot are a limit, whose test is `fastClocksAtTheRestartDestroyNoValue`.

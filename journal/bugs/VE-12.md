@@ -30,3 +30,11 @@ For the second stop, see [ttl-invariant.md](../ttl-invariant.md#what-cannot-be-t
 `lagProlongsNoValueOfTheOtherNodesWhileNoClockIsConfirmed` and `secondStopOfThePairProlongsNoValue` are expected to fail. `partitioned_pair_prolongs_ttl_on_other_nodes.py` passes. `clock_stops_change_expiry.py lagging-pair` showed 100 of 100 expired values on 12e41727, and passes.
 
 **Cost.** Up to 98 more bytes in each frame while a clock is unconfirmed or a lag is known. A marked value lasts 1 ms longer.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+`Version.timelineTag` replaces the mark in the TTL. It names the clock that issued the stamp, so it also separates two unconfirmed groups, and `lagProlongsNoValueOfTheOtherNodesWhileNoClockIsConfirmed` passes. The tag is not hashed, which answers the objection about direct writes. No tag is set until every member is upgraded.
+
+A second stop of both nodes is a limit, whose test is `secondStopOfThePairDoesNotCountTowardsItsOwnWrites`. The proof does not cover a second stop of only one, because the other has measured the true lag. That stays open, and `secondStopOfOneNodeOfThePairProlongsNoValue` is expected to fail.

@@ -1,6 +1,6 @@
 # VE-15: A pause that is hidden from both clocks frees a value early
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **Found by** the simulation and a review of the design (a model).
 
@@ -36,3 +36,9 @@ If only one of the two loses power, the second history has one hidden pause besi
 On real processes, `clock_stops_change_expiry.py hidden-pause` missed 100 of 100 values on 0.2.0, and passes. `hidden-pause-and-reboot` misses all of them, and is expected to fail.
 
 **Cost.** Two nodes cannot tell whether their last writes preceded the pause. The values of the 2 to 4 s before it can therefore last longer by the pause ([VE-41](VE-41.md)). One hidden pause delays freeing until the next horizon.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+No value is freed early any more. Reads still hide it early by the pause, by the proof above. `valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss` and `…OutlastsTheirClockCorrection` now check that both disks hold it for its whole TTL.

@@ -1,6 +1,6 @@
 # VE-20: A restart of all nodes revives expired values
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **Found by** the independent history tester (a model). With `ttl.count_downtime=false`, 200 of 200 expired values returned for up to 12.6 s. With the default, an identical retry revived them.
 
@@ -31,3 +31,9 @@ and `LifecycleTest.savesTheStampClockAtACleanStop` failed without their fixes. `
 `slow_clock_restart_revives_expired_values.py` and `restart_revives_expired_values.py` pass, the latter also with `--retry`. `clock_stops_change_expiry.py backward-step` showed 100 of 100 expired values on 0.2.0, and passes.
 
 **Cost.** One more small file is synced every 3 s. After a power loss the clock can resume up to 1,024 ms above its last stamp.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+Both remainders are limits, by the proofs above. `rebootOfAllHostsUnderSlowClocksHidesNoValue` and `unsavedUptimeHidesNoValueWithoutCountingDowntime` check that the value is shown, and expires within one TTL.

@@ -1,6 +1,6 @@
 # VE-38: Two slow clocks of five erase an outage of all hosts
 
-Status: open (tried)
+Status: documented limit
 
 **Found by** the independent versions reviewer (a model), on real processes, also on 0.2.0. The two hosts that started first were an hour slow for a few seconds. Quorum reads then showed 100 of 100 values for 61 s after their TTL.
 
@@ -18,3 +18,9 @@ In one history all hosts are down for an hour, the first two start an hour slow,
 Every disk and clock is equal, and a TTL of a minute has ended in the first only. The second needs more wrong clocks, but any fix hides its live values, and so widens [VE-11](VE-11.md).
 
 **Tests.** `DowntimeTest.outageCountsIfTheTwoHostsThatStartFirstHaveSlowClocks` and `clock_stops_change_expiry.py slow-pair` are expected to fail. `outageShortensNoTtlOfTheTwoHostsThatStartFirstWithSlowClocks` failed with the attempt.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+This is a limit, by the proof above. Hiding by each copy's age passed its test, and failed `fastClocksOfTheHostsThatStartLaterHideNoValue`, as the proof predicts. `outageHidesNoValueIfTheTwoHostsThatStartFirstHaveSlowClocks` checks the safe side.

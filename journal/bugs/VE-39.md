@@ -1,6 +1,6 @@
 # VE-39: An outage of all hosts does not count if one was suspended
 
-Status: open (tried)
+Status: fixed, with a documented limit
 
 **Found by** the independent versions reviewer (a model), on real processes, also on 0.2.0. Four hosts rebooted for 60 s while the fifth was suspended. With correct clocks, quorum reads showed 100 of 100 values for 60 s after their TTL.
 
@@ -17,3 +17,9 @@ This assumes that no clock counts the suspension, as when a hypervisor pauses th
 Reading that was not built: it would advance the clock that frees values, and no test here can suspend a kernel.
 
 **Tests.** `DowntimeTest.outageCountsIfOneHostWasSuspended` is expected to fail.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+A kernel suspension now counts as downtime, and `outageCountsIfOneHostWasSuspended` passes with one. No real kernel was suspended. A pause by a hypervisor is a limit, whose test is `outageHidesNoValueIfAHypervisorPausedOneHost`.

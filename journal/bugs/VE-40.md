@@ -1,6 +1,6 @@
 # VE-40: A recorded lag delays expiry after an outage of all hosts
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the independent versions reviewer (a model), on real processes, also on 0.2.0. A pair rebooted for 30 s, took writes while cut off and rejoined. After a reboot of all hosts, quorum reads showed the values for 29 s after their TTL.
 
@@ -21,3 +21,9 @@ Such a value now follows the outage's measurement as every other does, also if m
 | The same difference for writes after the restore | It fixed the remainder, and hid a live value in `outageBetweenARestoreAndALaggingWriteShortensNoTtl`. |
 
 **Remainder.** If the latest restore falls between the pair's stop and its write, the value still expires late by its lag. `laggingValueEndsWithItsTtlAfterARestoreDuringTheStopAndAnOutage` is expected to fail.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+A history of offsets replaces the restore's difference. It says which outages preceded a lagging write, so `laggingValueEndsWithItsTtlAfterARestoreDuringTheStopAndAnOutage` passes together with both tests of the table.

@@ -32,3 +32,9 @@ This covers only a write that no running node has seen. The pair acknowledges it
 `pendingJumpCheckHidesNoLaggingValue`, `valueOfAThirdCoordinatorWithAHiddenPauseLastsForItsTtl` and `HiddenPauseModelTest` guard the other direction.
 
 **Cost.** After a hidden pause of over a second, peers drop the node's read replies, heartbeats and repair traffic until its check ends, for at most 2 s. Writes pass. A frame with the clock's extension has 10 more bytes.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+A lag now keeps the 8 widest gaps between its pauses, so a second pause prolongs no value between them (`twoHiddenPausesProlongNoValueBetweenThem`). The last seconds before a pause stay open.

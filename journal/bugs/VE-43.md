@@ -1,6 +1,6 @@
 # VE-43: A backward step of two hosts revives expired values in `STALE` reads
 
-Status: open (tried)
+Status: documented limit
 
 **Found by.** The independent tester of the clock fixes (a model).
 
@@ -19,3 +19,9 @@ In one history the clocks are correct, all hosts are down for a minute, and the 
 Every disk and clock is equal, and a TTL of a minute has ended in the first only. Weir answers for the second, where a miss or a refusal would outlast the clock fault.
 
 **Tests.** `DowntimeTest.backwardStepRevivesNoValueThatExpiredInAnOutage` and `minority_clocks_change_expiry.py pair-steps-backward` are expected to fail.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+This is a limit, by the proof above. Its test is `backwardStepShowsAValueThatOnlyAnOutageHadHidden`.

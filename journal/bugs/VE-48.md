@@ -1,6 +1,6 @@
 # VE-48: A process that is paused at its reboot records a false lag
 
-Status: open (not reached)
+Status: fixed
 
 **Found by** the simulation, with seed 53038081 of f05c575e.
 
@@ -12,3 +12,9 @@ The guard of [VE-34](VE-34.md) against queued writes applies only after a forwar
 **Fix.** None was tried. Applying that guard after a start is left to try.
 
 **Tests.** `LaggingStampTest.pauseAtARebootProlongsNoValue` replays that seed, and is an expected failure. Any change to the code can change what a seed does.
+
+## In 0.4.0
+
+This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
+
+The guard against queued writes now applies after a start too. `pauseAtARebootProlongsNoValue` is a directed test, which recorded a lag on all five nodes without the fix.

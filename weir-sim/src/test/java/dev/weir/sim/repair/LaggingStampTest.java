@@ -546,6 +546,23 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail("VE-12: the longer of the two nodes' lags counts")
+  void secondStopOfOneNodeOfThePairProlongsNoValue() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    second.cutPower();
+    healFaults();
+    fixture.runSeconds(OUTAGE_SECONDS);
+    separateHosts(List.of(first));
+    second.start();
+    fixture.runSeconds(3);
+    healFaults();
+    fixture.runSeconds(10);
+
+    assertThat(cluster.readValues(second, KEY)).isEmpty();
+  }
+
   private void checkValueAfterHiddenPause(boolean isPartnerRestarted) {
     List<SimulatedHost> paused = isPartnerRestarted ? List.of(first) : pair;
     paused.forEach(host -> host.getLoop().suspend());
