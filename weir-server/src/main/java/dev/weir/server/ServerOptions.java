@@ -1,5 +1,6 @@
 package dev.weir.server;
 
+import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
@@ -8,9 +9,12 @@ import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +25,15 @@ import org.jspecify.annotations.Nullable;
  * malformed address or name.
  */
 public final class ServerOptions {
+  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+
   final Path dataDirectory;
   final HostPort listen;
   final List<HostPort> seeds;
   private final String name;
   private final String advertisedHost;
   private final String zone;
+  private final String hostId;
   private final @Nullable Path configFile;
   private final List<String> overrides;
   private final Map<String, String> environment;
@@ -38,6 +45,7 @@ public final class ServerOptions {
     advertisedHost = builder.advertisedHost;
     seeds = builder.seeds;
     zone = builder.zone;
+    hostId = builder.hostId;
     configFile = builder.configFile;
     overrides = builder.overrides;
     environment = builder.environment;
@@ -50,7 +58,23 @@ public final class ServerOptions {
   }
 
   NodeDescriptor getDescriptor() {
-    return new NodeDescriptor(new NodeId(name), advertisedHost, listen.port(), zone);
+    return new NodeDescriptor(
+        new NodeId(name),
+        advertisedHost,
+        listen.port(),
+        zone,
+        new HostIdentity(hostId, readBootId()));
+  }
+
+  /** Returns an empty string on systems other than Linux. */
+  private static String readBootId() {
+    try {
+      return Files.readAllLines(BOOT_ID_FILE).get(0);
+    } catch (NoSuchFileException e) {
+      return "";
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + BOOT_ID_FILE, e);
+    }
   }
 
   Settings loadSettings() {
@@ -106,6 +130,7 @@ public final class ServerOptions {
     private String advertisedHost;
     private List<HostPort> seeds = List.of();
     private String zone = "";
+    private String hostId = "";
     private @Nullable Path configFile;
     private List<String> overrides = List.of();
     private Map<String, String> environment = System.getenv();
@@ -129,6 +154,11 @@ public final class ServerOptions {
 
     public Builder zone(@Nullable String zone) {
       this.zone = zone == null || zone.isEmpty() ? "" : checkName("--zone", zone);
+      return this;
+    }
+
+    public Builder hostId(@Nullable String hostId) {
+      this.hostId = hostId == null ? "" : checkName("--host-id", hostId);
       return this;
     }
 

@@ -1,6 +1,7 @@
 package dev.weir.sim;
 
 import dev.weir.core.Node;
+import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.VersionRange;
@@ -21,7 +22,7 @@ public final class SimulatedHost {
       new VersionRange(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.min());
 
   private final SimulatedCluster cluster;
-  private final NodeDescriptor descriptor;
+  private NodeDescriptor descriptor;
   private Settings settings;
   private final SimulatedDisk disk;
   private @Nullable SimulatedLoop previousLoop;
@@ -35,7 +36,7 @@ public final class SimulatedHost {
 
   SimulatedHost(SimulatedCluster cluster, NodeDescriptor descriptor, Settings settings) {
     this.cluster = cluster;
-    this.descriptor = descriptor;
+    this.descriptor = descriptor.withHostIdentity(new HostIdentity("", descriptor.host()));
     this.settings = settings;
     this.disk = new SimulatedDisk(cluster.getSimulator().getRandom().split());
     disk.setKeyLimits(cluster.getKeyLimits());
@@ -132,6 +133,10 @@ public final class SimulatedHost {
       process.crash(isPowerLoss);
       previousLoop = isPowerLoss ? null : process.loop();
       clockLossCount += isPowerLoss ? 1 : 0;
+      if (isPowerLoss) {
+        setHostIdentity(
+            new HostIdentity(descriptor.hostIdentity().hostId(), this + "/" + clockLossCount));
+      }
       process = null;
       node = null;
     }
@@ -143,6 +148,11 @@ public final class SimulatedHost {
     if (process != null) {
       process.loop().setClockSkewMs(skewMs);
     }
+  }
+
+  /** Applies from the next start on. */
+  public void setHostIdentity(HostIdentity identity) {
+    descriptor = descriptor.withHostIdentity(identity);
   }
 
   /** Replaces all settings from the next start on. */

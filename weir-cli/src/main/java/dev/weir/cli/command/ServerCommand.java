@@ -50,6 +50,13 @@ public final class ServerCommand implements Callable<Integer> {
   @Option(names = "--zone", paramLabel = "ZONE", description = "The node's failure domain.")
   @Nullable String zone;
 
+  @Option(
+      names = "--host-id",
+      paramLabel = "ID",
+      description =
+          "The physical host. By default, nodes with one advertised address or one kernel share a host.")
+  @Nullable String hostId;
+
   @Option(names = "--config", paramLabel = "FILE", description = "A file of KEY=VALUE settings.")
   @Nullable Path configFile;
 
@@ -72,6 +79,7 @@ public final class ServerCommand implements Callable<Integer> {
             .advertise(advertise)
             .seeds(seeds)
             .zone(zone)
+            .hostId(hostId)
             .configFile(configFile)
             .overrides(overrides)
             .build());

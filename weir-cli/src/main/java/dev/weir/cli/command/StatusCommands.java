@@ -160,6 +160,7 @@ public final class StatusCommands {
           "name",
           "state",
           "address",
+          "host_id",
           "zone",
           "version",
           "partitions",

@@ -192,6 +192,7 @@ public final class ClusterAdmin {
       return unjoined.thenApply(
           names -> HealthRules.describeUnjoined(context.self(), getNodeReport(), names));
     }
+    long startMillis = context.clock().getMillis();
     var reports = collectReports(view);
     var transfers = operations.listTransfers();
     var quorum = operations.getQuorumStatus();
@@ -201,7 +202,11 @@ public final class ClusterAdmin {
                 // None of these blocks: allOf has completed.
                 new HealthRules(view, reports.join().responses(), reports.join().failedNodes())
                     .evaluateStatus(
-                        context.self(), transfers.join(), quorum.join(), unjoined.join()));
+                        context.self(),
+                        startMillis,
+                        transfers.join(),
+                        quorum.join(),
+                        unjoined.join()));
   }
 
   public CompletableFuture<ClusterRepairStatus> getRepairStatus() {

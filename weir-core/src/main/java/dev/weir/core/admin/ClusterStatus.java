@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * The reply of {@code weir status}.
  *
  * @param address the client address of the node that answers
+ * @param hostCount from 3 on, the two acknowledged copies of a write are on distinct hosts
  * @param health empty for a healthy cluster
+ * @param replicatedUntilMillis every write that was acknowledged before this wall time has 3
+ *     copies; null if the reports prove no such time
  * @param unjoinedNodes started nodes that are not members
  * @param dataLosses one per partition, until an operator acknowledges them
  * @param upgrade null unless a rolling upgrade is unfinished
@@ -20,7 +23,9 @@ public record ClusterStatus(
     String address,
     long epoch,
     int partitionCount,
+    int hostCount,
     List<HealthCheck> health,
+    @Nullable Long replicatedUntilMillis,
     List<NodeRow> nodes,
     List<String> unjoinedNodes,
     List<DataLoss> dataLosses,
@@ -37,6 +42,7 @@ public record ClusterStatus(
       String name,
       NodeState state,
       String address,
+      String hostId,
       String zone,
       @Nullable String version,
       int partitionCount,

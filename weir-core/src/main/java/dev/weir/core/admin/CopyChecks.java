@@ -6,6 +6,7 @@ import dev.weir.core.ring.ClusterView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,28 @@ final class CopyChecks {
           "%s recorded a possible loss of copies, and not every member has replicated its writes since then");
     }
     return checks;
+  }
+
+  /**
+   * Returns the age beyond which every acknowledged write has 3 copies, if the reports prove one.
+   */
+  Optional<Long> findReplicationLagMs(ClusterView view) {
+    long lagMs = 0;
+    for (NodeReport report : reports) {
+      Long syncLagMs = report.copies().syncLagMs();
+      Long hintAgeMs = report.copies().hintAgeMs();
+      if (syncLagMs == null
+          || hintAgeMs == null
+          || report.problem() != null
+          || report.store().error() != null
+          || report.copies().unconfirmedNodeCount() > 0
+          || report.repair().notCaughtUpPartitionCount() > 0
+          || !report.dataLosses().isEmpty()) {
+        return Optional.empty();
+      }
+      lagMs = Math.max(lagMs, Math.max(syncLagMs, hintAgeMs));
+    }
+    return reports.size() == view.getMembers().size() ? Optional.of(lagMs) : Optional.empty();
   }
 
   private static boolean isLagging(@Nullable Long ageMs) {

@@ -9,6 +9,7 @@ import dev.weir.core.membership.QuorumStatus;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.HostMap;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
@@ -78,12 +79,15 @@ final class HealthRules {
             ("%s is not in a cluster: %s. Next: `weir cluster init` forms a new cluster; to join"
                     + " one, start the node with --seeds and run `weir node add %s`")
                 .formatted(self.id(), cause, self.id()));
-    NodeRow row = createRow(self, NodeState.UNJOINED, 0, report);
+    NodeRow row =
+        createRow(self, new HostMap(List.of(self)).getHostId(self), NodeState.UNJOINED, 0, report);
     return new ClusterStatus(
         formatAddress(self),
         0,
         0,
+        0,
         List.of(check),
+        null,
         List.of(row),
         unjoinedNodes,
         List.of(),
@@ -93,8 +97,10 @@ final class HealthRules {
         null);
   }
 
+  /** {@code startMillis} is a wall time that precedes all reports. */
   ClusterStatus evaluateStatus(
       NodeDescriptor self,
+      long startMillis,
       List<TransferStatus> transfers,
       QuorumStatus quorum,
       List<String> unjoinedNodes) {
@@ -109,7 +115,8 @@ final class HealthRules {
     reports.values().forEach(report -> checks.addAll(CredentialChecks.listFailedChecks(report)));
     checks.addAll(RequestChecks.listFailedChecks(reports.values()));
 
-    checks.addAll(new CopyChecks(reports.values()).listFailedChecks(view, hasImpairedNode));
+    var copyChecks = new CopyChecks(reports.values());
+    checks.addAll(copyChecks.listFailedChecks(view, hasImpairedNode));
     var dataLoss =
         DataLossSummary.mergeRecords(
             reports.values().stream().flatMap(it -> it.dataLosses().stream()));
@@ -137,7 +144,9 @@ final class HealthRules {
         formatAddress(self),
         view.getEpoch(),
         view.getPartitionCount(),
+        view.countHosts(),
         List.copyOf(checks),
+        copyChecks.findReplicationLagMs(view).map(lagMs -> startMillis - lagMs).orElse(null),
         rows,
         unjoinedNodes,
         dataLoss.losses(),
@@ -167,7 +176,7 @@ final class HealthRules {
           partitionCount);
     } else {
       state = checkReport(member, report);
-      if (state == NodeState.HEALTHY && member.state() == MemberState.LEAVING) {
+      if (state == NodeState.HEALTHY && view.getMemberList().isLeaving(member.id())) {
         state = NodeState.LEAVING;
       } else if (state == NodeState.HEALTHY && isJoining(member.id(), partitionCount)) {
         state = NodeState.JOINING;
@@ -175,7 +184,7 @@ final class HealthRules {
         state = NodeState.CATCHING_UP;
       }
     }
-    return createRow(member.descriptor(), state, partitionCount, report);
+    return createRow(member.descriptor(), view.getHostId(member), state, partitionCount, report);
   }
 
   /** A missing report may be a relay's fault, so the peers' heartbeats decide if any reported. */
@@ -299,7 +308,7 @@ final class HealthRules {
   /** A member leaves only when it has deleted its data, which a failed disk prevents. */
   private String describeRemoval(Member member) {
     boolean hasHandedOver =
-        member.state() == MemberState.LEAVING && !partitionCounts.containsKey(member.id());
+        view.getMemberList().isLeaving(member.id()) && !partitionCounts.containsKey(member.id());
     return (hasHandedOver
             ? "finish its removal with `weir node remove %s --force`"
             : "start a new node and run `weir node replace %s --with NEW_NAME`")
@@ -431,11 +440,16 @@ final class HealthRules {
   }
 
   private static NodeRow createRow(
-      NodeDescriptor node, NodeState state, int partitionCount, @Nullable NodeReport report) {
+      NodeDescriptor node,
+      String hostId,
+      NodeState state,
+      int partitionCount,
+      @Nullable NodeReport report) {
     return new NodeRow(
         node.id().name(),
         state,
         formatAddress(node),
+        hostId,
         node.zone(),
         report == null ? null : report.version(),
         partitionCount,

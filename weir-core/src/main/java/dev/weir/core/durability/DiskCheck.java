@@ -249,6 +249,11 @@ final class DiskCheck {
       }
       recordLostPositions(lostPositions);
     }
+    RecoveredPositions ordered = positions.withReportOrder(history);
+    if (!ordered.equals(positions)) {
+      positions = ordered;
+      blob.requestWrite();
+    }
     // A snapshot of a running machine restores the evidence, and the process, with the disk.
     boolean isEvidenceWrong =
         isProcessRolledBack

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.store.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * @param lostPositions those of other directories whose loss this one has already recorded
  */
 public record RecoveredPositions(
-    List<Start> starts, @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> lostPositions) {
+    List<Start> starts, @JsonSetter(nulls = Nulls.AS_EMPTY) List<LostPosition> lostPositions) {
   static final RecoveredPositions NONE = new RecoveredPositions(List.of(), List.of());
 
   private static final int MAX_LIST_SIZE = 64;
@@ -26,6 +27,13 @@ public record RecoveredPositions(
       return position.compareTo(recovered) > 0 && position.incarnation() < incarnation;
     }
   }
+
+  /**
+   * A {@link LogPosition} that the directory lacks.
+   *
+   * @param startIncarnation the first process of this directory after it; 0 from directory format 3
+   */
+  public record LostPosition(long incarnation, long offset, long startIncarnation) {}
 
   /** Keeps the first start, which shows whether the directory began empty. */
   RecoveredPositions withStart(Start start) {
@@ -40,7 +48,65 @@ public record RecoveredPositions(
   RecoveredPositions withLostPositions(List<LogPosition> positions) {
     return new RecoveredPositions(
         starts,
-        Stream.concat(positions.stream(), lostPositions.stream()).limit(MAX_LIST_SIZE).toList());
+        Stream.concat(
+                positions.stream()
+                    .map(
+                        it ->
+                            new LostPosition(
+                                it.incarnation(),
+                                it.offset(),
+                                findSkippingStart(it).orElse(getCurrentIncarnation()))),
+                lostPositions.stream())
+            .limit(MAX_LIST_SIZE)
+            .toList());
+  }
+
+  /**
+   * Corrects the start of each lost position by a peer's {@code history}, most recent report first.
+   * Incarnations order the processes of two directories only under correct clocks.
+   */
+  RecoveredPositions withReportOrder(List<LogPosition> history) {
+    if (lostPositions.isEmpty()) {
+      return this;
+    }
+    List<Long> incarnations = history.stream().map(LogPosition::incarnation).toList();
+    return new RecoveredPositions(
+        starts, lostPositions.stream().map(lost -> correctStart(lost, incarnations)).toList());
+  }
+
+  private LostPosition correctStart(LostPosition lost, List<Long> history) {
+    int index = history.indexOf(lost.incarnation());
+    if (index < 0) {
+      return lost;
+    }
+    List<Long> later = history.subList(0, index);
+    List<Long> earlier = history.subList(index, history.size());
+    long minIncarnation = getCurrentIncarnation();
+    long maxIncarnation = minIncarnation;
+    for (int i = starts.size() - 2; i >= 0 && !earlier.contains(starts.get(i).incarnation()); i--) {
+      minIncarnation = starts.get(i).incarnation();
+      maxIncarnation = later.contains(minIncarnation) ? minIncarnation : maxIncarnation;
+    }
+    long startIncarnation =
+        Math.max(minIncarnation, Math.min(maxIncarnation, getStartIncarnation(lost)));
+    return new LostPosition(lost.incarnation(), lost.offset(), startIncarnation);
+  }
+
+  private long getStartIncarnation(LostPosition lost) {
+    return lost.startIncarnation() != 0
+        ? lost.startIncarnation()
+        : findSkippingStart(new LogPosition(lost.incarnation(), lost.offset())).orElse(0L);
+  }
+
+  private Optional<Long> findSkippingStart(LogPosition position) {
+    return starts.stream()
+        .filter(it -> it.skipsPosition(position))
+        .map(Start::incarnation)
+        .findFirst();
+  }
+
+  private long getCurrentIncarnation() {
+    return starts.get(starts.size() - 1).incarnation();
   }
 
   /**
@@ -48,8 +114,7 @@ public record RecoveredPositions(
    * and has not recorded that loss.
    */
   public boolean lacksPosition(LogPosition reported) {
-    if (reported.incarnation() == starts.get(starts.size() - 1).incarnation()
-        || hasRecordedLoss(reported)) {
+    if (reported.incarnation() == getCurrentIncarnation() || hasRecordedLoss(reported)) {
       return false;
     }
     return reported.compareTo(getLatest()) > 0
@@ -84,7 +149,8 @@ public record RecoveredPositions(
   }
 
   private Stream<Start> streamRolledBackStarts() {
-    return starts.stream().filter(start -> lostPositions.stream().anyMatch(start::skipsPosition));
+    List<Long> incarnations = lostPositions.stream().map(this::getStartIncarnation).toList();
+    return starts.stream().filter(start -> incarnations.contains(start.incarnation()));
   }
 
   LogPosition getLatest() {

@@ -121,7 +121,9 @@ final class CommandServer {
     } else if (command instanceof Command.ReplaceNode replace) {
       return membership.replaceNode(replace);
     } else if (command instanceof Command.UpdateNode update) {
-      return membership.updateNode(update);
+      return HostRecorder.hasNewIdentity(current.getView(), update.node())
+          ? new HostRecorder(context.rpc(), current).recordIdentity(update.node())
+          : membership.updateNode(update);
     } else if (command instanceof Command.AbortTransfer abort) {
       return transfers.abortTransfer(abort);
     } else if (command instanceof Command.ForceTransfer force) {

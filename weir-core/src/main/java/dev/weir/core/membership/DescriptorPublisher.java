@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records the address and zone of a member that has restarted with other ones.
+ * Records the address, host and zone of a member that has restarted with other ones.
  *
  * <p>A moved directory looks like a copy whose original still runs. A node refuses connections from
  * an unrecorded address while it is connected to the recorded one, so the process requests the move
@@ -40,7 +40,7 @@ final class DescriptorPublisher {
     this.membership = membership;
     this.client = client;
 
-    this.directory = new DirectoryMembership(context, membership);
+    this.directory = membership.getDirectory();
   }
 
   void start() {
@@ -53,7 +53,7 @@ final class DescriptorPublisher {
 
   private void finishAttempt(@Nullable String failure) {
     if (failure != null && !failure.equals(lastFailure)) {
-      LOGGER.warn("cannot record this node's new address or zone: {}", failure);
+      LOGGER.warn("cannot record this node's new address, host or zone: {}", failure);
     }
     lastFailure = failure;
     context.loop().scheduleMillis(CHECK_INTERVAL_MS, this::start);
@@ -65,7 +65,7 @@ final class DescriptorPublisher {
       return CompletableFuture.completedFuture(null);
     }
     Member member = view.getMember(context.selfId());
-    if (member == null || member.descriptor().equals(context.self())) {
+    if (member == null || member.descriptor().equals(view.toRecordedForm(context.self()))) {
       return CompletableFuture.completedFuture(null);
     }
     var command = new Command.UpdateNode(context.self(), false);

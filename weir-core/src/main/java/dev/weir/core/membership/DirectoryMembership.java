@@ -55,6 +55,10 @@ final class DirectoryMembership {
             .anyMatch(it -> it.id().equals(peer) && view.hasAddressConflict(it));
   }
 
+  List<NodeDescriptor> listPeers() {
+    return saved == null ? List.of() : saved.peers();
+  }
+
   private void saveMembership(ClusterView view) {
     var current =
         new Saved(

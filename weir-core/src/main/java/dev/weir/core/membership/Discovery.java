@@ -140,7 +140,9 @@ final class Discovery {
 
   boolean hasAnnounced(NodeDescriptor node) {
     Announcement announcement = unjoined.get(node.id());
-    return announcement != null && announcement.node().equals(node) && !isExpired(announcement);
+    return announcement != null
+        && announcement.node().hasSameNameAndAddress(node)
+        && !isExpired(announcement);
   }
 
   /**

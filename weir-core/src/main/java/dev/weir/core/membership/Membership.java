@@ -1,6 +1,7 @@
 package dev.weir.core.membership;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
@@ -39,6 +40,7 @@ public final class Membership implements Topology {
   private final ViewGossip gossip;
   private final Discovery discovery;
   private final AddressGuard addressGuard;
+  private final DirectoryMembership directory;
   private final Set<NodeId> foreignNodes = new TreeSet<>();
   private MemberList registeredMemberList = new MemberList(List.of(), List.of());
 
@@ -56,6 +58,7 @@ public final class Membership implements Topology {
     context.messenger().addForeignFrameListener(this::onForeignFrame);
     configureNetwork();
     followProtocol();
+    this.directory = new DirectoryMembership(context, this);
   }
 
   public void start() {
@@ -111,6 +114,15 @@ public final class Membership implements Topology {
     return addressGuard.isUnrecorded(peer);
   }
 
+  /** Returns the replication peers as of the last view in which this directory was the member. */
+  public List<NodeDescriptor> listLastKnownPeers() {
+    return directory.listPeers();
+  }
+
+  DirectoryMembership getDirectory() {
+    return directory;
+  }
+
   ViewStore getViewStore() {
     return views;
   }
@@ -135,7 +147,7 @@ public final class Membership implements Topology {
     context.messenger().setClusterId(view.getClusterId());
     for (Member member : view.getMembers()) {
       Member previous = registeredMemberList.getMember(member.id());
-      if (previous == null || !previous.descriptor().equals(member.descriptor())) {
+      if (previous == null || !previous.descriptor().hasSameNameAndAddress(member.descriptor())) {
         context.network().registerAddress(member.descriptor());
       }
     }

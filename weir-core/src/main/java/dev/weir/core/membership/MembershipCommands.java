@@ -67,8 +67,7 @@ final class MembershipCommands {
   CompletableFuture<OperationResult> removeNode(Command.RemoveNode command) {
     ClusterView view = leader.getView();
     NodeId node = command.node();
-    if (view.isBanned(node)
-        || (!command.force() && view.getMemberList().hasState(node, MemberState.LEAVING))) {
+    if (view.isBanned(node) || (!command.force() && view.getMemberList().isLeaving(node))) {
       return confirmUnchanged(
           "node " + node + (view.isBanned(node) ? " is removed" : " is leaving") + " already");
     }
@@ -116,7 +115,7 @@ final class MembershipCommands {
           editor -> editor.recordReplacement(node));
     }
     if (view.getMember(replacement) != null) {
-      if (view.isBanned(node) || view.getMemberList().hasState(node, MemberState.LEAVING)) {
+      if (view.isBanned(node) || view.getMemberList().isLeaving(node)) {
         return continueReplacement(view, command);
       }
       throw new ClusterOperationException(
@@ -169,7 +168,7 @@ final class MembershipCommands {
     checkNotBanned(view, node.id());
     Member member = getMember(view, node.id());
     String address = "%s:%d, zone '%s'".formatted(node.host(), node.clientPort(), node.zone());
-    if (member.descriptor().equals(node)) {
+    if (member.descriptor().equals(view.toRecordedForm(node))) {
       return confirmUnchanged("node " + node.id() + " is at " + address + " already");
     }
     MemberList memberList = view.getMemberList().withMember(new Member(node, member.state()));
@@ -210,8 +209,8 @@ final class MembershipCommands {
           REFUSED,
           ("acknowledged writes could be lost, because node %1$s may hold their last copy: %2$s."
                   + " Bring back every node that still has its disk, and retry. If the disk of %1$s is"
-                  + " destroyed, add --accept-data-loss. For a member that has moved with its current directory,"
-                  + " `weir node replace NAME --accept-data-loss` loses nothing")
+                  + " destroyed, add --accept-data-loss. For a member that has moved with its current directory"
+                  + " and no longer runs at its former address, `weir node replace NAME --accept-data-loss` loses nothing")
               .formatted(node, String.join("; ", risks)));
     }
   }

@@ -148,7 +148,7 @@ final class MetadataLeader {
     Map<CompletableFuture<OperationResult>, OperationResult> outcomes = runQueuedEdits(editor);
     editor.setVoters(voterSelector.getVoters());
     planner.planTransfers(editor);
-    departures.deleteDepartedMembers(editor);
+    departures.advanceDepartures(editor);
     upgrade.advanceUpgrade(editor);
     solveIfNeeded(editor.getMemberList());
     ClusterView next = editor.buildView();

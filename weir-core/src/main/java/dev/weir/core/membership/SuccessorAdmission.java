@@ -54,7 +54,7 @@ final class SuccessorAdmission {
       return context.rpc().call(successor.id(), APPOINT, successor, CALL_TIMEOUT_MS);
     }
     ClusterView view = membership.getView();
-    boolean isSuccessor = successor.equals(context.self());
+    boolean isSuccessor = successor.hasSameNameAndAddress(context.self());
     membership.getViewStore().isAppointed |=
         isSuccessor && (view == null || view.hasAddressConflict(successor));
     return completedFuture(isSuccessor);

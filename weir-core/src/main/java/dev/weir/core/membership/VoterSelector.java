@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.HostMap;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
@@ -76,7 +77,7 @@ final class VoterSelector {
       MemberList memberList, List<Voter> voters, Set<NodeId> excluded) {
     List<NodeDescriptor> taken = listDescriptors(memberList, voters);
     return listCandidates(memberList, taken, excluded)
-        .min(Comparator.comparingInt(node -> computeOverlap(node, taken)))
+        .min(Comparator.comparingInt(node -> computeOverlap(memberList, node, taken)))
         .map(NodeDescriptor::id);
   }
 
@@ -88,10 +89,11 @@ final class VoterSelector {
         .filter(
             node -> {
               List<NodeDescriptor> all = Stream.concat(taken.stream(), Stream.of(node)).toList();
-              int overlap = computeOverlap(node, all);
-              return taken.stream().anyMatch(voter -> computeOverlap(voter, all) > overlap);
+              int overlap = computeOverlap(memberList, node, all);
+              return taken.stream()
+                  .anyMatch(voter -> computeOverlap(memberList, voter, all) > overlap);
             })
-        .min(Comparator.comparingInt(node -> computeOverlap(node, taken)))
+        .min(Comparator.comparingInt(node -> computeOverlap(memberList, node, taken)))
         .map(NodeDescriptor::id);
   }
 
@@ -111,11 +113,13 @@ final class VoterSelector {
   }
 
   /** Weighs the {@code voters} that fail together with {@code node}. */
-  private static int computeOverlap(NodeDescriptor node, List<NodeDescriptor> voters) {
+  private static int computeOverlap(
+      MemberList memberList, NodeDescriptor node, List<NodeDescriptor> voters) {
+    HostMap hosts = memberList.getHosts();
     return voters.stream()
         .mapToInt(
             it ->
-                (it.host().equals(node.host()) ? SHARED_HOST_WEIGHT : 0)
+                (hosts.getHostId(it).equals(hosts.getHostId(node)) ? SHARED_HOST_WEIGHT : 0)
                     + (it.zone().equals(node.zone()) ? 1 : 0))
         .sum();
   }
@@ -124,7 +128,7 @@ final class VoterSelector {
     Member member = memberList.getMember(voter.node());
     return member == null
         ? 0
-        : computeOverlap(member.descriptor(), listDescriptors(memberList, voters));
+        : computeOverlap(memberList, member.descriptor(), listDescriptors(memberList, voters));
   }
 
   /** Returns the committed members of the log, learners included. */

@@ -1,7 +1,32 @@
 package dev.weir.core.net;
 
-/** A node's identity, advertised address and failure domains. {@code zone} may be empty. */
-public record NodeDescriptor(NodeId id, String host, int clientPort, String zone) {
+import java.util.Objects;
+
+/**
+ * A node's identity, address and failure domains.
+ *
+ * @param host the advertised name or address, which does not identify a physical host
+ * @param zone may be empty
+ * @param hostIdentity unknown in a handshake, and in whatever release 0.3.0 has sent or stored
+ */
+public record NodeDescriptor(
+    NodeId id, String host, int clientPort, String zone, HostIdentity hostIdentity) {
   public static final int HTTP_PORT_OFFSET = 1;
   public static final int PEER_PORT_OFFSET = 2;
+
+  public NodeDescriptor {
+    hostIdentity = Objects.requireNonNullElse(hostIdentity, HostIdentity.UNKNOWN);
+  }
+
+  public NodeDescriptor(NodeId id, String host, int clientPort, String zone) {
+    this(id, host, clientPort, zone, HostIdentity.UNKNOWN);
+  }
+
+  public NodeDescriptor withHostIdentity(HostIdentity identity) {
+    return new NodeDescriptor(id, host, clientPort, zone, identity);
+  }
+
+  public boolean hasSameNameAndAddress(NodeDescriptor other) {
+    return id.equals(other.id) && host.equals(other.host) && clientPort == other.clientPort;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.weir.core.ring;
 
+import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.protocol.Slots;
@@ -209,22 +210,24 @@ public final class ClusterView {
   }
 
   /**
-   * Returns the leaving replicas, if the cluster spans three hosts only with them. A leaving node
-   * without a partition takes no hints: once it has reported itself empty, it may already be
-   * banned.
+   * Returns the leaving members, if the cluster spans three hosts only with them. During a rolling
+   * upgrade, one without a partition takes no hints, since it is banned without {@link
+   * MemberState#DRAINING}.
    */
   private List<Member> getLeavingFallbacks() {
     List<Member> cached = leavingFallbacks;
     if (cached == null) {
       List<Member> leaving =
           memberList.getMembers(MemberState.LEAVING).stream()
-              .filter(member -> !getOwnedPartitions(member.id()).isEmpty())
+              .filter(
+                  member ->
+                      control.protocol().isUpgraded() || !getOwnedPartitions(member.id()).isEmpty())
               .toList();
       List<Member> members =
           Stream.concat(memberList.getMembers(MemberState.ACTIVE).stream(), leaving.stream())
               .toList();
       cached =
-          !memberList.spansThreeHosts() && MemberList.spansThreeHosts(members)
+          !memberList.spansThreeHosts() && memberList.spansThreeHosts(members)
               ? leaving
               : List.of();
       leavingFallbacks = cached;
@@ -241,7 +244,23 @@ public final class ClusterView {
     Member rightMember = getMember(right);
     return leftMember == null
         || rightMember == null
-        || leftMember.descriptor().host().equals(rightMember.descriptor().host());
+        || getHostId(leftMember).equals(getHostId(rightMember));
+  }
+
+  public String getHostId(Member member) {
+    return memberList.getHosts().getHostId(member.descriptor());
+  }
+
+  /** Returns the number of hosts that count for {@link #spansThreeHosts}. */
+  public int countHosts() {
+    return memberList
+        .getHosts()
+        .countHosts(getMembers().stream().filter(member -> acceptsHints(member.id())).toList());
+  }
+
+  /** Returns {@code node} without what this view cannot record during a rolling upgrade. */
+  public NodeDescriptor toRecordedForm(NodeDescriptor node) {
+    return control.protocol().isUpgraded() ? node : node.withHostIdentity(HostIdentity.UNKNOWN);
   }
 
   /**
@@ -255,9 +274,7 @@ public final class ClusterView {
   /** Returns whether the name of {@code node} belongs to a member at another host or port. */
   public boolean hasAddressConflict(NodeDescriptor node) {
     Member member = getMember(node.id());
-    return member != null
-        && !(member.descriptor().host().equals(node.host())
-            && member.descriptor().clientPort() == node.clientPort());
+    return member != null && !member.descriptor().hasSameNameAndAddress(node);
   }
 
   /** Returns, ascending, the partitions of which {@code node} is a replica (not a target). */

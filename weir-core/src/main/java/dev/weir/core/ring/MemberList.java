@@ -17,6 +17,7 @@ public final class MemberList {
   private final List<NodeId> bannedIds;
   private final Set<NodeId> bannedSet;
   private final List<NodeId> sortedUnbannedIds;
+  private final HostMap hosts;
   private final boolean spansThreeHosts;
 
   public MemberList(Collection<Member> members, Collection<NodeId> bannedIds) {
@@ -26,6 +27,7 @@ public final class MemberList {
     members.forEach(member -> indexesById.put(member.id(), indexesById.size()));
     this.sortedUnbannedIds =
         members.stream().map(Member::id).filter(id -> !bannedSet.contains(id)).sorted().toList();
+    this.hosts = new HostMap(members.stream().map(Member::descriptor).toList());
     this.spansThreeHosts = spansThreeHosts(getMembers(MemberState.ACTIVE));
   }
 
@@ -55,6 +57,14 @@ public final class MemberList {
   public boolean hasState(NodeId node, MemberState state) {
     Member member = getMember(node);
     return member != null && member.state() == state;
+  }
+
+  public boolean isLeaving(NodeId node) {
+    return hasState(node, MemberState.LEAVING) || hasState(node, MemberState.DRAINING);
+  }
+
+  public HostMap getHosts() {
+    return hosts;
   }
 
   public boolean isBanned(NodeId node) {
@@ -88,8 +98,7 @@ public final class MemberList {
     return spansThreeHosts;
   }
 
-  static boolean spansThreeHosts(List<Member> members) {
-    return members.stream().map(member -> member.descriptor().host()).distinct().count()
-        >= Placement.REPLICA_COUNT;
+  boolean spansThreeHosts(List<Member> members) {
+    return hosts.countHosts(members) >= Placement.REPLICA_COUNT;
   }
 }

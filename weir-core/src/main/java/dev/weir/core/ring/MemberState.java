@@ -4,8 +4,10 @@ package dev.weir.core.ring;
 public enum MemberState {
   /** Owns its share of the partitions, or is receiving it. */
   ACTIVE,
-  /** Is handing over its partitions and hints, and is banned once it holds no data. */
+  /** Is handing over its partitions and hints. It may still count as a third host. */
   LEAVING,
   /** Was removed by force and is banned. It is listed until no placement names it any more. */
-  LOST
+  LOST,
+  /** Follows {@link #LEAVING}. It takes no hints, and is banned once it holds no data. */
+  DRAINING
 }

@@ -59,7 +59,7 @@ final class NodeLayout {
       }
     }
     ids.forEach(id -> numbersById.put(id, numbersById.size()));
-    hosts = numberDomains(active, NodeDescriptor::host);
+    hosts = numberDomains(active, memberList.getHosts()::getHostId);
     zones = numberDomains(active, NodeDescriptor::zone);
     maxPerHost = computeMinPerDomain(hosts);
     int zoneLimit = computeMinPerDomain(zones);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Orders members on a circle. A partition's replicas lie close together on it, so neighbours should
@@ -27,7 +28,8 @@ public final class RingOrder {
   public static List<Member> arrangeNodes(Collection<NodeDescriptor> nodes) {
     List<NodeDescriptor> byName =
         nodes.stream().sorted(Comparator.comparing(NodeDescriptor::id)).toList();
-    return interleaveGroups(interleaveGroups(byName, NodeDescriptor::host), NodeDescriptor::zone)
+    return interleaveGroups(
+            interleaveGroups(byName, new HostMap(nodes)::getHostId), NodeDescriptor::zone)
         .stream()
         .map(node -> new Member(node, MemberState.ACTIVE))
         .toList();
@@ -59,23 +61,30 @@ public final class RingOrder {
       placement.getNextReplicas().forEach(replica -> loads.merge(replica, 1, Integer::sum));
     }
     List<Member> members = new ArrayList<>(view.getMembers());
+    var hosts =
+        new HostMap(
+            Stream.concat(members.stream().map(Member::descriptor), nodes.stream()).toList());
     double meanLoad = (double) Placement.REPLICA_COUNT * view.getPartitionCount() / members.size();
     for (NodeDescriptor node : nodes) {
       members.add(
-          findBestGap(members, loads, meanLoad, node), new Member(node, MemberState.ACTIVE));
+          findBestGap(members, hosts, loads, meanLoad, node), new Member(node, MemberState.ACTIVE));
     }
     return members;
   }
 
   private static int findBestGap(
-      List<Member> members, Map<NodeId, Integer> loads, double meanLoad, NodeDescriptor node) {
+      List<Member> members,
+      HostMap hosts,
+      Map<NodeId, Integer> loads,
+      double meanLoad,
+      NodeDescriptor node) {
     int count = members.size();
     double[] surpluses = new double[count];
     double[] costs = new double[count];
     for (int i = 0; i < count; i++) {
       Member member = members.get(i);
       boolean sharesZone = member.descriptor().zone().equals(node.zone());
-      boolean sharesHost = member.descriptor().host().equals(node.host());
+      boolean sharesHost = hosts.getHostId(member.descriptor()).equals(hosts.getHostId(node));
       double capacity = member.state() == MemberState.ACTIVE ? 1 : 0;
       // With three zones only nodes of the same zone can hand over replicas.
       surpluses[i] =

@@ -2,6 +2,7 @@ package dev.weir.core.ring;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import io.netty.buffer.ByteBuf;
@@ -16,17 +17,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Layout: format version, cluster id, base epoch, epoch, the member list if it changed, the
  * control state, changed placements. A placement names nodes by their index in the member list.
+ * Format 2 adds each member's {@link HostIdentity}, and is written once all members are upgraded.
  */
 public final class ViewCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_WITHOUT_HOSTS = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private static final Codec<NodeId> NODE_ID =
       Codec.of(
           (node, output) -> Wire.writeString(output, node.name()),
           input -> new NodeId(Wire.readString(input)));
   private static final Codec<List<NodeId>> NODE_IDS = Codec.listOf(NODE_ID);
-  private static final Codec<List<Member>> MEMBERS =
-      Codec.listOf(Codec.of(ViewCodec::writeMember, ViewCodec::readMember));
+
   private static final Codec<ControlState> CONTROL = Codec.json(ControlState.class);
 
   private ViewCodec() {}
@@ -51,12 +53,13 @@ public final class ViewCodec {
   private static byte[] encodeUpdate(
       long baseEpoch, ClusterView view, boolean includesMemberList, List<Placement> placements) {
     ByteBuf output = Wire.createBuffer(256 + 20 * placements.size());
-    output.writeByte(FORMAT_VERSION).writeLong(view.getClusterId());
+    int version = view.getControl().protocol().isUpgraded() ? FORMAT_VERSION : FORMAT_WITHOUT_HOSTS;
+    output.writeByte(version).writeLong(view.getClusterId());
     Wire.writeVarLong(output, baseEpoch);
     Wire.writeVarLong(output, view.getEpoch());
     output.writeBoolean(includesMemberList);
     if (includesMemberList) {
-      MEMBERS.encode(view.getMembers(), output);
+      createMembersCodec(version).encode(view.getMembers(), output);
       NODE_IDS.encode(view.getBannedIds(), output);
     }
     CONTROL.encode(view.getControl(), output);
@@ -71,9 +74,12 @@ public final class ViewCodec {
   public static @Nullable ClusterView applyUpdate(@Nullable ClusterView base, byte[] update) {
     ByteBuf input = Wire.wrapBytes(update);
     int version = input.readUnsignedByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != FORMAT_WITHOUT_HOSTS) {
       throw new IllegalArgumentException(
-          "the ring has format version " + version + ", but this release reads " + FORMAT_VERSION);
+          "the ring has format version "
+              + version
+              + ", but this release reads up to "
+              + FORMAT_VERSION);
     }
     long clusterId = input.readLong();
     long baseEpoch = Wire.readVarLong(input);
@@ -82,7 +88,9 @@ public final class ViewCodec {
       return null;
     }
     MemberList memberList =
-        input.readBoolean() ? new MemberList(MEMBERS.decode(input), NODE_IDS.decode(input)) : null;
+        input.readBoolean()
+            ? new MemberList(createMembersCodec(version).decode(input), NODE_IDS.decode(input))
+            : null;
     ControlState control = CONTROL.decode(input);
     if (baseEpoch == 0 && memberList != null) {
       return new ClusterView(
@@ -96,21 +104,37 @@ public final class ViewCodec {
         epoch, memberList, control, createPlacementsCodec(memberList).decode(input));
   }
 
-  private static void writeMember(Member member, ByteBuf output) {
+  private static Codec<List<Member>> createMembersCodec(int version) {
+    return Codec.listOf(
+        Codec.of(
+            (member, output) -> writeMember(member, version, output),
+            input -> readMember(version, input)));
+  }
+
+  private static void writeMember(Member member, int version, ByteBuf output) {
     NODE_ID.encode(member.id(), output);
     Wire.writeString(output, member.descriptor().host());
     Wire.writeVarLong(output, member.descriptor().clientPort());
     Wire.writeString(output, member.descriptor().zone());
+    if (version != FORMAT_WITHOUT_HOSTS) {
+      Wire.writeString(output, member.descriptor().hostIdentity().hostId());
+      Wire.writeString(output, member.descriptor().hostIdentity().bootId());
+    }
     Wire.writeVarLong(output, member.state().ordinal());
   }
 
-  private static Member readMember(ByteBuf input) {
+  private static Member readMember(int version, ByteBuf input) {
     var descriptor =
         new NodeDescriptor(
             NODE_ID.decode(input),
             Wire.readString(input),
             Wire.readVarInt(input),
             Wire.readString(input));
+    if (version != FORMAT_WITHOUT_HOSTS) {
+      descriptor =
+          descriptor.withHostIdentity(
+              new HostIdentity(Wire.readString(input), Wire.readString(input)));
+    }
     return new Member(descriptor, Wire.readEnum(input, MemberState.values()));
   }
 

@@ -3,6 +3,7 @@ package dev.weir.core.transfer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.ViewEditor;
@@ -10,9 +11,9 @@ import dev.weir.core.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -21,6 +22,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes departing members on the metadata leader: a lost one when no placement names it, a
  * leaving one when, in addition, it has handed off all its data.
+ *
+ * <p>Invariant: a member is banned only after it has reported itself empty in a view in which it
+ * takes no hints. One that counts as a third host stays {@link MemberState#LEAVING} until it is
+ * empty, so only that check remains once it stops counting.
  */
 public final class DepartureTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(DepartureTracker.class);
@@ -32,11 +37,16 @@ public final class DepartureTracker {
 
   private final EventLoop loop;
 
-  /** For each departing member that no placement names, the first epoch seen to show that. */
-  private final Map<NodeId, Long> unnamedSinceEpoch = new TreeMap<>();
+  /**
+   * {@code sinceEpoch} is the first one seen in which no placement names the member in {@code
+   * state}.
+   */
+  private record Departure(MemberState state, long sinceEpoch) {}
+
+  private final Map<NodeId, Departure> departures = new TreeMap<>();
 
   private final Map<NodeId, Long> emptySinceNanos = new HashMap<>();
-  private final Set<NodeId> drainedNodes = new TreeSet<>();
+  private final Map<NodeId, MemberState> finishedStates = new TreeMap<>();
 
   public DepartureTracker(EventLoop loop) {
     this.loop = loop;
@@ -45,9 +55,16 @@ public final class DepartureTracker {
   /** Returns the nodes whose reports {@link #recordReports} needs. */
   public Set<NodeId> listWatchedNodes(ClusterView view) {
     Set<NodeId> unnamed = findUnnamedMembers(view);
-    unnamedSinceEpoch.keySet().retainAll(unnamed);
+    departures.keySet().retainAll(unnamed);
     emptySinceNanos.keySet().retainAll(unnamed);
-    unnamed.forEach(node -> unnamedSinceEpoch.putIfAbsent(node, view.getEpoch()));
+    for (NodeId node : unnamed) {
+      MemberState state = Objects.requireNonNull(view.getMember(node)).state();
+      Departure departure = departures.get(node);
+      if (departure == null || departure.state() != state) {
+        departures.put(node, new Departure(state, view.getEpoch()));
+        emptySinceNanos.remove(node);
+      }
+    }
     return unnamed;
   }
 
@@ -69,31 +86,51 @@ public final class DepartureTracker {
 
   public void recordReports(ClusterView view, Map<NodeId, TransferReport> reports) {
     long now = loop.getNanos();
-    unnamedSinceEpoch.forEach(
-        (node, epoch) -> {
+    departures.forEach(
+        (node, departure) -> {
           TransferReport report = reports.get(node);
-          if (report == null || report.holdsData() || report.durableEpoch() < epoch) {
+          if (report == null
+              || report.holdsData()
+              || report.durableEpoch() < departure.sinceEpoch()) {
             emptySinceNanos.remove(node);
           } else {
             emptySinceNanos.putIfAbsent(node, now);
           }
-          if (view.isBanned(node) || now - emptySinceNanos.getOrDefault(node, now) >= QUIET_NANOS) {
-            drainedNodes.add(node);
+          Long emptyNanos = emptySinceNanos.get(node);
+          if (view.isBanned(node)
+              || (emptyNanos != null
+                  && (mustDrain(view, departure.state()) || now - emptyNanos >= QUIET_NANOS))) {
+            finishedStates.put(node, departure.state());
           }
         });
   }
 
-  /** Adds the finished departures to {@code editor}. */
-  public void deleteDepartedMembers(ViewEditor editor) {
-    if (drainedNodes.isEmpty()) {
+  private static boolean mustDrain(ClusterView view, MemberState state) {
+    return state == MemberState.LEAVING && view.getControl().protocol().isUpgraded();
+  }
+
+  /** Adds the next step of each departure to {@code editor}. */
+  public void advanceDepartures(ViewEditor editor) {
+    if (finishedStates.isEmpty()) {
       return;
     }
     // A node may have been added again since its report.
-    drainedNodes.retainAll(findUnnamedMembers(editor.buildView()));
-    for (NodeId node : drainedNodes) {
-      LOGGER.info("node {} has left the cluster and is banned", node);
-      editor.setMemberList(editor.getMemberList().withoutMember(node));
-    }
-    drainedNodes.clear();
+    finishedStates.keySet().retainAll(findUnnamedMembers(editor.buildView()));
+    finishedStates.forEach(
+        (node, state) -> {
+          MemberList members = editor.getMemberList();
+          Member member = Objects.requireNonNull(members.getMember(node));
+          if (member.state() != state) {
+            return;
+          }
+          if (mustDrain(editor.getBase(), state)) {
+            editor.setMemberList(
+                members.withMember(new Member(member.descriptor(), MemberState.DRAINING)));
+          } else {
+            LOGGER.info("node {} has left the cluster and is banned", node);
+            editor.setMemberList(members.withoutMember(node));
+          }
+        });
+    finishedStates.clear();
   }
 }

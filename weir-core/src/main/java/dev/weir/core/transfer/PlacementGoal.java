@@ -54,7 +54,7 @@ public record PlacementGoal(List<Member> activeMembers, List<Placement> placemen
     pairs.sort(
         Comparator.<Step, Boolean>comparing(step -> !memberList.isBanned(step.source()))
             .thenComparingInt(
-                step -> countConflicts(current, step, memberList, NodeDescriptor::host))
+                step -> countConflicts(current, step, memberList, memberList.getHosts()::getHostId))
             .thenComparingInt(
                 step -> countConflicts(current, step, memberList, NodeDescriptor::zone)));
     List<Step> steps = new ArrayList<>();

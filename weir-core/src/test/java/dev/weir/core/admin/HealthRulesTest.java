@@ -105,6 +105,7 @@ class HealthRulesTest {
     return new HealthRules(view, reports, Set.copyOf(NODES))
         .evaluateStatus(
             members.get(0).descriptor(),
+            0,
             transfers,
             new QuorumStatus(hasQuorum, false, null, List.of(), 0, null),
             List.of());

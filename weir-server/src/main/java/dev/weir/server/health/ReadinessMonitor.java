@@ -8,7 +8,6 @@ import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
-import dev.weir.core.ring.MemberState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -85,7 +84,7 @@ public final class ReadinessMonitor implements HealthSource {
     NodeId selfId = context.selfId();
     return view != null
         && (view.isBanned(selfId)
-            || (view.getMemberList().hasState(selfId, MemberState.LEAVING)
+            || (view.getMemberList().isLeaving(selfId)
                 && view.getOwnedPartitions(selfId).isEmpty()
                 && context.store().getPartitionsWithData().isEmpty()));
   }

@@ -7,7 +7,6 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
-import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
@@ -132,8 +131,7 @@ final class ClusterCommands {
   boolean isUnsuitable() {
     ClusterView view = topology.getView();
     return health.hasDeparted()
-        || (view != null
-            && (view.getMemberList().hasState(selfId, MemberState.LEAVING) || isIsolated()));
+        || (view != null && (view.getMemberList().isLeaving(selfId) || isIsolated()));
   }
 
   ReplyWriter listReplicas(byte[] key) {

@@ -180,7 +180,7 @@ final class HealthHistory {
   static boolean isMember(SimulatedHost host, @Nullable ClusterView view) {
     Member member =
         view == null || view.isBanned(host.getId()) ? null : view.getMember(host.getId());
-    return member != null && member.descriptor().equals(host.getDescriptor());
+    return member != null && member.descriptor().hasSameNameAndAddress(host.getDescriptor());
   }
 
   /** A node that is leaving, by its own view, takes no hints. */

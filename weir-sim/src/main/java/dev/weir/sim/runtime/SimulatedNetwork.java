@@ -1,5 +1,6 @@
 package dev.weir.sim.runtime;
 
+import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
@@ -96,7 +97,7 @@ public final class SimulatedNetwork {
   }
 
   public NodeId getAddress(NodeDescriptor node) {
-    return cloneAddresses.getOrDefault(node, node.id());
+    return cloneAddresses.getOrDefault(node.withHostIdentity(HostIdentity.UNKNOWN), node.id());
   }
 
   public Conditions getConditions() {

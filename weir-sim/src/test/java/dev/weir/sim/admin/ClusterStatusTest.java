@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStatusTest {
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(30);
@@ -97,8 +96,7 @@ class ClusterStatusTest {
   }
 
   @Test
-  @ExpectedToFail("ME-13: the API tolerates 10 s of replication lag")
-  void statusIsNotHealthyWhileARecentWriteLacksItsThirdCopy() {
+  void replicatedTimePassesAWriteOnlyOnceItHasItsThirdCopy() {
     startClusterWithData();
     List<SimulatedHost> replicas = cluster.getReplicas("recent");
     Set<Integer> writeAndPullMessageIds = Set.of(1, 51 + 128, 54 + 128);
@@ -108,9 +106,18 @@ class ClusterStatusTest {
             (sender, receiver, id) ->
                 !receiver.equals(replicas.get(2).getId()) || !writeAndPullMessageIds.contains(id));
     cluster.writeValue(replicas.get(0), "recent", "value");
+    long acknowledgedMillis = replicas.get(0).getLoop().getWallClockMillis();
     cluster.runFor(Duration.ofSeconds(5));
 
-    assertThat(listHealthCodes()).isNotEmpty();
+    assertThat(cluster.getDurableValues(replicas.get(2), "recent")).isEmpty();
+    assertThat(getStatus().replicatedUntilMillis()).isLessThan(acknowledgedMillis);
+
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    cluster.runFor(RECOVERY_TIME);
+    assertThat(getStatus().replicatedUntilMillis()).isGreaterThan(acknowledgedMillis);
+
+    cluster.getHost(1).crash();
+    assertThat(getStatus().replicatedUntilMillis()).isNull();
   }
 
   @Test

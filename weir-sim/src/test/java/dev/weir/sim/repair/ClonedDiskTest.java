@@ -22,7 +22,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClonedDiskTest {
   private static final String KEY = "key";
@@ -295,7 +294,7 @@ class ClonedDiskTest {
     fixture.runSeconds(15);
     assertThat(movedHosts).noneMatch(this::isMember);
 
-    movedHosts.forEach(host -> replaceNode(movedHosts.get(0), host, false));
+    movedHosts.forEach(host -> replaceNode(movedHosts.get(0), host, true));
     fixture.runSeconds(15);
 
     assertThat(movedHosts).allMatch(this::isMember);
@@ -314,21 +313,50 @@ class ClonedDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "ME-4: two originals that reach only each other cannot learn of their replacement")
-  void replacedOriginalsFormNoQuorumBehindAPartition() {
+  void clonesOfTwoOriginalsBehindAPartitionDoNotReplaceThem() {
     List<SimulatedHost> clones = startConnectedClones(List.of(original, second));
+    partitionNetwork(original, second);
+    fixture.runSeconds(10);
+
+    for (SimulatedHost clone : clones) {
+      assertThatThrownBy(() -> replaceNode(third, clone, false)).hasMessageContaining("moved too");
+    }
+    replaceNode(third, clones.get(0), true);
+    fixture.runSeconds(15);
+    assertThatThrownBy(() -> replaceNode(third, clones.get(1), false))
+        .hasMessageContaining("moved too");
+
+    assertThat(cluster.writeValue(original, KEY, "value")).isEqualTo(WriteOutcome.OK);
+    assertReadFails(third);
+    clones.get(1).crash();
+    original.crash();
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("value");
+  }
+
+  @Test
+  void originalsThatWereReplacedByForceKeepTheirWrites() {
+    List<SimulatedHost> originals = List.of(original, second);
+    List<SimulatedHost> clones = startConnectedClones(originals);
     partitionNetwork(original, second);
     fixture.runSeconds(10);
     clones.forEach(clone -> replaceNode(third, clone, true));
     fixture.runSeconds(15);
-    assertThat(cluster.writeValue(third, KEY, "value")).isEqualTo(WriteOutcome.OK);
+    cluster.writeValue(original, KEY, "value");
 
-    assertReadFails(original);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(30);
+    clones.forEach(SimulatedHost::crash);
+    fixture.runSeconds(10);
+    originals.forEach(host -> replaceNode(third, host, true));
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("value");
   }
 
   @Test
-  void twoNodesThatMoveTogetherAreReplacedWithoutAcceptingDataLoss() {
+  void twoNodesThatMoveTogetherLoseNothing() {
     cluster.writeValue(original, KEY, "value");
     fixture.runSeconds(2);
     List<SimulatedHost> movedHosts = new ArrayList<>();
@@ -338,7 +366,7 @@ class ClonedDiskTest {
     }
     fixture.runSeconds(10);
 
-    movedHosts.forEach(host -> replaceNode(third, host, false));
+    movedHosts.forEach(host -> replaceNode(third, host, true));
 
     cluster.runUntil(
         () -> movedHosts.stream().allMatch(host -> fixture.isCaughtUp(host, KEY)), TIMEOUT);

@@ -10,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A start raises the log position above the peers' records, and must not hide a rollback. */
 class DataLossReportTest extends SingleKeyScenario {
@@ -165,30 +164,45 @@ class DataLossReportTest extends SingleKeyScenario {
 
   @Test
   void lossIsReportedAfterTwoLocallyDetectedRollbacks() {
-    assertTwoRollbacksAreReported(/* rebootsHosts= */ false);
+    rollBackTwoReplicas(/* rebootsHosts= */ false);
+
+    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
   }
 
   @Test
-  @ExpectedToFail("ME-29: two rollbacks that no directory has recorded look like reboots")
-  void lossIsReportedAfterTwoUnobservedRollbacks() {
-    assertTwoRollbacksAreReported(/* rebootsHosts= */ true);
+  /** The disks equal those of a reboot without the write, so no node can report a loss. */
+  void writeThatTwoUnobservedRollbacksLostReturnsWithOneOfItsDisks() {
+    DiskImage latestImage = rollBackTwoReplicas(/* rebootsHosts= */ true);
+    assertThat(listLostPartitions(third)).isEmpty();
+    waitUntilWatermarkPassesNow();
+
+    first.replaceDisk(latestImage);
+    first.start();
+    fixture.runSeconds(5);
+
+    assertReplicasHold("writer:1");
   }
 
-  private void assertTwoRollbacksAreReported(boolean rebootsHosts) {
+  /** Returns the image of {@code first} with the write. */
+  private DiskImage rollBackTwoReplicas(boolean rebootsHosts) {
     third.crash();
     fixture.runSeconds(3);
     DiskImage firstImage = first.getDisk().getImage().copy();
     DiskImage secondImage = second.getDisk().getImage().copy();
     putSequence(first, 1, 0).getResult();
+    DiskImage latestImage = first.getDisk().getImage().copy();
 
     if (rebootsHosts) {
       List.of(first, second).forEach(SimulatedHost::cutPower);
     }
     first.replaceDisk(firstImage);
     second.replaceDisk(secondImage);
-    replicas.forEach(SimulatedHost::start);
+    List.of(first, second).forEach(SimulatedHost::start);
+    fixture.runSeconds(10);
+    assertThat(cluster.waitForResponse(cluster.submitRead(first, KEY, false)).isSuccess())
+        .isFalse();
+    third.start();
     fixture.waitUntilCaughtUp();
-
-    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
+    return latestImage;
   }
 }

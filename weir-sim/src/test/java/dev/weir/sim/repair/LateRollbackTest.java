@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only nodes that can reveal a rollback return after the replicas have caught up. */
 class LateRollbackTest extends SingleKeyScenario {
@@ -102,7 +101,6 @@ class LateRollbackTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("ME-36: a start under a fast clock later counts as a rollback")
   void returnOfADirectoryThatRebootedUnderAFastClockIsNoSecondLoss() {
     assertReturnOfDirectoryIsNoSecondLoss(HOUR_MS);
   }

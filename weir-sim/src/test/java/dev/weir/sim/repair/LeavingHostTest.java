@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two hosts have two nodes each, and the only node of the third has one partition left. */
 class LeavingHostTest {
@@ -43,14 +42,38 @@ class LeavingHostTest {
   }
 
   @Test
-  @ExpectedToFail("ME-16: a leaving node without a partition is no third host")
   void oneHostAcknowledgesNoWriteAfterTheLastTransfer() {
+    finishLastTransfer();
+
+    assertOneHostAcknowledgesNoWrite();
+  }
+
+  @Test
+  void nodeWithoutAPartitionStoresTheSecondCopyAndStillDeparts() {
+    finishLastTransfer();
+
+    assertLeavingNodeStoresTheSecondCopyAndDeparts();
+  }
+
+  @Test
+  void additionCancelsTheRemovalOfADrainingNode() {
+    finishLastTransfer();
+    fixture.waitUntil(() -> cluster.getView().countHosts() == 2, Duration.ofSeconds(60));
+    assertThat(cluster.getView().isBanned(leaving.getId())).isFalse();
+    assertThat(leaving.getStore().getPartitionsWithData()).isEmpty();
+
+    cluster.callNode(
+        fixture.first, node -> node.getOperations().addNodes(List.of(leaving.getId()), false));
+    fixture.runSeconds(30);
+
+    assertThat(cluster.getView().getOwnedPartitions(leaving.getId())).isNotEmpty();
+  }
+
+  private void finishLastTransfer() {
     cluster.callNode(fixture.first, node -> node.getOperations().healTransfers());
     fixture.waitUntil(
         () -> fixture.first.getView().getOwnedPartitions(leaving.getId()).isEmpty(),
         Duration.ofSeconds(60));
-
-    assertOneHostAcknowledgesNoWrite();
   }
 
   private void assertOneHostAcknowledgesNoWrite() {
@@ -64,6 +87,10 @@ class LeavingHostTest {
 
   @Test
   void leavingNodeStoresTheSecondCopyAndStillDeparts() {
+    assertLeavingNodeStoresTheSecondCopyAndDeparts();
+  }
+
+  private void assertLeavingNodeStoresTheSecondCopyAndDeparts() {
     stopSecondHost();
     for (String key : KEYS) {
       writeKey(key).getResult();

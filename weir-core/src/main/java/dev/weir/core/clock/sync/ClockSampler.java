@@ -284,8 +284,8 @@ public final class ClockSampler {
     }
     if (!view.spansThreeHosts()) {
       hostsBySource.put(node, node.name());
-    } else if (!member.descriptor().host().equals(context.self().host())) {
-      hostsBySource.put(node, member.descriptor().host());
+    } else if (!view.sharesHost(node, context.selfId())) {
+      hostsBySource.put(node, view.getHostId(member));
     }
   }
 

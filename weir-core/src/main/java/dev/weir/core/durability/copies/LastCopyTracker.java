@@ -2,6 +2,8 @@ package dev.weir.core.durability.copies;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.durability.CatchUp;
 import dev.weir.core.durability.RecoveredPositions;
@@ -33,6 +35,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,13 +76,14 @@ public final class LastCopyTracker implements DataLossCheck {
 
   /**
    * {@code peerPosition} is the last one that the node in the request reported to {@code self}. It
-   * proves nothing with {@code hasRecentDiskLoss}.
+   * proves nothing with {@code hasRecentDiskLoss}. Only that node sends {@code lastKnownPeers}.
    */
   private record Positions(
       NodeDescriptor self,
       RecoveredPositions recovered,
       @Nullable LogPosition peerPosition,
-      boolean hasRecentDiskLoss) {}
+      boolean hasRecentDiskLoss,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeDescriptor> lastKnownPeers) {}
 
   /** Lists the nodes that may hold data that an owner lacks, from before the loss with this id. */
   private static final Command<Long, Holders> LIST_HOLDERS =
@@ -204,7 +208,37 @@ public final class LastCopyTracker implements DataLossCheck {
         .callMembers(view, GET_POSITIONS, successor.id(), QUERY_TIMEOUT_MS)
         .thenCombine(
             listRisks(view, successor.id()),
-            (positions, risks) -> hasCurrentDirectory(successor, positions) ? List.of() : risks);
+            (positions, risks) ->
+                hasCurrentDirectory(successor, positions)
+                    ? listFencingRisks(view, successor.id(), positions.responses())
+                    : risks);
+  }
+
+  /**
+   * A current directory may be a copy whose original still runs. That original fences the original
+   * of a peer only if it knows of the peer's move, which the directory then shows.
+   */
+  private static List<String> listFencingRisks(
+      ClusterView view, NodeId node, Map<NodeId, Positions> responses) {
+    List<NodeId> movedPeers =
+        Stream.concat(
+                Objects.requireNonNull(responses.get(node)).lastKnownPeers().stream(),
+                view.getPeers(node).stream()
+                    .map(peer -> Objects.requireNonNull(view.getMember(peer)).descriptor()))
+            .filter(
+                peer -> {
+                  Positions response = responses.get(peer.id());
+                  return response != null && !response.self().hasSameNameAndAddress(peer);
+                })
+            .map(NodeDescriptor::id)
+            .distinct()
+            .toList();
+    return movedPeers.isEmpty()
+        ? List.of()
+        : List.of(
+            ("no member has seen a later state of its directory, but %s moved too, and processes at the former"
+                    + " addresses would go on acknowledging writes together; make sure that none runs")
+                .formatted(DataLossSummary.formatList(movedPeers)));
   }
 
   private static boolean hasCurrentDirectory(
@@ -217,10 +251,10 @@ public final class LastCopyTracker implements DataLossCheck {
             .toList();
     return result.unreachableNodes().isEmpty()
         && own != null
-        && own.self().equals(successor)
+        && own.self().hasSameNameAndAddress(successor)
         && !reported.isEmpty()
         && result.responses().values().stream()
-            .noneMatch(it -> it.hasRecentDiskLoss() && !it.self().equals(successor))
+            .noneMatch(it -> it.hasRecentDiskLoss() && !it.self().hasSameNameAndAddress(successor))
         && reported.stream().noneMatch(own.recovered()::lacksPosition);
   }
 
@@ -230,7 +264,8 @@ public final class LastCopyTracker implements DataLossCheck {
         context.self(),
         catchUp.getRecoveredPositions(),
         catchUp.findPeerPosition(node),
-        !isDiskWorking || hasLostDisk());
+        !isDiskWorking || hasLostDisk(),
+        node.equals(context.selfId()) ? membership.listLastKnownPeers() : List.of());
   }
 
   private static List<String> describeRisks(NodeId node, FanOut.Result<Risks> result) {

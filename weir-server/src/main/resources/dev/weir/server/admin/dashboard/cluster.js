@@ -71,8 +71,8 @@ function renderHealth(checks, address) {
   });
 }
 
-function describeNode({ name, state, address, zone, partition_count, report, coolingPeers }) {
-  const facts = [`${name}: ${state}`, address, zone && `zone ${zone}`, `${partition_count} partitions`];
+function describeNode({ name, state, address, host_id, zone, partition_count, report, coolingPeers }) {
+  const facts = [`${name}: ${state}`, address, `host ${host_id}`, zone && `zone ${zone}`, `${partition_count} partitions`];
   if (report) {
     facts.push(
       `${formatNumber(report.store.key_count)} keys`,
@@ -154,6 +154,7 @@ export function renderCluster(status) {
     `${status.nodes.length} nodes`,
     `${status.partition_count} partitions`,
     `epoch ${status.epoch}`,
+    status.replicated_until_millis && `3 copies of writes before ${new Date(status.replicated_until_millis).toLocaleTimeString("en-GB")}`,
     `metadata leader ${status.metadata?.leader ?? "unknown"}`,
     repairingCount > 0 && `repair running on ${repairingCount}`,
     status.unjoined_nodes.length > 0 && `not joined: ${status.unjoined_nodes.join(", ")}`,
