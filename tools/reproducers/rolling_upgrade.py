@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
-"""The rolling upgrade from 0.2.0 loses no write and gives no wrong answer.
+"""The rolling upgrade from 0.3.0 loses no write and gives no wrong answer.
 
-Five nodes of the release at PREVIOUS_WEIR_LAUNCHER are upgraded one at a time, as docs/upgrade.md describes. RESP, HTTP and
-the Java clients of 0.1.0 and 0.2.0 send every kind of write and read meanwhile. In the mixed cluster, a node of each release
-is killed, one of each loses its directory, and the command of each release takes a backup and restores it.
+Five nodes of the release at LAST_WEIR_LAUNCHER are upgraded one at a time, as docs/upgrade.md describes. That release's
+`weir bench` sends fleet traffic meanwhile. Its Java client, redis-py's RedisCluster, plain RESP and HTTP send every kind of
+write and read, as do the Java clients at OLD_WEIR_LAUNCHER and PREVIOUS_WEIR_LAUNCHER if those are set.
 
-Every kind of request must succeed in every phase, every read must show the last OK write or a later one, and in the end
-all three replicas must have each key's last acknowledged write. tombstone.grace_ms=20000 makes collection run too.
+In the mixed cluster, a node of each release is killed, one of each loses its directory, and the command of each release takes
+a backup. --control omits that. The upgraded cluster restores the backups, and each of its nodes is killed once.
+
+Every kind of request must succeed in every phase, and every read must show the last OK write or a later one. In the end, all
+three replicas must have each acknowledged write or its replacement. tombstone.grace_ms=20000 makes collection run too.
 """
 import os
 import shutil
@@ -14,13 +17,15 @@ import signal
 import sys
 from pathlib import Path
 
-from lib.upgrade_load import CheckedLoad, HttpClient, ReleasedJavaClient, RespClient
+from lib.upgrade_load import CheckedLoad, FleetLoad, HttpClient, RedisClusterClient, ReleasedJavaClient, RespClient
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
 from harness import LAUNCHER, execute_commands, log_message, require_precondition, run_main, wait_until
-from operator_tools import ReleaseCluster, get_old_launcher, read_values
+from operator_tools import IS_CONTROL, ReleaseCluster, get_last_launcher, read_values
 
 SUCCESSES_PER_KIND = 5
+FLEET_WRITE_RATE = 5000
+OLDER_LAUNCHER_VARIABLES = {"0.1.0": "OLD_WEIR_LAUNCHER", "0.2.0": "PREVIOUS_WEIR_LAUNCHER"}
 
 
 class UpgradeError(Exception):
@@ -67,20 +72,28 @@ def inject_faults(cluster, loads, launchers):
         start_node(cluster, launcher, name)
         wait_for_requests(loads, f"{name} is refilled")
     for name, launcher in launchers.items():
-        directory = cluster.directory / f"backup-{name}"
-        run_command(cluster, launcher, name, "backup", "--dir", directory)
-        run_command(cluster, launcher, name, "restore", "--dir", directory)
-        wait_for_requests(loads, f"the backup of {launcher} is restored")
+        run_command(cluster, launcher, name, "backup", "--dir", cluster.directory / f"backup-{name}")
 
 
 def upgrade_cluster(cluster, loads, previous_launcher):
-    wait_for_requests(loads, "all nodes run 0.2.0")
-    for name in cluster.ports:
+    wait_for_requests(loads, "all nodes run 0.3.0")
+    names = list(cluster.ports)
+    for index, name in enumerate(names):
         cluster.stop_node(name)
         start_node(cluster, LAUNCHER, name)
+        upgrade = cluster.get_status(name).get("upgrade")
+        if upgrade != ({"pending_nodes": names[index + 1 :]} if name != names[-1] else None):
+            raise UpgradeError(f"after the upgrade of {name}, the status has upgrade={upgrade}")
         wait_for_requests(loads, f"{name} is upgraded")
-        if name == "n2":
+        if name == "n2" and not IS_CONTROL:
             inject_faults(cluster, loads, {"n1": LAUNCHER, "n4": previous_launcher})
+    for directory in sorted(cluster.directory.glob("backup-*")):
+        run_command(cluster, LAUNCHER, "n0", "restore", "--dir", directory)
+        wait_for_requests(loads, f"{directory.name} is restored")
+    for name in names:
+        cluster.stop_node(name, signal.SIGKILL)
+        start_node(cluster, LAUNCHER, name)
+        wait_for_requests(loads, f"{name} has recovered in the upgraded cluster")
 
 
 def check_replicas(cluster, load):
@@ -95,20 +108,21 @@ def check_replicas(cluster, load):
 
 
 def run_scenario():
-    previous_launcher = os.environ.get("PREVIOUS_WEIR_LAUNCHER", "")
-    require_precondition(
-        os.access(previous_launcher, os.X_OK), "PREVIOUS_WEIR_LAUNCHER must name the bin/weir of release 0.2.0"
-    )
+    previous_launcher = get_last_launcher()
     with ReleaseCluster(["tombstone.grace_ms=20000"], launcher=previous_launcher) as cluster:
         cluster.form_cluster(5)
         loads = [
             CheckedLoad("resp", RespClient(cluster)),
             CheckedLoad("http", HttpClient(cluster)),
-            CheckedLoad("java-0.1.0", ReleasedJavaClient(cluster, get_old_launcher())),
-            CheckedLoad("java-0.2.0", ReleasedJavaClient(cluster, previous_launcher)),
+            CheckedLoad("redis-py", RedisClusterClient(cluster)),
+            CheckedLoad("java-0.3.0", ReleasedJavaClient(cluster, previous_launcher)),
         ]
+        for release, variable in OLDER_LAUNCHER_VARIABLES.items():
+            if variable in os.environ:
+                loads.append(CheckedLoad(f"java-{release}", ReleasedJavaClient(cluster, os.environ[variable])))
+        fleet = FleetLoad(cluster, previous_launcher, FLEET_WRITE_RATE)
         failures = []
-        for load in loads:
+        for load in (*loads, fleet):
             load.start()
         try:
             upgrade_cluster(cluster, loads, previous_launcher)
@@ -118,12 +132,16 @@ def run_scenario():
             load.stop_event.set()
             load.join()
             log_message(f"{load.name}: {dict(load.counts)}")
+        fleet.stop_event.set()
+        fleet.join()
         failures += [f"{name} has exited" for name, process in cluster.processes.items() if process.poll() is not None]
         if not failures and not wait_until(lambda: cluster.run_cli("n0", "repair", "verify")[0] == 0, 60):
             failures.append("repair verify fails 60 s after the last write")
-        for load in [] if failures else loads:
-            check_replicas(cluster, load)
-        return failures + [failure for load in loads for failure in load.failures[:5]]
+        if not failures:
+            for load in loads:
+                check_replicas(cluster, load)
+            fleet.verify_histories()
+        return failures + [failure for load in (*loads, fleet) for failure in load.failures[:5]]
 
 
 run_main(run_scenario)

@@ -99,6 +99,28 @@ class RespClient:
         return reply[0].decode(), [sibling[0].decode() for sibling in reply[1]]
 
 
+class RedisClusterClient(RespClient):
+    """One RedisCluster of redis-py, which keeps its connections and slot map."""
+
+    read_kinds = ("get", "stale")
+
+    def __init__(self, cluster):
+        import redis
+
+        super().__init__(cluster)
+        self.errors = redis.exceptions
+        self.client = redis.RedisCluster(
+            startup_nodes=[redis.cluster.ClusterNode(HOST, port) for port in self.ports], socket_timeout=5
+        )
+
+    def execute_command(self, *command):
+        try:
+            reply = self.client.execute_command(*command)
+        except (self.errors.ConnectionError, self.errors.TimeoutError) as error:
+            raise RefusedError(f"CONNECTION {error}") from None
+        return reply.decode() if isinstance(reply, bytes) else reply
+
+
 class HttpClient:
     read_kinds = ("get",)
 
@@ -186,7 +208,7 @@ class KeyHistory:
 class CheckedLoad(threading.Thread):
     """Writes and reads its own keys, one request at a time. Each write replaces all acknowledged ones."""
 
-    write_kinds = ("writer", "writer_ttl", "writer_context", "context", "writer_large")
+    write_kinds = ("writer", "writer_ttl", "writer_context", "context", "new_key", "writer_large")
 
     def __init__(self, name, client):
         super().__init__(name=name, daemon=True)
@@ -199,11 +221,12 @@ class CheckedLoad(threading.Thread):
 
     def run(self):
         while not self.stop_event.wait(0.01):
-            kind = random.choices(self.write_kinds, (10, 10, 10, 10, 1))[0]
+            kind = random.choices(self.write_kinds, (10, 10, 10, 10, 10, 1))[0]
             base_key = f"{self.name}:{kind}:{random.randrange(KEY_COUNT)}"
             key = f"{{{base_key}:{self.generations[base_key]}}}"
+            outcome = self.run_operation(kind, self.write_key, key)
             # Only a sequence replaces a write that a later read may miss.
-            if self.run_operation(kind, self.write_key, key) != "OK" and kind == "context":
+            if kind == "new_key" or (kind == "context" and outcome != "OK"):
                 self.generations[base_key] += 1
             self.run_operation(random.choice(self.client.read_kinds), self.check_read, key)
 
@@ -248,3 +271,39 @@ class CheckedLoad(threading.Thread):
                 f"at {time.strftime('%X')} {description} of {key} returned "
                 f"{[value.rstrip('x') for value in values]} after write {min_number} was acknowledged"
             )
+
+
+class FleetLoad(threading.Thread):
+    """Repeats `weir bench` of `launcher`. Each run checks its answers, and records its acknowledged writes."""
+
+    def __init__(self, cluster, launcher, write_rate):
+        super().__init__(name="bench", daemon=True)
+        self.cluster = cluster
+        self.launcher = launcher
+        self.write_rate = write_rate
+        self.history_directories = []
+        self.failures = []
+        self.stop_event = threading.Event()
+
+    def run(self):
+        while not self.stop_event.is_set() and not self.failures:
+            directory = self.cluster.directory / f"bench-{len(self.history_directories)}"
+            options = f"--phase upgrade:30 --rate {self.write_rate} --vehicles 5000 --value-size 256 --skip-read-back"
+            self.run_bench(*options.split(), "--quiet", "--output-directory", directory)
+            self.history_directories.append(directory)
+
+    def verify_histories(self):
+        for directory in self.history_directories:
+            log_message(f"{directory.name}: {self.run_bench('verify', '--convergence', directory)}")
+
+    def run_bench(self, *arguments):
+        hosts = ",".join(f"{HOST}:{port}" for port in self.cluster.ports.values())
+        result = subprocess.run(
+            [self.launcher, "bench", *arguments, "--host", hosts, "--client-threads", "1"],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
+        if result.returncode != 0:
+            self.failures.append(f"weir bench {arguments} exited with {result.returncode}: {result.stdout[-3000:]}")
+        return result.stdout.strip()
