@@ -7,9 +7,8 @@ destroyed and no command accepted data loss, so no quorum read may miss a write.
 
 --control leaves the replaced node stopped.
 --restart-only has no fault: it restarts the successor while the replaced node runs. The successor must rejoin.
---mixed runs all nodes but n2 on release 0.2.0, and so the metadata leader.
+--mixed runs all nodes but n2 on release 0.3.0, and so the metadata leader.
 """
-import os
 import shutil
 import signal
 import sys
@@ -28,12 +27,12 @@ from harness import (
     run_main,
     wait_until,
 )
-from operator_tools import IS_CONTROL, ReleaseCluster
+from operator_tools import IS_CONTROL, ReleaseCluster, get_last_launcher
 
 
 class MixedCluster(ReleaseCluster):
     def start_node(self, name):
-        self.launcher = LAUNCHER if name == "n2" else os.environ["PREVIOUS_WEIR_LAUNCHER"]
+        self.launcher = LAUNCHER if name == "n2" else get_last_launcher()
         super().start_node(name)
 
 

@@ -5,8 +5,8 @@ Five nodes of the release at LAST_WEIR_LAUNCHER are upgraded one at a time, as d
 `weir bench` sends fleet traffic meanwhile. Its Java client, redis-py's RedisCluster, plain RESP and HTTP send every kind of
 write and read, as do the Java clients at OLD_WEIR_LAUNCHER and PREVIOUS_WEIR_LAUNCHER if those are set.
 
-In the mixed cluster, a node of each release is killed, one of each loses its directory, and the command of each release takes
-a backup. --control omits that. The upgraded cluster restores the backups, and each of its nodes is killed once.
+In the mixed cluster, a node of each release is killed, one of each loses its directory, the command of each release takes a
+backup, and a node returns to 0.3.0. --control omits that. The upgraded cluster restores the backups, and each node is killed once.
 
 Every kind of request must succeed in every phase, and every read must show the last OK write or a later one. In the end, all
 three replicas must have each acknowledged write or its replacement. tombstone.grace_ms=20000 makes collection run too.
@@ -87,6 +87,12 @@ def upgrade_cluster(cluster, loads, previous_launcher):
         wait_for_requests(loads, f"{name} is upgraded")
         if name == "n2" and not IS_CONTROL:
             inject_faults(cluster, loads, {"n1": LAUNCHER, "n4": previous_launcher})
+            cluster.stop_node(name)
+            shutil.rmtree(cluster.directory / name)
+            start_node(cluster, previous_launcher, name)
+            wait_for_requests(loads, f"{name} runs 0.3.0 again")
+            cluster.stop_node(name)
+            start_node(cluster, LAUNCHER, name)
     for directory in sorted(cluster.directory.glob("backup-*")):
         run_command(cluster, LAUNCHER, "n0", "restore", "--dir", directory)
         wait_for_requests(loads, f"{directory.name} is restored")

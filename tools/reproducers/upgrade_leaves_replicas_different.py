@@ -4,14 +4,16 @@
 Each key has a value that replaced another, and had a sibling with a TTL; no write has a writer. 0.1.0 collects the sibling
 between the last checkpoints of two nodes. Only n2 has a short storage.checkpoint_interval_ms, to make that order certain.
 --control gives it to all nodes. --default-interval keeps the default, starts the nodes 10 s apart, and spreads the TTLs.
+--random sends random writes of every kind, and verifies again after their TTLs have ended.
 """
-import sys, time
+import random, sys, time
 
 sys.path.insert(0, sys.path[0] + "/lib")
 from harness import build_keys, execute_commands, log_message, run_main
 from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, require_ok
 
-KEYS, HAS_DEFAULT_INTERVAL = build_keys("key", 200), "--default-interval" in sys.argv
+IS_RANDOM = "--random" in sys.argv
+KEYS, HAS_DEFAULT_INTERVAL = build_keys("key", 2400 if IS_RANDOM else 200), "--default-interval" in sys.argv
 
 
 def verify_replicas(stage, cluster):
@@ -23,6 +25,27 @@ def verify_replicas(stage, cluster):
     )
     failure = f"{stage}: {different_count} contexts differ, and repair verify exits with {exit_status}"
     return [failure] if different_count or exit_status else []
+
+
+def write_expiring_siblings(port):
+    require_ok(port, [("KV.PUT", key, "first") for key in KEYS])
+    require_ok(port, [("KV.PUT", key, "second", "CONTEXT", it) for key, it in zip(KEYS, read_contexts(port, KEYS))])
+    ttl_count = 30 if HAS_DEFAULT_INTERVAL else 1
+    require_ok(port, [("KV.PUT", key, "expiring", "TTL", 1 + index % ttl_count) for index, key in enumerate(KEYS)])
+    time.sleep(42 if HAS_DEFAULT_INTERVAL else 25)
+
+
+def write_random_values(port):
+    generator = random.Random(1)
+    for sequence in range(1, 9):
+        keys, commands = generator.sample(KEYS, len(KEYS) // 2), []
+        for key, context in zip(keys, read_contexts(port, keys)):
+            options = generator.choice([(), ("WRITER", "w", "SEQ", sequence)]) + generator.choice([(), ("CONTEXT", context)])
+            ttl = generator.choice([(), ("TTL", generator.randrange(1, 40))])
+            is_delete = options and generator.random() < 0.2
+            commands.append(("KV.DEL", key, *options) if is_delete else ("KV.PUT", key, sequence, *options, *ttl))
+        execute_commands(port, commands)
+        time.sleep(3)
 
 
 def run_scenario():
@@ -40,14 +63,14 @@ def run_scenario():
         cluster.settings = settings
         cluster.require_cli("n0", "cluster", "init", "--expect-nodes", 3, "--partitions", 8)
         port = cluster.ports["n0"]
-        require_ok(port, [("KV.PUT", key, "first") for key in KEYS])
-        require_ok(port, [("KV.PUT", key, "second", "CONTEXT", it) for key, it in zip(KEYS, read_contexts(port, KEYS))])
-        ttl_count = 30 if HAS_DEFAULT_INTERVAL else 1
-        require_ok(port, [("KV.PUT", key, "expiring", "TTL", 1 + index % ttl_count) for index, key in enumerate(KEYS)])
-        time.sleep(42 if HAS_DEFAULT_INTERVAL else 25)
+        (write_random_values if IS_RANDOM else write_expiring_siblings)(port)
         cluster.require_cli("n0", "repair", "verify")
         cluster.upgrade_nodes(names)
-        return verify_replicas("after the upgrade", cluster)
+        failures = verify_replicas("after the upgrade", cluster)
+        if IS_RANDOM:
+            time.sleep(60)
+            failures += verify_replicas("after the TTLs", cluster)
+        return failures
 
 
 run_main(run_scenario)

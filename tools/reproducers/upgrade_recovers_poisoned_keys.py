@@ -45,16 +45,8 @@ def run_scenario():
             return reply.startswith("SIBLINGS") and len(siblings) == 1
 
         require_precondition(any(add_gap() for _ in range(1500)), "0.2.0 did not lock the key")
-        for key in ("old-to-new", "new-to-old", "across"):
-            execute_command("n1", "KV.PUT", key, "first")
+        execute_command("n1", "KV.PUT", "across", "first")
         old_context = execute_command("n1", "KV.GET", "across")[0]
-
-        cluster.stop_node("n0")
-        harness.LAUNCHER = NEW_LAUNCHER
-        cluster.start_nodes(["n0"])
-        time.sleep(10)
-        replace_values("n0", "old-to-new", execute_command("n1", "KV.GET", "old-to-new")[0])
-        replace_values("n1", "new-to-old", execute_command("n0", "KV.GET", "new-to-old")[0])
 
         cluster_id = int(json.loads(cluster.fetch_http("n1", "/v1/backup/layout"))["cluster_id"], 16)
         low_bound_body = b"\2" + encode_vector([encode_writer_coverage(b"w", [(0, 5, -(2**63), 1, 5)])])
@@ -81,9 +73,10 @@ def run_scenario():
             require_precondition(
                 wait_until(lambda: "uncovered dot" in cluster.read_log("n1"), 10), "n1 closed the connection"
             )
-        for name in names[1:]:
+        for name in names:
             cluster.stop_node(name, signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
-            cluster.start_nodes([name])
+        harness.LAUNCHER = NEW_LAUNCHER
+        cluster.start_nodes(names)
         wait_until(cluster.is_healthy, 60)
         time.sleep(30)
 

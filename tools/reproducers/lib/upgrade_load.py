@@ -3,6 +3,7 @@ import base64
 import collections
 import glob
 import json
+import logging
 import random
 import subprocess
 import threading
@@ -13,7 +14,7 @@ import urllib.request
 from pathlib import Path
 
 from .clients_java import find_java
-from .harness import HOST, HTTP_OPENER, execute_commands, require_precondition
+from .harness import HOST, HTTP_OPENER, execute_commands, log_message, require_precondition
 
 TRANSIENT_CODES = {"UNAVAILABLE", "OVERLOADED", "CONNECTION"}
 KEY_COUNT = 20
@@ -108,6 +109,7 @@ class RedisClusterClient(RespClient):
         import redis
 
         super().__init__(cluster)
+        logging.getLogger("redis").setLevel(logging.CRITICAL)
         self.errors = redis.exceptions
         self.client = redis.RedisCluster(
             startup_nodes=[redis.cluster.ClusterNode(HOST, port) for port in self.ports], socket_timeout=5
@@ -250,7 +252,7 @@ class CheckedLoad(threading.Thread):
             options["context"] = self.client.read_key(key, "get")[0]
         value = (
             None
-            if random.random() < 0.15
+            if options and random.random() < 0.15
             else f"{key}/{number}/".ljust(LARGE_VALUE_BYTES if "large" in kind else 200, "x")
         )
         if "ttl" in kind and value:

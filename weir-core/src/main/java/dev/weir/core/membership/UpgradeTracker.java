@@ -11,9 +11,9 @@ import dev.weir.core.net.VersionRange;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ProtocolState;
 import dev.weir.core.ring.ViewEditor;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +49,8 @@ final class UpgradeTracker {
           Report.class);
 
   private final NodeContext context;
-  private final Map<NodeId, Report> reports = new HashMap<>();
+  private Set<NodeId> askedNodes = Set.of();
+  private Map<NodeId, Report> reports = Map.of();
 
   UpgradeTracker(NodeContext context) {
     this.context = context;
@@ -70,17 +71,27 @@ final class UpgradeTracker {
             });
   }
 
-  /** Asks the members that the next update waits for. */
+  /**
+   * Asks the members that were not ready, or all if there are none. An update needs all reports
+   * from one round, because a member can return to the previous release.
+   */
   CompletableFuture<Void> collectReports(ClusterView view) {
     ProtocolState protocol = view.getControl().protocol();
+    List<NodeId> members =
+        protocol.isUpgraded() ? List.of() : view.getMemberList().getSortedUnbannedIds();
     List<NodeId> pendingNodes =
-        view.getMemberList().getSortedUnbannedIds().stream()
-            .filter(node -> !protocol.isUpgraded() && !isReady(node, protocol))
+        members.stream()
+            .filter(node -> askedNodes.contains(node) && !isReady(node, protocol))
             .toList();
+    List<NodeId> nodes = pendingNodes.isEmpty() ? members : pendingNodes;
     return context
         .rpc()
-        .callAll(pendingNodes, GET_REPORT, true, REPORT_TIMEOUT_MS)
-        .thenAccept(reports::putAll);
+        .callAll(nodes, GET_REPORT, true, REPORT_TIMEOUT_MS)
+        .thenAccept(
+            answers -> {
+              askedNodes = Set.copyOf(nodes);
+              reports = answers;
+            });
   }
 
   void advanceUpgrade(ViewEditor editor) {

@@ -86,6 +86,30 @@ class FeatureGateTest {
   }
 
   @Test
+  void waitsForAMemberThatReturnedToThePreviousRelease() {
+    upgradeAllButLast();
+    last.crash();
+    cluster.runFor(SETTLE_TIME);
+    String leader =
+        cluster
+            .callNode(cluster.getHost(0), node -> node.getOperations().getQuorumStatus())
+            .leader();
+    SimulatedHost downgraded = cluster.getHost("n3".equals(leader) ? 2 : 3);
+    last.start();
+    downgraded.replaceDisk(new DiskImage());
+    downgraded.setPreviousRelease(true);
+    downgraded.start();
+    cluster.runFor(SETTLE_TIME);
+    last.upgrade();
+    cluster.runFor(SETTLE_TIME);
+
+    assertThat(cluster.getView().getControl().protocol()).isEqualTo(ProtocolState.PREVIOUS);
+    assertThat(getStatus().upgrade())
+        .isEqualTo(new UpgradeStatus(List.of(downgraded.getId().name())));
+    cluster.finishUpgrade();
+  }
+
+  @Test
   void waitsUntilEveryMemberDurablyRefusesThePreviousProtocol() {
     upgradeAllButLast();
     cluster.getHost(3).getDisk().setStalledBlobPrefix("ring-");

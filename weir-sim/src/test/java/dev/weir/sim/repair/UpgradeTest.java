@@ -172,6 +172,9 @@ class UpgradeTest extends SingleKeyScenario {
     cluster.getHosts().forEach(SimulatedHost::start);
     fixture.runSeconds(120);
 
+    assertThat(cluster.getReplicas("ttl"))
+        .extracting(host -> host.getStore().getState(partitionIndex, Key.of("ttl")).vector())
+        .containsOnly(permanent.vector());
     assertThat(
             cluster
                 .callNode(first, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000))
