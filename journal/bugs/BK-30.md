@@ -1,6 +1,6 @@
 # BK-30: `repair verify` fails after the upgrade from 0.1.0
 
-Status: open
+Status: fixed
 
 **Found by.** The independent tester of the fix of [BK-27](BK-27.md) (a model).
 
@@ -16,10 +16,12 @@ One whose checkpoint has only the replacement, with a TTL, gives the range a fin
 Verification compares by key hash and finds that version. An ordinary repair compares only the time buckets above the watermark.
 The unit test shows this mechanism. Those two writes alone passed verification on real processes in one run, so the complete trigger is not known.
 
-**Why it is not fixed.** No change was tried. The replica with the later checkpoint cannot know the permanent bound, so the conversion has two ways to make the bounds equal.
+**Options.** The replica with the later checkpoint cannot know the permanent bound, so the conversion has two ways to make the bounds equal.
 Finite bounds everywhere discard the only record that keeps a backup from reviving the replaced value. Permanent bounds everywhere keep every expiring key for ever, which [BK-27](BK-27.md) tried and dropped.
-An automatic full repair after the migration would avoid both, and needs new durable state.
 
-**Tests.** `Format1ConversionTest.replicasWithDifferentCheckpointsCollectTheSameVersions` is the expected failure. It also fails on 12269974.
+**Fix.** After the migration, `Format1Resync` merges every key's metadata from the other replicas, once. Its list of pending partitions is durable, so it continues after a restart.
+It lists all keys instead of comparing trees, because a tree shows a different bound only after one replica has collected the version.
 
-**Cost.** A full repair after the upgrade.
+**Tests.** `UpgradeTest.replicasMergeTheBoundsThatTheyMigrated` and `upgrade_leaves_replicas_different.py --random`. In one run each, a minute after the upgrade, 44 of 2,400 contexts differed and verification failed on 0.3.0. With the fix none differed, and it passed.
+
+**Cost.** Each node lists each partition's keys twice, in the background. With 12,000 keys in 32 partitions on a busy machine, that took about 20 s. Verification can fail until it ends.

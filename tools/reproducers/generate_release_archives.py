@@ -137,7 +137,9 @@ def discard_orphans(cluster):
     cluster.start_nodes(["n0"])
     wait_until_healthy(cluster)
     send_signal(cluster, ["n1", "n2"], signal.SIGSTOP)
-    execute_commands(cluster.ports["n0"], [("KV.PUT", k, "orphan", "WRITER", "w", "SEQ", 1) for k in list_keys("orphan")])
+    execute_commands(
+        cluster.ports["n0"], [("KV.PUT", k, "orphan", "WRITER", "w", "SEQ", 1) for k in list_keys("orphan")]
+    )
     cluster.stop_nodes(["n0", "n1", "n2"], signal.SIGKILL)
     path.rename(cluster.directory / "with-orphans")
     (cluster.directory / "without-orphans").rename(path)
@@ -233,7 +235,9 @@ def write_archive(path, root, names, expected):
 
 def compare_values(cluster, expected_values, description):
     actual = read_labels(cluster.ports["n0"], list(expected_values))
-    return [f"{description}: {key} has {actual[key]}, not {it}" for key, it in expected_values.items() if actual[key] != it]
+    return [
+        f"{description}: {key} has {actual[key]}, not {it}" for key, it in expected_values.items() if actual[key] != it
+    ]
 
 
 def run_scenario():
@@ -282,7 +286,10 @@ def run_scenario():
         }
         write_archive(output_directory / "data-directories.zip", cluster.directory, names, expected)
         write_archive(
-            output_directory / "backups.zip", backups, expected_backups, {**expected_backups, "lost_values": lost_values}
+            output_directory / "backups.zip",
+            backups,
+            expected_backups,
+            {**expected_backups, "lost_values": lost_values},
         )
 
         cluster.start_nodes(names)

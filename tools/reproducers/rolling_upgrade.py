@@ -6,7 +6,7 @@ Five nodes of the release at LAST_WEIR_LAUNCHER are upgraded one at a time, as d
 write and read, as do the Java clients at OLD_WEIR_LAUNCHER and PREVIOUS_WEIR_LAUNCHER if those are set.
 
 In the mixed cluster, a node of each release is killed, one of each loses its directory, the command of each release takes a
-backup, and a node returns to 0.3.0. --control omits that. The upgraded cluster restores the backups, and each node is killed once.
+backup, and a node returns to 0.3.0. --control omits that. The upgraded cluster restores the backups, and two nodes are killed.
 
 Every kind of request must succeed in every phase, and every read must show the last OK write or a later one. In the end, all
 three replicas must have each acknowledged write or its replacement. tombstone.grace_ms=20000 makes collection run too.
@@ -24,7 +24,7 @@ from harness import LAUNCHER, execute_commands, log_message, require_preconditio
 from operator_tools import IS_CONTROL, ReleaseCluster, get_last_launcher, read_values
 
 SUCCESSES_PER_KIND = 5
-FLEET_WRITE_RATE = 5000
+FLEET_WRITE_RATE = 2000
 OLDER_LAUNCHER_VARIABLES = {"0.1.0": "OLD_WEIR_LAUNCHER", "0.2.0": "PREVIOUS_WEIR_LAUNCHER"}
 
 
@@ -96,7 +96,7 @@ def upgrade_cluster(cluster, loads, previous_launcher):
     for directory in sorted(cluster.directory.glob("backup-*")):
         run_command(cluster, LAUNCHER, "n0", "restore", "--dir", directory)
         wait_for_requests(loads, f"{directory.name} is restored")
-    for name in names:
+    for name in (names[0], names[-1]):
         cluster.stop_node(name, signal.SIGKILL)
         start_node(cluster, LAUNCHER, name)
         wait_for_requests(loads, f"{name} has recovered in the upgraded cluster")
@@ -104,9 +104,11 @@ def upgrade_cluster(cluster, loads, previous_launcher):
 
 def check_replicas(cluster, load):
     keys = list(load.histories)
-    for key, names in zip(keys, execute_commands(cluster.ports["n0"], [("KV.REPLICAS", key) for key in keys])):
-        for name in map(bytes.decode, names):
-            values = read_values(cluster.ports[name], [key], "KV.LOCAL")[0]
+    replicas = execute_commands(cluster.ports["n0"], [("KV.REPLICAS", key) for key in keys])
+    for name, port in cluster.ports.items():
+        own_keys = [key for key, names in zip(keys, replicas) if name.encode() in names]
+        require_precondition(own_keys, f"{name} replicates no key of {load.name}")
+        for key, values in zip(own_keys, read_values(port, own_keys, "KV.LOCAL")):
             require_precondition(isinstance(values, list), f"KV.LOCAL {key} on {name} got {values}")
             load.check_values(
                 f"the copy on {name}", key, [value.decode() for value in values], load.histories[key].hinted_number

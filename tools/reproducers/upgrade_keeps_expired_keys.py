@@ -20,7 +20,9 @@ def run_scenario():
         port = cluster.ports["n0"]
         require_ok(port, [build_put(key, 1) for key in DELETED_KEYS])
         cluster.require_cli("n0", "backup", "--dir", cluster.directory / "before-delete")
-        require_ok(port, [("KV.DEL", key, "CONTEXT", it) for key, it in zip(DELETED_KEYS, read_contexts(port, DELETED_KEYS))])
+        require_ok(
+            port, [("KV.DEL", key, "CONTEXT", it) for key, it in zip(DELETED_KEYS, read_contexts(port, DELETED_KEYS))]
+        )
         require_ok(port, [build_put(key, 1, 15) for key in EXPIRING_KEYS])
         require_ok(port, [build_put(key, 2, 15) for key in KEYS])
         cluster.upgrade_nodes(names)

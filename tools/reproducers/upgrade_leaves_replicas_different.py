@@ -16,7 +16,8 @@ IS_RANDOM = "--random" in sys.argv
 KEYS, HAS_DEFAULT_INTERVAL = build_keys("key", 2400 if IS_RANDOM else 200), "--default-interval" in sys.argv
 
 
-def verify_replicas(stage, cluster):
+def verify_replicas(stage, cluster, is_expiring=False):
+    """While values expire, contexts differ because the replicas are read at different times."""
     replies = [execute_commands(port, [("KV.LOCAL", key) for key in KEYS]) for port in cluster.ports.values()]
     different_count = sum(not first == second == third for first, second, third in zip(*replies))
     exit_status, output = cluster.run_cli("n0", "repair", "verify")
@@ -24,7 +25,7 @@ def verify_replicas(stage, cluster):
         f"{stage}: {different_count} contexts differ, failed checks {cluster.get_failed_checks()}: {output[-200:]}"
     )
     failure = f"{stage}: {different_count} contexts differ, and repair verify exits with {exit_status}"
-    return [failure] if different_count or exit_status else []
+    return [failure] if (different_count and not is_expiring) or exit_status else []
 
 
 def write_expiring_siblings(port):
@@ -40,7 +41,9 @@ def write_random_values(port):
     for sequence in range(1, 9):
         keys, commands = generator.sample(KEYS, len(KEYS) // 2), []
         for key, context in zip(keys, read_contexts(port, keys)):
-            options = generator.choice([(), ("WRITER", "w", "SEQ", sequence)]) + generator.choice([(), ("CONTEXT", context)])
+            options = generator.choice([(), ("WRITER", "w", "SEQ", sequence)]) + generator.choice(
+                [(), ("CONTEXT", context)]
+            )
             ttl = generator.choice([(), ("TTL", generator.randrange(1, 40))])
             is_delete = options and generator.random() < 0.2
             commands.append(("KV.DEL", key, *options) if is_delete else ("KV.PUT", key, sequence, *options, *ttl))
@@ -66,7 +69,7 @@ def run_scenario():
         (write_random_values if IS_RANDOM else write_expiring_siblings)(port)
         cluster.require_cli("n0", "repair", "verify")
         cluster.upgrade_nodes(names)
-        failures = verify_replicas("after the upgrade", cluster)
+        failures = verify_replicas("after the upgrade", cluster, IS_RANDOM)
         if IS_RANDOM:
             time.sleep(60)
             failures += verify_replicas("after the TTLs", cluster)

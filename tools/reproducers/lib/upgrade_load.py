@@ -1,6 +1,7 @@
 """Clients of each interface, and a load that checks every read against the acknowledged writes."""
 import base64
 import collections
+import concurrent.futures
 import glob
 import json
 import logging
@@ -119,6 +120,11 @@ class RedisClusterClient(RespClient):
         try:
             reply = self.client.execute_command(*command)
         except (self.errors.ConnectionError, self.errors.TimeoutError) as error:
+            raise RefusedError(f"CONNECTION {error}") from None
+        except self.errors.RedisClusterException as error:
+            # After a failed connection, redis-py 4.3 tries to copy its own lock, and fails that command.
+            if "cannot pickle" not in str(error):
+                raise
             raise RefusedError(f"CONNECTION {error}") from None
         return reply.decode() if isinstance(reply, bytes) else reply
 
@@ -290,13 +296,16 @@ class FleetLoad(threading.Thread):
     def run(self):
         while not self.stop_event.is_set() and not self.failures:
             directory = self.cluster.directory / f"bench-{len(self.history_directories)}"
-            options = f"--phase upgrade:30 --rate {self.write_rate} --vehicles 5000 --value-size 256 --skip-read-back"
+            options = f"--phase upgrade:60 --rate {self.write_rate} --vehicles 5000 --value-size 256 --skip-read-back"
             self.run_bench(*options.split(), "--quiet", "--output-directory", directory)
             self.history_directories.append(directory)
 
     def verify_histories(self):
-        for directory in self.history_directories:
-            log_message(f"{directory.name}: {self.run_bench('verify', '--convergence', directory)}")
+        with concurrent.futures.ThreadPoolExecutor(4) as executor:
+            for output in executor.map(
+                lambda it: self.run_bench("verify", "--convergence", it), self.history_directories
+            ):
+                log_message("; ".join(line for line in output.splitlines() if "PASS" in line))
 
     def run_bench(self, *arguments):
         hosts = ",".join(f"{HOST}:{port}" for port in self.cluster.ports.values())

@@ -151,7 +151,7 @@ class UpgradeTest extends SingleKeyScenario {
     cluster.waitForResponse(
         cluster.submitWrite(
             first, new WriteRequest(Key.of("ttl"), new byte[1], null, 0, null, 60)));
-    cluster.waitUntilConverged();
+    waitUntilWatermarkPassesNow();
     int partitionIndex = fixture.getPartitionIndex("ttl");
     SimulatedHost replayed = cluster.getReplicas("ttl").get(0);
     Version version = replayed.getStore().getState(partitionIndex, Key.of("ttl")).versions().get(0);
@@ -161,6 +161,7 @@ class UpgradeTest extends SingleKeyScenario {
         .applyRepairs(
             partitionIndex, List.of(new KeyEntry(Key.of("ttl"), permanent)), result -> {});
     fixture.runSeconds(1);
+    assertThat(cluster.getReplicas("ttl")).extracting(host -> host.getStore().getState(partitionIndex, Key.of("ttl")).vector()).containsOnlyOnce(permanent.vector());
     cluster.getHosts().forEach(this::stopInFormat1);
     if (isInterrupted) {
       cluster.getHosts().stream()
@@ -170,11 +171,12 @@ class UpgradeTest extends SingleKeyScenario {
       cluster.getHosts().forEach(SimulatedHost::cutPower);
     }
     cluster.getHosts().forEach(SimulatedHost::start);
-    fixture.runSeconds(120);
+    fixture.runSeconds(20);
 
     assertThat(cluster.getReplicas("ttl"))
         .extracting(host -> host.getStore().getState(partitionIndex, Key.of("ttl")).vector())
         .containsOnly(permanent.vector());
+    fixture.runSeconds(100);
     assertThat(
             cluster
                 .callNode(first, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000))
