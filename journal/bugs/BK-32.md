@@ -1,6 +1,6 @@
 # BK-32: The upgrade from 0.1.0 keeps an expiring key that had a recent delete
 
-Status: limit
+Status: documented limit
 
 **Found by.** The independent tester of the fix of [BK-27](BK-27.md) (a model).
 

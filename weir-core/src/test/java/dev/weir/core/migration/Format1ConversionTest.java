@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Format1;
+import dev.weir.core.version.Format1Deletes;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Marker;
 import dev.weir.core.version.Version;
@@ -17,7 +19,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class Format1ConversionTest {
   private static final Actor WRITER = new Actor(true, new byte[] {'w'});
@@ -123,8 +124,7 @@ class Format1ConversionTest {
   }
 
   @Test
-  @ExpectedToFail("BK-32: format 1 does not record whether the deleted value had a TTL")
-  void keyWithExpiringValuesAndRecentDeleteLeavesNothing() {
+  void keyWithExpiringValuesAndRecentDeleteKeepsItsDeleteEntry() {
     Version tombstone =
         Version.ofTombstone(new Dot(new Actor(false, new byte[1]), 0, 0), DELETE_MS);
     Version value =
@@ -133,7 +133,13 @@ class Format1ConversionTest {
         new Format1Conversion(DELETE_MS - GRACE_MS, GRACE_MS)
             .convertState(createDecoded(tombstone).merge(createDecoded(value)));
 
-    assertThat(migrated.collect(DELETE_MS + 10 * GRACE_MS)).isEqualTo(KeyState.EMPTY);
+    assertThat(
+            migrated
+                .collect(DELETE_MS + 10 * GRACE_MS)
+                .vector()
+                .findCoverage(Format1Deletes.MIGRATED.deriveActor(WRITER)))
+        .extracting(Coverage::getBoundMs)
+        .isEqualTo(Bounds.PERMANENT);
   }
 
   private static KeyState createNodeWrite(long counter, long expiresAtMs, VersionVector context) {

@@ -161,7 +161,9 @@ class UpgradeTest extends SingleKeyScenario {
         .applyRepairs(
             partitionIndex, List.of(new KeyEntry(Key.of("ttl"), permanent)), result -> {});
     fixture.runSeconds(1);
-    assertThat(cluster.getReplicas("ttl")).extracting(host -> host.getStore().getState(partitionIndex, Key.of("ttl")).vector()).containsOnlyOnce(permanent.vector());
+    assertThat(cluster.getReplicas("ttl"))
+        .extracting(host -> host.getStore().getState(partitionIndex, Key.of("ttl")).vector())
+        .containsOnlyOnce(permanent.vector());
     cluster.getHosts().forEach(this::stopInFormat1);
     if (isInterrupted) {
       cluster.getHosts().stream()

@@ -1,0 +1,14 @@
+# The rolling upgrade to 0.4.0
+
+**Problem.** Release 0.4.0 has encodings that 0.3.0 cannot decode, and nodes forward each other's states. One node of 0.3.0 must therefore keep all others from writing them.
+
+**Design.** The metadata leader records the upgrade in two ring updates. The first makes members refuse protocol 5. The second opens `FeatureGate`, once every member has persisted the first.
+With one update, a member that lacks it could forward a new encoding to a process of 0.3.0, which can start on an old directory at any time.
+
+**A wrong first version.** The leader remembered which members had reported protocol 6. A member that went back to 0.3.0 still counted, and was disconnected when the last node was upgraded.
+An update now needs all reports from one round (`FeatureGateTest.waitsForAMemberThatReturnedToThePreviousRelease`).
+
+**Older releases.** Protocol 4 is deleted, so 0.2.0 upgrades through 0.3.0 or stops all nodes. The migrations of formats 1 and 2 stay, because backups outlive a protocol.
+
+**Tests.** `ReleaseArchiveTest` opens directories and backups that 0.3.0 wrote. Their expected values come from the acknowledged writes, not from reads. `rolling_upgrade.py` upgrades real processes under load.
+Two new simulator tests first passed with their fixes removed: in one the leader changed, and in the other the replicas had merged their bounds before the migration. Both were corrected.
