@@ -6,16 +6,19 @@ and n0 starts on an empty mount point. After the watermark has advanced, n0 gets
 
 --graceful stops n0 and n1 with SIGTERM.
 --unrecorded takes the copy so shortly before the stop that the volume of n0 has no record of a later state of n1.
---restore then restores what n0 has saved, as the runbook says. --control leaves the rollback out.
+--control leaves the rollback out.
+--mixed runs n0 and n1 on release 0.3.0, whose orphan check must keep the values. It needs LAST_WEIR_LAUNCHER.
 """
 import json
 import shutil
 import signal
 import sys
 import time
+from pathlib import Path
 
-from lib.harness import (
-    Cluster,
+sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
+from harness import (
+    LAUNCHER,
     build_keys,
     execute_commands,
     log_message,
@@ -26,8 +29,16 @@ from lib.harness import (
     write_keys,
 )
 from lib.membership_cluster import delete_evidence
+from operator_tools import ReleaseCluster, get_last_launcher
 
 LARGE_VALUES = [bytes([index]) * 1_000_000 for index in range(5)]
+
+
+class MixedCluster(ReleaseCluster):
+    def start_node(self, name):
+        self.launcher = get_last_launcher() if "--mixed" in sys.argv and name != "n2" else LAUNCHER
+        super().start_node(name)
+        self.launcher = LAUNCHER
 
 
 def get_oldest_watermark_ms(cluster):
@@ -36,7 +47,7 @@ def get_oldest_watermark_ms(cluster):
 
 
 def run_scenario():
-    with Cluster(["tombstone.grace_ms=5000"]) as cluster:
+    with MixedCluster(["tombstone.grace_ms=5000"]) as cluster:
         names = cluster.form_cluster(3, 8)
         directory, port = cluster.directory, cluster.ports["n0"]
         cluster.stop_node("n2")
@@ -81,12 +92,6 @@ def run_scenario():
             cluster.run_cli("n0", "repair", "acknowledge-loss")
         require_precondition(wait_until(cluster.is_healthy, 60), f"failed checks: {cluster.get_failed_checks()}")
 
-        shards = list(directory.glob("n0/discarded/*/slots-*"))
-        log_message(f"n0 has saved {len(shards)} backups")
-        for shard in shards if "--restore" in sys.argv else []:
-            slots = shard.name.removeprefix("slots-")
-            exit_status, output = cluster.run_cli("n0", "restore", "--dir", shard.parent, "--slots", slots)
-            failures += [output] if exit_status else []
         counts = read_keys(port, keys)
         log_message(f"quorum reads: {counts}")
         if counts != {"present": len(keys)}:

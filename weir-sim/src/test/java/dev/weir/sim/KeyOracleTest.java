@@ -257,6 +257,10 @@ class KeyOracleTest {
     assertThat(checkRead("orphan", "later")).isPresent();
     assertThat(oracle.checkValueWithoutWriter("later")).isEmpty();
     assertThat(checkRead("orphan", "later")).isEmpty();
+
+    acknowledgeWrite(sendPut("merged", "second", 1, Set.of("orphan", "later"), 0), WriteOutcome.OK);
+    assertThat(checkRead("merged")).isEmpty();
+    assertThat(checkRead("merged", "later")).isPresent();
   }
 
   private WriteAttempt sendPut(

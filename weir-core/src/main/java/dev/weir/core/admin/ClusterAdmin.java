@@ -103,8 +103,11 @@ public final class ClusterAdmin {
     fanOut.registerCommand(
         ACKNOWLEDGE_LOSS,
         unused ->
-            completedFuture(
-                new AcknowledgeResponse(repair.getCatchUp().getLossRecords().acknowledgeLosses())));
+            repair
+                .getCatchUp()
+                .getLossRecords()
+                .acknowledgeLosses()
+                .thenApply(AcknowledgeResponse::new));
     fanOut.registerCommand(
         START_REPAIR,
         request -> {

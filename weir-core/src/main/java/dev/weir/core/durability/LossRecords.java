@@ -127,11 +127,13 @@ public final class LossRecords {
         .toList();
   }
 
-  /** Returns the losses that were unacknowledged. */
-  public List<DataLoss> acknowledgeLosses() {
+  /** Returns the losses that were unacknowledged, once the acknowledgement is durable. */
+  public CompletableFuture<List<DataLoss>> acknowledgeLosses() {
     List<DataLoss> losses = listLosses();
     listUnacknowledged().forEach(it -> mergeEntry(new Entry(it.loss(), it.period(), true)));
-    return losses;
+    return losses.isEmpty()
+        ? completedFuture(losses)
+        : blob.awaitDurability().thenApply(durable -> losses);
   }
 
   /** Marks those of {@code periods} as pinned that are unchanged, also on the other replicas. */

@@ -63,6 +63,8 @@ public final class KeyOracle {
   /** The values of writers that Weir has returned without their writer. */
   private final Set<String> preservedValues = new HashSet<>();
 
+  private final Set<String> valuesSeenWithWriter = new HashSet<>();
+
   /** {@code hasPermanentDeletes} is false for the deletes of release 0.2.0. */
   public KeyOracle(Duration gracePeriod, boolean hasPermanentDeletes) {
     this.graceNanos = gracePeriod.toNanos();
@@ -85,6 +87,10 @@ public final class KeyOracle {
           }
         });
     values.stream().filter(orphanCandidates::contains).forEach(orphans::add);
+  }
+
+  public void recordValuesWithWriter(Set<String> values) {
+    valuesSeenWithWriter.addAll(values);
   }
 
   /** A value loses its writer only if an old disk has brought an earlier, higher sequence. */
@@ -327,7 +333,10 @@ public final class KeyOracle {
   private boolean mustReplace(WriteAttempt replacer, WriteAttempt attempt, RequestInterval read) {
     WriteRecord write = attempt.write;
     if (preservedValues.contains(write.name())) {
-      return false; // Only a context that has seen it without its writer replaces it.
+      // Only a context that has seen it without its writer replaces it.
+      return !valuesSeenWithWriter.contains(write.name())
+          && getAttempts(write.name()).size() == 1
+          && replacer.write.contextValues().contains(write.name());
     }
     if (replacer.write.followsInSequence(write)
         && !mayOutlast(write, replacer.write, read)

@@ -98,6 +98,8 @@ final class Workload {
         getValueNames(versions.stream().filter(it -> !it.dot().actor().isWriter()).toList())) {
       reportViolation(tracked, versions::toString, tracked.oracle.checkValueWithoutWriter(value));
     }
+    tracked.oracle.recordValuesWithWriter(
+        getValueNames(versions.stream().filter(it -> it.dot().actor().isWriter()).toList()));
     return getValueNames(versions);
   }
 

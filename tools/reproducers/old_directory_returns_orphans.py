@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A17: adding a node to a cluster that has ever banned one must not disable the orphan check.
+"""The unacknowledged values of an old directory reach all replicas, and their writer can replace them.
 
 n4 is removed by force before any write. The isolated n2 stores sequence 1 without an acknowledgement, and then runs on an empty
-directory. Sequence 2 expires and is collected. n5 is added, and n2 starts on its old directory. The keys must stay absent.
+directory. Sequence 2 expires and is collected. n5 is added, and n2 starts on its old directory.
+Every key must then have sequence 1 (docs/guarantees.md has this limit), until sequence 3 replaces it.
 
 --control omits the addition. --graceful removes n4 without force.
 """
@@ -80,9 +81,16 @@ def run_scenario():
         cluster.start_node(2)
         require_health()
         time.sleep(20)
-        log_message(f"discard messages: {(cluster.directory / 'n2.log').read_text().count('discarding')}")
-        revived_count = sum(bool(cluster.read_key(0, key)[1]) for key in keys)
-        return [f"{revived_count} of {len(keys)} replaced keys have a value"] if revived_count else []
+        failures = []
+        orphan_count = sum(len(cluster.read_key(0, key)[1]) == 1 for key in keys)
+        if orphan_count != len(keys):
+            failures.append(f"{orphan_count} of {len(keys)} keys have the value of the old directory")
+        cluster.execute_pipeline(0, [("KV.DEL", key, "WRITER", "gateway", "SEQ", 3) for key in keys])
+        if any(cluster.read_key(2, key)[1] for key in keys):
+            failures.append("a value has outlasted its delete")
+        if not wait_until(lambda: cluster.run_cli(0, "repair", "verify")[0] == 0, 60, 2):
+            failures.append("the replicas differ")
+        return failures
 
 
 run_main(run_scenario)
