@@ -74,6 +74,7 @@ class ArchitectureTest {
     "migration, clock runtime version",
     "migration.cluster, clock codec context net repair.sync ring runtime scheduler store tree version",
     "version, codec net runtime",
+    "restore, codec migration store version",
     "clock, codec net runtime store version",
     "durability, clock codec context net repair.sync ring runtime scheduler store version"
   })

@@ -2,6 +2,7 @@ package dev.weir.core;
 
 import dev.weir.core.admin.ActivityMonitor;
 import dev.weir.core.admin.ClusterAdmin;
+import dev.weir.core.admin.LossEpochRaiser;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
 import dev.weir.core.clock.sync.ClockSampler;
@@ -66,6 +67,7 @@ public final class Node {
   private final ClusterAdmin admin;
   private final ActivityMonitor activity;
   private final LastCopyTracker lastCopies;
+  private final LossEpochRaiser lossEpochs;
   private final BackupReplica backupReplica;
   private final BackupCoordinator backup;
   private final RangeCoordinator ranges;
@@ -108,6 +110,7 @@ public final class Node {
     direct = new DirectService(coordinator, replica);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);
     LossRecords losses = repair.getCatchUp().getLossRecords();
+    lossEpochs = new LossEpochRaiser(context, topology, operations, losses);
     backupReplica =
         new BackupReplica(context, topology, scheduler, replica, handoff, losses::listLossPeriods);
     backup = new BackupCoordinator(context, topology, health::isUsable);
@@ -140,6 +143,7 @@ public final class Node {
     admin.start();
     activity.start();
     lastCopies.start();
+    lossEpochs.start();
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
     new ExpiryClock(context).start();

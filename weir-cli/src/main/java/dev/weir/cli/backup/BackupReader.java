@@ -1,6 +1,7 @@
 package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** The files that cover a range of slots in a backup directory; checks and restores them. */
 public final class BackupReader {
@@ -57,7 +59,12 @@ public final class BackupReader {
     return new BackupResult(startedAt, pass.run("checked", files, PartitionFile::readPages));
   }
 
-  public BackupResult restoreFiles(ParallelPass pass, PageClient cluster) {
+  public BackupResult restoreFiles(ParallelPass pass, PageClient cluster, boolean hasNewOrigin) {
+    BiConsumer<Integer, RestorePage> sender =
+        (partitionIndex, body) ->
+            cluster.restorePage(
+                partitionIndex,
+                hasNewOrigin ? new RestorePage(body.page(), body.source().withNewOrigin()) : body);
     try {
       return new BackupResult(
           startedAt,
@@ -65,7 +72,7 @@ public final class BackupReader {
               "restored",
               files,
               (file, counter) ->
-                  new FileRestore(file, cluster.getPartitionCount(), cluster::restorePage)
+                  new FileRestore(file, cluster.getPartitionCount(), sender)
                       .restorePages(counter)));
     } catch (CommandException e) {
       throw new CommandException(

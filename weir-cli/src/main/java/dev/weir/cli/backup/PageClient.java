@@ -7,7 +7,7 @@ import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
-import dev.weir.core.version.BackupSource;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -35,6 +35,7 @@ public final class PageClient {
   /** Longer than a node waits for one replica, so that its answer arrives. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(2);
   private static final long RETRY_DELAY_MS = 500;
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long LAYOUT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -47,6 +48,7 @@ public final class PageClient {
   private final long stampOffsetMs;
   private final AtomicLong layoutTimeNanos = new AtomicLong(System.nanoTime());
   private final Map<NodeAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
+  private final List<NodeAddress> holdAddresses;
   private volatile List<List<NodeAddress>> replicas;
 
   /** The timeout of {@code client} bounds all attempts at one page together. */
@@ -57,6 +59,7 @@ public final class PageClient {
     clusterId = layout.path("cluster_id").asText();
     stampOffsetMs = layout.path("stamp_offset_ms").asLong(BackupSource.NO_OFFSET);
     replicas = parseReplicas(layout);
+    holdAddresses = listCandidates(0);
   }
 
   String getClusterId() {
@@ -108,6 +111,19 @@ public final class PageClient {
     callWithRetries(
         partitionIndex,
         client -> client.postBytes("/v1/restore/page", createParameters(partitionIndex), bytes));
+  }
+
+  /** Tells several nodes, of which one suffices. A node that is down stops collection by itself. */
+  void setHold(long holdId, long durationMs) {
+    Map<String, Object> parameters =
+        Map.of("cluster_id", clusterId, "id", holdId, "duration_ms", durationMs);
+    for (NodeAddress address : holdAddresses) {
+      try {
+        seed.withAddress(address).withTimeout(HOLD_TIMEOUT).post("/v1/restore/hold", parameters);
+      } catch (CommandException e) {
+        failureTimesNanos.put(address, System.nanoTime());
+      }
+    }
   }
 
   private Map<String, Object> createParameters(int partitionIndex) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.weir.cli.backup.BackupReader;
 import dev.weir.cli.backup.BackupResult;
 import dev.weir.cli.backup.BackupWriter;
+import dev.weir.cli.backup.CollectionHold;
 import dev.weir.cli.backup.PageClient;
 import dev.weir.cli.backup.ParallelPass;
 import dev.weir.server.backup.SlotRange;
@@ -105,6 +106,12 @@ public final class BackupCommands {
     @Option(names = "--dry-run", description = "Only check the files. Needs no cluster.")
     boolean isDryRun;
 
+    @Option(
+        names = "--new-origin",
+        description =
+            "Treat the backup as another cluster's, after a loss that raised no DATA_LOSS. Replaced values can return.")
+    boolean hasNewOrigin;
+
     @Override
     public void run() {
       ParallelPass pass = createPass();
@@ -114,8 +121,11 @@ public final class BackupCommands {
         return;
       }
       PageClient cluster = connectToCluster();
-      reader.verifyFiles(pass);
-      printResult("restored", reader.restoreFiles(pass, cluster));
+      var hold = new CollectionHold(cluster);
+      try (hold) {
+        reader.verifyFiles(pass);
+        printResult("restored", reader.restoreFiles(pass, cluster, hasNewOrigin));
+      }
     }
   }
 }

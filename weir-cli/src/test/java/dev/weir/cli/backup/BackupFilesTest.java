@@ -110,8 +110,8 @@ class BackupFilesTest {
     assertRefused(file + " is damaged");
     Files.writeString(file, intact.replace("\"partition_count\" : 4", "\"partition_count\" : 0"));
     assertRefused(file + " is damaged");
-    Files.writeString(file, intact.replace("\"format_version\" : 2", "\"format_version\" : 3"));
-    assertRefused(file + " has format_version=3");
+    Files.writeString(file, intact.replace("\"format_version\" : 3", "\"format_version\" : 4"));
+    assertRefused(file + " has format_version=4");
     Files.writeString(file, intact.replace("2020", "2021"));
     assertRefused("does not match its name and the manifest");
   }

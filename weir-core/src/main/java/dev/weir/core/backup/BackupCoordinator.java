@@ -3,20 +3,17 @@ package dev.weir.core.backup;
 import dev.weir.core.backup.BackupProtocol.ReadPartRequest;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.Futures;
-import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.WriteTime;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +28,6 @@ public final class BackupCoordinator {
   private final NodeContext context;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
-
-  private final Map<Integer, CompletableFuture<Void>> latestRestores = new HashMap<>();
 
   public BackupCoordinator(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {
     this.context = context;
@@ -102,17 +97,12 @@ public final class BackupCoordinator {
 
   /**
    * Merges the entries of {@code body}, which belong to the partition, into a quorum of its
-   * replicas. Commands choose the same coordinator for a partition, where each page waits for the
-   * previous one, so that it sees the pages of a concurrent restore.
+   * replicas.
    */
   public CompletableFuture<Void> restoreEntries(
       ClusterView view, int partitionIndex, RestorePage body) {
-    var restore = new PageRestore(context, topology, isUsable, view, partitionIndex, body);
-    CompletableFuture<Void> result =
-        latestRestores
-            .getOrDefault(partitionIndex, CompletableFuture.completedFuture(null))
-            .thenCompose(ready -> Futures.repeatUntilDone(context.loop(), restore::restorePrefix));
-    latestRestores.put(partitionIndex, result.exceptionally(failure -> null));
-    return result;
+    return CompletableFuture.completedFuture(
+            new PageRestore(context, topology, isUsable, view, partitionIndex, body))
+        .thenCompose(PageRestore::restorePage);
   }
 }

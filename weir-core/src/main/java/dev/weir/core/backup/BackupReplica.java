@@ -7,9 +7,11 @@ import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
+import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
+import dev.weir.core.restore.RestoreRule;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
@@ -21,13 +23,10 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.LossEntry;
 import dev.weir.core.version.LossPeriod;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -58,7 +57,6 @@ public final class BackupReplica {
   /** A write that queues for longer may be refused for its horizon, after using up budget. */
   private final long writeTimeoutMs;
 
-  private final Map<Integer, CompletableFuture<?>> latestRestores = new HashMap<>();
   private int pendingStepCount;
 
   public BackupReplica(
@@ -105,7 +103,7 @@ public final class BackupReplica {
   }
 
   private KeyState addLossPeriods(int partitionIndex, KeyState state) {
-    return LossEntry.addPeriods(state, lossPeriods.apply(partitionIndex));
+    return new PinnedLosses(lossPeriods.apply(partitionIndex)).addEntry(state);
   }
 
   /** Omits a key whose values exceed {@link ValueBudget#MAX_PART_BYTES}. */
@@ -225,36 +223,37 @@ public final class BackupReplica {
   }
 
   /**
-   * A page waits for its partition's previous one, so that one of two concurrent restores sees the
-   * other. Its frame has brought the record of the import, which must be durable before its values.
+   * The page's frame has brought the record of the import, which must be durable before its values.
    */
   private CompletableFuture<Long> restorePage(NodeId sender, RestoreRequest request) {
+    context.features().requireOpen("a restore");
     int partitionIndex = request.partitionIndex();
     guard.checkOwnership(sender, partitionIndex);
-    List<Key> keys = request.page().entries().stream().map(KeyEntry::key).toList();
-    List<KeyState> states = new ArrayList<>(request.quorumStates());
-    CompletableFuture<?> previous =
-        latestRestores.getOrDefault(partitionIndex, CompletableFuture.completedFuture(null));
-    CompletableFuture<Long> restore =
-        CompletableFuture.allOf(previous, context.stamps().saveState())
-            .thenCompose(
-                ready -> {
-                  // A copy that lacks writes would derive deltas that replace them. Repair gives it
-                  // the keys.
-                  guard.checkReadable(sender, partitionIndex, request.placementEpoch());
-                  return store.visitMetadata(
-                      context.loop(),
-                      partitionIndex,
-                      keys,
-                      (state, index) -> states.set(index, states.get(index).merge(state)));
-                })
-            .thenCompose(
-                visited ->
-                    writeEntries(
-                        sender,
-                        request.createDeltas(context, states, lossPeriods.apply(partitionIndex))));
-    latestRestores.put(partitionIndex, restore.exceptionally(failure -> null));
-    return restore;
+    RestoreRule rule = request.createRule(context, lossPeriods.apply(partitionIndex));
+    List<KeyEntry> entries = request.convertEntries(context);
+    List<KeyEntry> deltas = new ArrayList<>();
+    return context
+        .stamps()
+        .saveState()
+        .thenCompose(
+            saved -> {
+              // Repair gives the keys to a copy that is catching up.
+              guard.checkReadable(sender, partitionIndex, request.placementEpoch());
+              return store.visitMetadata(
+                  context.loop(),
+                  partitionIndex,
+                  entries.stream().map(KeyEntry::key).toList(),
+                  (state, index) -> {
+                    KeyEntry entry = entries.get(index);
+                    deltas.add(new KeyEntry(entry.key(), rule.createDelta(entry.state(), state)));
+                  });
+            })
+        .thenCompose(
+            visited ->
+                writeEntries(
+                    sender,
+                    new WriteRequest(
+                        partitionIndex, request.time().horizonMs(), new BackupPage(deltas, null))));
   }
 
   private CompletableFuture<Long> writeEntries(NodeId sender, WriteRequest request) {

@@ -2,30 +2,21 @@ package dev.weir.core.backup;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.sync.MetadataLookup;
+import dev.weir.core.restore.RestoreRule;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
-import dev.weir.core.scheduler.WorkClass;
-import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
-import dev.weir.core.version.RestoredState;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Restores one page: looks up its keys on a quorum, and sends it to the replicas with those states.
- * See {@link RestoredState}.
+ * Sends one page to the replicas, each of which applies the {@link RestoreRule}.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -36,9 +27,6 @@ final class PageRestore {
   private final ClusterView view;
   private final Placement placement;
   private final RestorePage body;
-
-  private final Set<NodeId> failedNodes = new HashSet<>();
-  private List<KeyEntry> remainingEntries;
 
   PageRestore(
       NodeContext context,
@@ -53,44 +41,13 @@ final class PageRestore {
     this.view = view;
     this.placement = view.getPlacement(partitionIndex);
     this.body = body;
-
-    this.remainingEntries = body.page().entries();
   }
 
-  /** Restores the entries that one lookup returns, and yields whether they were the last. */
-  CompletableFuture<Boolean> restorePrefix() {
-    requireClock();
-    List<Key> keys = remainingEntries.stream().map(KeyEntry::key).toList();
-    List<KeyState> states = new ArrayList<>(Collections.nCopies(keys.size(), KeyState.EMPTY));
-    return callQuorum(node -> mergeStates(node, keys, states))
-        .thenCompose(merged -> writePrefix(states))
-        .thenApply(
-            written -> {
-              remainingEntries = remainingEntries.subList(states.size(), keys.size());
-              return remainingEntries.isEmpty();
-            });
-  }
-
-  private void requireClock() {
+  CompletableFuture<Void> restorePage() {
+    context.features().requireOpen("a restore");
     if (!context.clock().isConfirmed() || !context.stamps().isStarted()) {
       throw new OperationException(context.describeUnconfirmedClock());
     }
-  }
-
-  /** Shortens {@code states} to the keys that {@code node} has answered. */
-  private CompletableFuture<Void> mergeStates(NodeId node, List<Key> keys, List<KeyState> states) {
-    return MetadataLookup.lookUpKeys(context, node, placement, WorkClass.BACKUP, keys)
-        .thenAccept(
-            reply -> {
-              states.subList(Math.min(reply.size(), states.size()), states.size()).clear();
-              for (int i = 0; i < states.size(); i++) {
-                states.set(i, states.get(i).merge(reply.get(i)));
-              }
-            });
-  }
-
-  private CompletableFuture<Void> writePrefix(List<KeyState> states) {
-    requireClock();
     WriteTime time = context.stamps().getWriteTime();
     // A restored value keeps its expiry time, which its new stamp does not show.
     context.stamps().recordImport();
@@ -101,8 +58,7 @@ final class PageRestore {
             view.getClusterId(),
             time,
             body.source(),
-            new BackupPage(remainingEntries.subList(0, states.size()), null),
-            states);
+            body.page());
     return callQuorum(node -> sendPage(node, request).thenAccept(epoch -> checkEpoch(node, epoch)));
   }
 
@@ -124,8 +80,7 @@ final class PageRestore {
   private CompletableFuture<Void> callQuorum(Function<NodeId, CompletableFuture<Void>> call) {
     var quorum = new Quorum(placement);
     List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());
-    List<NodeId> usableOwners =
-        owners.stream().filter(isUsable).filter(node -> !failedNodes.contains(node)).toList();
+    List<NodeId> usableOwners = owners.stream().filter(isUsable).toList();
     List<NodeId> otherOwners =
         owners.stream().filter(node -> !usableOwners.contains(node)).toList();
     return callNodes(usableOwners, call, quorum)
@@ -144,7 +99,6 @@ final class PageRestore {
               .thenRun(() -> quorum.recordSuccess(node))
               .exceptionally(
                   failure -> {
-                    failedNodes.add(node);
                     quorum.recordFailure(context.loop().failIfUnexpected(failure));
                     return null;
                   }));

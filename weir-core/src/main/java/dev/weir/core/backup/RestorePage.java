@@ -1,15 +1,15 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.codec.Codec;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.StateParts;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
- * The body of a restore request. Release 0.2.0 sends only the page, and ignores what follows it.
+ * The body of a restore request.
  *
  * <pre>
  * body = page, source, [key, metadata of the whole key]
@@ -46,8 +46,11 @@ public record RestorePage(BackupPage page, BackupSource source) {
 
   private static RestorePage decode(ByteBuf input) {
     BackupPage page = BackupPage.decodeChecked(input);
-    BackupSource source =
-        input.isReadable() ? BackupSource.CODEC.decode(input) : BackupSource.UNKNOWN;
+    if (!input.isReadable()) {
+      throw new IllegalArgumentException(
+          "the page names no source cluster; use `weir restore` of this release");
+    }
+    BackupSource source = BackupSource.CODEC.decode(input);
     if (!input.isReadable()) {
       return new RestorePage(page, source);
     }

@@ -4,35 +4,26 @@ import dev.weir.core.clock.StampClock;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.migration.Format1Conversion;
+import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.migration.cluster.Format1Guard;
+import dev.weir.core.restore.BackupSource;
+import dev.weir.core.restore.RestoreRule;
+import dev.weir.core.restore.StateImport;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.LossPeriod;
-import dev.weir.core.version.RestoreTarget;
-import dev.weir.core.version.RestoredState;
 import dev.weir.core.version.WriteTime;
-import java.util.ArrayList;
 import java.util.List;
 
-/**
- * A page for the replicas of one partition, with the times that they all give to it.
- *
- * @param quorumStates a quorum's metadata for each entry. A delta that is derived without an
- *     acknowledged write or an earlier restore can replace it.
- */
+/** A page for the replicas of one partition, with the times that they all give to it. */
 record RestoreRequest(
     int partitionIndex,
     long placementEpoch,
     long clusterId,
     WriteTime time,
     BackupSource source,
-    BackupPage page,
-    List<KeyState> quorumStates) {
-
-  static final Codec<List<KeyState>> STATES = Codec.listOf(KeyStateCodec.METADATA);
+    BackupPage page) {
 
   private static final Codec<List<KeyEntry>> ENTRIES =
       Codec.listOf(
@@ -56,7 +47,6 @@ record RestoreRequest(
             output.writeLong(time.stampMs()).writeLong(time.horizonMs()).writeLong(time.wallMs());
             BackupSource.CODEC.encode(request.source, output);
             ENTRIES.encode(request.page.entries(), output);
-            STATES.encode(request.quorumStates, output);
           },
           input ->
               new RestoreRequest(
@@ -65,21 +55,19 @@ record RestoreRequest(
                   input.readLong(),
                   new WriteTime(input.readLong(), input.readLong(), input.readLong()),
                   BackupSource.CODEC.decode(input),
-                  new BackupPage(ENTRIES.decode(input), null),
-                  STATES.decode(input)));
+                  new BackupPage(ENTRIES.decode(input), null)));
 
-  RestoreRequest {
-    if (quorumStates.size() != page.entries().size()) {
-      throw new IllegalArgumentException(
-          "stateCount=%d differs from entryCount=%d"
-              .formatted(quorumStates.size(), page.entries().size()));
-    }
+  RestoreRule createRule(NodeContext context, List<LossPeriod> lossPeriods) {
+    return new RestoreRule(
+        new StateImport(source, clusterId, time, context.settings().get(StampClock.GRACE)),
+        new PinnedLosses(lossPeriods));
   }
 
-  /** {@code currentStates} has the metadata for each entry of the page. */
-  BackupProtocol.WriteRequest createDeltas(
-      NodeContext context, List<KeyState> currentStates, List<LossPeriod> lossPeriods) {
-    var target = new RestoreTarget(clusterId, time, lossPeriods);
+  /** Returns the page's entries, with the bounds that those of format 1 lack. */
+  List<KeyEntry> convertEntries(NodeContext context) {
+    if (!source.isFormat1()) {
+      return page.entries();
+    }
     var conversion =
         new Format1Conversion(
             source.clusterId() == clusterId
@@ -87,16 +75,8 @@ record RestoreRequest(
                 : 0,
             context.settings().get(StampClock.GRACE),
             Long.MAX_VALUE);
-    List<KeyEntry> deltas = new ArrayList<>();
-    for (int i = 0; i < currentStates.size(); i++) {
-      KeyEntry entry = page.entries().get(i);
-      KeyState backup = source.isFormat1() ? conversion.convertState(entry.state()) : entry.state();
-      deltas.add(
-          new KeyEntry(
-              entry.key(),
-              RestoredState.createDelta(backup, currentStates.get(i), source, target)));
-    }
-    return new BackupProtocol.WriteRequest(
-        partitionIndex, time.horizonMs(), new BackupPage(deltas, null));
+    return page.entries().stream()
+        .map(it -> new KeyEntry(it.key(), conversion.convertState(it.state())))
+        .toList();
   }
 }

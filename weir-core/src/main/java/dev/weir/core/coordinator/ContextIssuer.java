@@ -1,20 +1,31 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadContext;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.VersionVector;
+import java.util.Objects;
 
 /** Creates the context tokens that {@code node} gives to clients. */
-public record ContextIssuer(NodeContext node, long clusterId) {
+public record ContextIssuer(NodeContext node, Topology topology) {
+  /** A view that may be outdated raises no floor, because its loss epoch may have ended. */
   byte[] createToken(Key key, KeyState state, long watermarkMs, ReadTime time) {
-    return createToken(key, ReadContext.createContext(state, watermarkMs, time, node.keyLimits()));
+    ClusterOrigin floorOrigin = topology.isReplayingViews() ? null : getView().getGeneratedOrigin();
+    return createToken(
+        key, ReadContext.createContext(state, watermarkMs, time, node.keyLimits(), floorOrigin));
   }
 
   byte[] createToken(Key key, VersionVector context) {
-    return ContextToken.encodeSigned(clusterId, key, context, node.network());
+    return ContextToken.encodeSigned(getView().getClusterId(), key, context, node.network());
+  }
+
+  private ClusterView getView() {
+    return Objects.requireNonNull(topology.getView());
   }
 }

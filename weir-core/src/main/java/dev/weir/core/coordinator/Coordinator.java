@@ -82,7 +82,7 @@ public final class Coordinator {
     this.context = context;
     this.topology = topology;
     dispatcher = new Dispatcher(context, topology, health);
-    deltaFactory = new DeltaFactory(context);
+    deltaFactory = new DeltaFactory(context, topology);
     readBudget = new ReadBudget(context.loop(), context.store().getValueBudget());
     readRepair = new ReadRepair(context, health);
     sequenceReader = new LocalSequenceReader(context);
@@ -116,6 +116,10 @@ public final class Coordinator {
               writeMetrics.closeInterval();
               readMetrics.closeInterval();
             });
+  }
+
+  public ContextIssuer getContextIssuer() {
+    return dispatcher.contextIssuer;
   }
 
   public void write(
@@ -205,7 +209,7 @@ public final class Coordinator {
       callback.onFailure(e.code, e.reason);
       return;
     }
-    new LocalRead(context, readBudget, view.getClusterId(), key, callback)
+    new LocalRead(context, readBudget, dispatcher.contextIssuer, key, callback)
         .start(view.getPartitionIndex(key.getSlot()), timeoutNanos);
   }
 

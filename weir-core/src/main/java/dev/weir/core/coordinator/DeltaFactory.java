@@ -2,6 +2,7 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.ring.Topology;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Bounds;
@@ -30,10 +31,12 @@ final class DeltaFactory {
       new ContextToken.Decoded(VersionVector.EMPTY, true);
 
   private final NodeContext context;
+  private final Topology topology;
   private final long graceMs;
 
-  DeltaFactory(NodeContext context) {
+  DeltaFactory(NodeContext context, Topology topology) {
     this.context = context;
+    this.topology = topology;
     this.graceMs = context.settings().get(StampClock.GRACE);
   }
 
@@ -68,6 +71,7 @@ final class DeltaFactory {
   KeyState generateDelta(WriteRequest request, VersionVector replaced, DotGenerator generator) {
     WriteTime time = context.stamps().getWriteTime();
     long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
+    generator.followOrigin(Objects.requireNonNull(topology.getView()).getGeneratedOrigin());
     generator.followClocks(time.stampMs() - monotonicMs, time.wallMs() - monotonicMs);
     DotGenerator.Generated generated =
         generator.generateDot(
@@ -108,7 +112,10 @@ final class DeltaFactory {
         context.keyLimits().hasPermanentDeletes()
             ? Bounds.computeNewWriteBoundMs(version, graceMs)
             : Bounds.computeBoundMs(version, time.stampMs(), graceMs);
-    KeyState delta = KeyState.ofWrite(version, boundMs, replaced);
+    KeyState delta =
+        context.features().isOpen()
+            ? KeyState.ofDatedWrite(version, boundMs, replaced)
+            : KeyState.ofWrite(version, boundMs, replaced);
     // No read can have seen the dot that was just generated.
     if (delta.versions().isEmpty()) {
       throw createContextRefusal();

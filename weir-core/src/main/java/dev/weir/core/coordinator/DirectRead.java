@@ -114,12 +114,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     long watermarkMs = service.replica.getReadWatermarkMs(partitionIndex, startWatermarkMs);
     ReadTime time = context.stamps().getReadTime();
     return ReadResult.of(
-        new ContextIssuer(context, view.getClusterId()),
-        key,
-        state,
-        watermarkMs,
-        time,
-        ReadSource.QUORUM);
+        dispatcher.contextIssuer, key, state, watermarkMs, time, ReadSource.QUORUM);
   }
 
   @Override

@@ -31,6 +31,7 @@ final class Dispatcher {
 
   final NodeContext context;
   final Topology topology;
+  final ContextIssuer contextIssuer;
   final PeerHealth health;
   final FallbackSelector fallbacks;
   final OwnCopyQueue ownCopies;
@@ -49,6 +50,7 @@ final class Dispatcher {
   Dispatcher(NodeContext context, Topology topology, PeerHealth health) {
     this.context = context;
     this.topology = topology;
+    this.contextIssuer = new ContextIssuer(context, topology);
     this.health = health;
     this.fallbacks = new FallbackSelector(context, health);
     this.ownCopies = new OwnCopyQueue(context, health);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalRead {
   private final NodeContext context;
   private final ReadBudget budget;
-  private final long clusterId;
+  private final ContextIssuer issuer;
   private final Key key;
   private final ResultCallback<ReadResult> callback;
   private ReadBudget.@Nullable Reservation reservation;
@@ -23,12 +23,12 @@ final class LocalRead {
   LocalRead(
       NodeContext context,
       ReadBudget budget,
-      long clusterId,
+      ContextIssuer issuer,
       Key key,
       ResultCallback<ReadResult> callback) {
     this.context = context;
     this.budget = budget;
-    this.clusterId = clusterId;
+    this.issuer = issuer;
     this.key = key;
     this.callback = callback;
   }
@@ -78,14 +78,7 @@ final class LocalRead {
     ReadResult result;
     try {
       ReadTime time = context.stamps().getStaleReadTime();
-      result =
-          ReadResult.of(
-              new ContextIssuer(context, clusterId),
-              key,
-              state,
-              /* watermarkMs= */ 0,
-              time,
-              ReadSource.LOCAL);
+      result = ReadResult.of(issuer, key, state, /* watermarkMs= */ 0, time, ReadSource.LOCAL);
     } catch (RuntimeException e) {
       failWithInternalError(e);
       return;
@@ -95,9 +88,7 @@ final class LocalRead {
       finishRead();
       callback.onSuccess(result);
     } else if (result.getValueBytes() > maxReadBytes) {
-      failRead(
-          ErrorCode.TOOLARGE,
-          result.describeExcess(new ContextIssuer(context, clusterId), key, state, maxReadBytes));
+      failRead(ErrorCode.TOOLARGE, result.describeExcess(issuer, key, state, maxReadBytes));
     } else {
       waitForBudget(partitionIndex, result.getValueBytes());
     }

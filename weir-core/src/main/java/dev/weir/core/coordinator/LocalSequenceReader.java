@@ -105,7 +105,7 @@ final class LocalSequenceReader {
 
   private static long findHighestSequence(KeyState state, ReadTime time) {
     long sequence = -1;
-    for (Version version : state.versions()) {
+    for (Version version : state.selectVisibleVersions(0).versions()) {
       if (time.isLive(version) && version.dot().actor().isWriter()) {
         sequence = Math.max(sequence, version.dot().sequence());
       }

@@ -438,13 +438,7 @@ final class ReadOperation extends Operation<ReadResult> {
     ReadTime time = source == ReadSource.STALE ? stamps.getStaleReadTime() : stamps.getReadTime();
     try {
       ReadResult result =
-          ReadResult.of(
-              new ContextIssuer(dispatcher.context, view.getClusterId()),
-              key,
-              state,
-              watermarkMs,
-              time,
-              source);
+          ReadResult.of(dispatcher.contextIssuer, key, state, watermarkMs, time, source);
       if (result.isLoaded()) {
         succeed(result);
       } else {
@@ -460,11 +454,7 @@ final class ReadOperation extends Operation<ReadResult> {
     if (result.getValueBytes() > getMaxReadBytes()) {
       fail(
           ErrorCode.TOOLARGE,
-          result.describeExcess(
-              new ContextIssuer(dispatcher.context, view.getClusterId()),
-              key,
-              state,
-              getMaxReadBytes()));
+          result.describeExcess(dispatcher.contextIssuer, key, state, getMaxReadBytes()));
     } else if (isOverdue(nowNanos)) {
       fail(ErrorCode.UNAVAILABLE, LATE_VALUES_MESSAGE);
     } else if (result.getValueBytes() > maxValueBytes) {

@@ -32,7 +32,7 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
       long watermarkMs,
       ReadTime time,
       ReadSource source) {
-    List<Version> siblings = new ArrayList<>(state.dropPassedVersions(watermarkMs).versions());
+    List<Version> siblings = new ArrayList<>(state.selectVisibleVersions(watermarkMs).versions());
     siblings.removeIf(version -> !time.isLive(version));
     siblings.sort(NEWEST_FIRST);
     return new ReadResult(issuer.createToken(key, state, watermarkMs, time), siblings, source);

@@ -75,7 +75,7 @@ final class DataLossDetector {
       isDiskLost = saved.isDiskLost();
       restoredPartitions.addAll(saved.restoredPartitions());
       legacyLosses.addAll(saved.losses());
-      legacyLosses.forEach(records::addLossWithoutPeriod);
+      legacyLosses.forEach(records::addLoss);
     }
   }
 

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates the records of each partition's data losses. No record is ever deleted: an operator's
@@ -36,16 +35,19 @@ public final class LossRecords {
   private static final long CALL_TIMEOUT_MS = 10_000;
   private static final long SEND_INTERVAL_MS = 1_000;
 
-  /** {@code loss} identifies the entry. {@code period} is null if release 0.2.0 found the loss. */
-  record Entry(DataLoss loss, @Nullable LossPeriod period, boolean acknowledged) {
+  /** {@code loss} identifies the entry. */
+  record Entry(DataLoss loss, LossPeriod period, boolean acknowledged) {
+    Entry {
+      // Release 0.3.0 stored none for a loss that 0.2.0 had found.
+      period = Objects.requireNonNullElse(period, new LossPeriod(0, 0));
+    }
+
     Entry mergeEntry(Entry other) {
       return new Entry(loss, period, acknowledged || other.acknowledged).raisePeriod(other.period);
     }
 
-    Entry raisePeriod(@Nullable LossPeriod minimum) {
-      return period == null || minimum == null
-          ? this
-          : new Entry(loss, period.merge(minimum), acknowledged);
+    Entry raisePeriod(LossPeriod minimum) {
+      return new Entry(loss, period.merge(minimum), acknowledged);
     }
   }
 
@@ -91,7 +93,10 @@ public final class LossRecords {
     if (saved != null) {
       entriesByPartition.putAll(saved.entriesByPartition());
       // An old directory may lack the acknowledgement for a partition that it does not catch up on.
-      listUnacknowledged().forEach(it -> changedPartitions.add(it.loss().partitionIndex()));
+      entriesByPartition.values().stream()
+          .flatMap(List::stream)
+          .filter(it -> !it.acknowledged() || it.period().untilMs() == 0)
+          .forEach(it -> changedPartitions.add(it.loss().partitionIndex()));
     }
   }
 
@@ -120,11 +125,7 @@ public final class LossRecords {
 
   /** Includes the periods of acknowledged losses. */
   public List<LossPeriod> listLossPeriods(int partitionIndex) {
-    return getEntries(partitionIndex).stream()
-        .map(Entry::period)
-        .filter(Objects::nonNull)
-        .distinct()
-        .toList();
+    return getEntries(partitionIndex).stream().map(Entry::period).distinct().toList();
   }
 
   /** Returns the losses that were unacknowledged, once the acknowledgement is durable. */
@@ -136,24 +137,18 @@ public final class LossRecords {
         : blob.awaitDurability().thenApply(durable -> losses);
   }
 
-  /** Marks those of {@code periods} as pinned that are unchanged, also on the other replicas. */
-  public CompletableFuture<Void> markPinned(int partitionIndex, List<LossPeriod> periods) {
-    getEntries(partitionIndex).stream()
-        .filter(it -> it.period() != null && periods.contains(it.period()))
-        .forEach(it -> mergeEntry(it.raisePeriod(new LossPeriod(0, 0, 0, true))));
-    return Futures.awaitAll(
-        context.getOtherReplicas(partitionIndex).stream()
-            .map(replica -> exchangeRecords(partitionIndex, replica))
-            .toList());
+  /** Returns the least loss epoch whose floors may pass all acknowledged losses. */
+  public long getRequiredLossEpoch() {
+    return entriesByPartition.values().stream()
+        .flatMap(List::stream)
+        .filter(it -> it.acknowledged() && !it.period().pinned())
+        .mapToLong(it -> it.period().untilMs() + 1)
+        .reduce(0, Math::max);
   }
 
   /** Records a loss that this node has just found. */
   void addLoss(DataLoss loss) {
     mergeEntry(new Entry(loss, new LossPeriod(0, 0), false));
-  }
-
-  void addLossWithoutPeriod(DataLoss loss) {
-    mergeEntry(new Entry(loss, null, false));
   }
 
   /** Completes when this node durably has the records that {@code peer} has of the partition. */
@@ -205,12 +200,7 @@ public final class LossRecords {
       long completeMs =
           entry.acknowledged() ? 0 : context.partitions().getCompleteTimeMs(partitionIndex);
       index = entries.size();
-      entries.add(
-          entry.raisePeriod(
-              new LossPeriod(
-                  completeMs,
-                  0,
-                  completeMs == 0 ? 0 : context.partitions().getSyncedTimeMs(partitionIndex))));
+      entries.add(entry.raisePeriod(new LossPeriod(completeMs, 0)));
     }
     entries.set(index, closePeriod(entries.get(index).mergeEntry(entry)));
     if (!entries.equals(entriesByPartition.put(partitionIndex, List.copyOf(entries)))) {
@@ -221,9 +211,9 @@ public final class LossRecords {
 
   /** The first node whose stamp clock has caught up with a peer's sets {@code untilMs}. */
   private Entry closePeriod(Entry entry) {
-    LossPeriod period = entry.period();
+
     StampClock stamps = context.node().stamps();
-    return period != null && period.untilMs() == 0 && stamps.hasHeardFromPeer()
+    return entry.period().untilMs() == 0 && stamps.hasHeardFromPeer()
         ? entry.raisePeriod(new LossPeriod(0, stamps.getMillis()))
         : entry;
   }

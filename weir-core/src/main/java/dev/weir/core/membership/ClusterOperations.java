@@ -199,6 +199,10 @@ public final class ClusterOperations implements TransferLog {
     return client.sendCommand(new Command.SetHangFault(HangFault.NONE));
   }
 
+  public CompletableFuture<OperationResult> raiseLossEpoch(long minLossEpoch) {
+    return client.sendCommand(new Command.RaiseLossEpoch(minLossEpoch));
+  }
+
   /** Needs no metadata quorum. */
   public CompletableFuture<List<TransferStatus>> listTransfers() {
     return monitor.listTransfers();

@@ -18,6 +18,7 @@ import java.util.List;
   @JsonSubTypes.Type(Command.AbortTransfer.class),
   @JsonSubTypes.Type(Command.ForceTransfer.class),
   @JsonSubTypes.Type(Command.AdvanceTransfer.class),
+  @JsonSubTypes.Type(Command.RaiseLossEpoch.class),
   @JsonSubTypes.Type(Command.SetHangFault.class)
 })
 sealed interface Command {
@@ -38,6 +39,8 @@ sealed interface Command {
   record ForceTransfer(long transferId, boolean dryRun) implements Command {}
 
   record AdvanceTransfer(long transferId, TransferState finished) implements Command {}
+
+  record RaiseLossEpoch(long minLossEpoch) implements Command {}
 
   record SetHangFault(HangFault fault) implements Command {}
 }

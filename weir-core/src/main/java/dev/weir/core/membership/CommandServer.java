@@ -130,6 +130,12 @@ final class CommandServer {
       return transfers.forceTransfer(force);
     } else if (command instanceof Command.AdvanceTransfer advance) {
       return transfers.advanceTransfer(advance);
+    } else if (command instanceof Command.RaiseLossEpoch raise) {
+      return current.submitEdit(
+          editor ->
+              OperationResult.of(
+                  editor.raiseLossEpoch(raise.minLossEpoch(), context.stamps().getMillis()),
+                  "the loss epoch is at least " + raise.minLossEpoch()));
     }
     return transfers.setHangFault((Command.SetHangFault) command);
   }

@@ -5,7 +5,6 @@ import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Floors;
 import dev.weir.core.version.Format1;
-import dev.weir.core.version.Format1Deletes;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;

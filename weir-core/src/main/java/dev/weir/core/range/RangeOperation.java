@@ -1,7 +1,6 @@
 package dev.weir.core.range;
 
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.coordinator.ContextIssuer;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
@@ -121,13 +120,13 @@ final class RangeOperation {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
 
-    if (time.hasLiveVersion(state.dropPassedVersions(watermarkMs)) && hasQueriedTag(key)) {
+    if (time.hasLiveVersion(state.selectVisibleVersions(watermarkMs)) && hasQueriedTag(key)) {
       counter.addKey(key, state);
       entries.add(
           new RangeResult.Entry(
               key,
               ReadResult.of(
-                  new ContextIssuer(context, view.getClusterId()),
+                  coordinator.getContextIssuer(),
                   key,
                   state,
                   watermarkMs,

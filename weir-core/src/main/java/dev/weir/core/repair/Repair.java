@@ -12,6 +12,7 @@ import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.RepairCounters;
 import dev.weir.core.repair.sync.SyncSource;
+import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
@@ -79,6 +80,10 @@ public final class Repair {
     exchange.start();
     catchUpMeter.start();
     new Backfill(context, sync).start();
+  }
+
+  public CollectionHolds getCollectionHolds() {
+    return watermarks.getHolds();
   }
 
   public PartitionSync getPartitionSync() {

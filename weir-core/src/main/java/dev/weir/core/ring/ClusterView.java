@@ -3,6 +3,7 @@ package dev.weir.core.ring;
 import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.version.ClusterOrigin;
 import dev.weir.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,6 +113,11 @@ public final class ClusterView {
 
   public long getClusterId() {
     return clusterId;
+  }
+
+  /** Returns the origin of new generated actors, whose floor alone a context may raise. */
+  public ClusterOrigin getGeneratedOrigin() {
+    return ClusterOrigin.LOCAL.withLossEpoch(control.lossEpoch());
   }
 
   public long getEpoch() {

@@ -12,13 +12,15 @@ import java.util.TreeMap;
  * The part of a view that only ring changes use.
  *
  * @param replacementCounts by name: how often an operator has given it to another process
+ * @param lossEpoch a stamp above the end of every acknowledged data loss, or 0
  */
 public record ControlState(
     List<Voter> voters,
     long nextTransferId,
     HangFault hangFault,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> replacementCounts,
-    ProtocolState protocol) {
+    ProtocolState protocol,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lossEpoch) {
 
   public static final ControlState EMPTY = new ControlState(List.of(), 1, HangFault.NONE);
 
@@ -32,11 +34,12 @@ public record ControlState(
   }
 
   public ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
-    this(voters, nextTransferId, hangFault, Map.of(), ProtocolState.CURRENT);
+    this(voters, nextTransferId, hangFault, Map.of(), ProtocolState.CURRENT, 0);
   }
 
   public ControlState withProtocol(ProtocolState newProtocol) {
-    return new ControlState(voters, nextTransferId, hangFault, replacementCounts, newProtocol);
+    return new ControlState(
+        voters, nextTransferId, hangFault, replacementCounts, newProtocol, lossEpoch);
   }
 
   public int getReplacementCount(NodeId node) {

@@ -26,10 +26,12 @@ public final class ViewEditor {
   private long nextTransferId;
   private HangFault hangFault;
   private ProtocolState protocol;
+  private long lossEpoch;
 
   public ViewEditor(ClusterView base) {
     this.base = base;
     this.protocol = base.getControl().protocol();
+    this.lossEpoch = base.getControl().lossEpoch();
     this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
     this.memberList = base.getMemberList();
     this.voters = base.getControl().voters();
@@ -75,6 +77,16 @@ public final class ViewEditor {
 
   public void setProtocol(ProtocolState protocol) {
     this.protocol = protocol;
+  }
+
+  /** Returns whether the loss epoch was below {@code minLossEpoch}. */
+  public boolean raiseLossEpoch(long minLossEpoch, long stampMs) {
+    if (lossEpoch >= minLossEpoch) {
+      return false;
+    }
+    // The current stamp also passes the losses that other nodes are about to report.
+    lossEpoch = Math.max(minLossEpoch, stampMs);
+    return true;
   }
 
   public void setVoters(List<Voter> voters) {
@@ -186,7 +198,8 @@ public final class ViewEditor {
 
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
-    var control = new ControlState(voters, nextTransferId, hangFault, replacementCounts, protocol);
+    var control =
+        new ControlState(voters, nextTransferId, hangFault, replacementCounts, protocol, lossEpoch);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

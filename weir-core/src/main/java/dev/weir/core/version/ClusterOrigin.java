@@ -41,8 +41,18 @@ public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs
     return new ClusterOrigin(clusterId, 0, 0);
   }
 
+  /** Returns the id of a history of {@code clusterId} that must not be compared with its others. */
+  public static long deriveClusterId(long clusterId, long salt) {
+    return Key.HASHER.hashLongLongToLong(clusterId, ~salt) | 1;
+  }
+
   public ClusterOrigin withClusterId(long newClusterId) {
     return new ClusterOrigin(newClusterId, lossEpoch, format1BackupMs);
+  }
+
+  /** {@code holderId} is the cluster whose state has this origin. */
+  public long resolveClusterId(long holderId) {
+    return clusterId == THIS_CLUSTER ? holderId : clusterId;
   }
 
   public ClusterOrigin withLossEpoch(long newLossEpoch) {

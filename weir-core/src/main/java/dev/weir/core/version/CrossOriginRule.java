@@ -132,9 +132,11 @@ public final class CrossOriginRule {
       }
     }
     for (Coverage coverage : state.vector().coverages) {
-      if (coverage instanceof WriterCoverage writer
-          && writer.markers.stream().anyMatch(it -> isEnded(state, it))) {
-        timesMs.put(writer.actor().withOrigin(ClusterOrigin.LOCAL), Bounds.PERMANENT);
+      if (coverage instanceof WriterCoverage writer) {
+        Actor id = writer.actor().withOrigin(ClusterOrigin.LOCAL);
+        writer.markers.stream()
+            .filter(it -> isEnded(state, it))
+            .forEach(it -> timesMs.merge(id, it.localBoundMs(), Math::max));
       }
     }
     return timesMs;
@@ -176,13 +178,12 @@ public final class CrossOriginRule {
   }
 
   /**
-   * Format 1 forgot a deleted value without a TTL. A later, lower sequence in a later state of the
-   * same cluster proves that.
+   * Format 1 forgot a replaced value together with its successor. A later, lower sequence in a
+   * later state of the same cluster proves that.
    */
   private static boolean isEnded(KeyState state, Marker marker) {
     ClusterOrigin origin = getOrigin(marker);
     return origin.isFormat1()
-        && marker.boundMs() == Bounds.PERMANENT
         && listOtherMarkers(state, marker.dot()).stream()
             .filter(it -> getOrigin(it).clusterId() == origin.clusterId())
             .filter(

@@ -121,6 +121,7 @@ public final class DotGenerator {
 
   private long stampOffsetMs;
   private long wallOffsetMs;
+  private ClusterOrigin origin = ClusterOrigin.LOCAL;
 
   public DotGenerator(RandomGenerator random) {
     this.random = random;
@@ -231,6 +232,14 @@ public final class DotGenerator {
     }
   }
 
+  /** Takes the origin of the current loss epoch, which no actor outlives. */
+  public void followOrigin(ClusterOrigin newOrigin) {
+    if (!newOrigin.equals(origin)) {
+      origin = newOrigin;
+      dropActors();
+    }
+  }
+
   /** Gives every later dot a new actor. */
   public void dropActors() {
     counters.clear();
@@ -243,6 +252,6 @@ public final class DotGenerator {
     ByteBuffer buffer = ByteBuffer.wrap(id);
     buffer.putLong(
         0, buffer.getLong(0) ^ Key.HASHER.hashLongLongToLong(stampOffsetMs, wallOffsetMs));
-    return new Actor(false, id);
+    return new Actor(false, id, origin);
   }
 }

@@ -34,6 +34,12 @@ public record Floor(
     return new Floor(origin, newGeneratedMs, newWriterMs, boundMs, localBoundMs, wallMs);
   }
 
+  public Floor withOrigin(ClusterOrigin newOrigin) {
+    return newOrigin.isForeign()
+        ? new Floor(newOrigin, generatedMs, writerMs, boundMs, localBoundMs, wallMs)
+        : new Floor(newOrigin, generatedMs, writerMs, boundMs);
+  }
+
   public long getLimitMs(Actor actor) {
     return actor.isWriter() ? writerMs : generatedMs;
   }

@@ -54,7 +54,7 @@ public record Floors(List<Floor> entries) {
   }
 
   /** The timestamp of a foreign writer's version is this cluster's, so only its marker counts. */
-  boolean covers(Version version) {
+  public boolean covers(Version version) {
     Actor actor = version.dot().actor();
     return getTimeMs(version) < getLimitMs(actor)
         && !(actor.isWriter() && actor.origin().isForeign());

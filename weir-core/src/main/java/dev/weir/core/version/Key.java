@@ -17,7 +17,7 @@ public final class Key implements Comparable<Key> {
           input -> new Key(Wire.readBytes(input)));
 
   /** Part of the storage and peer formats. */
-  static final Hasher64 HASHER = Hashing.xxh3_64();
+  public static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private final byte[] bytes;
   private final long hash;

@@ -21,6 +21,10 @@ public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs,
     return new Marker(dot, timestampMs, boundMs, localBoundMs, newExpiresAtMs);
   }
 
+  public Marker withLocalBound(long newLocalBoundMs) {
+    return new Marker(dot, timestampMs, boundMs, newLocalBoundMs, expiresAtMs);
+  }
+
   /** Merges the markers of a write and its retry. */
   Marker merge(Marker other) {
     if (boundMs != other.boundMs || timestampMs != other.timestampMs) {
@@ -38,10 +42,9 @@ public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs,
             Math.max(expiresAtMs, other.expiresAtMs));
   }
 
+  /** Omits {@code expiresAtMs}, which replicas can differ in for a write during the upgrade. */
   long getHash() {
     return Key.HASHER.hashLongLongLongToLong(
-        dot.getHash() + expiresAtMs,
-        timestampMs,
-        boundMs + Bounds.hashLocalBound(boundMs, localBoundMs));
+        dot.getHash(), timestampMs, boundMs + Bounds.hashLocalBound(boundMs, localBoundMs));
   }
 }

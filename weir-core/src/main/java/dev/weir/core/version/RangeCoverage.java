@@ -58,7 +58,7 @@ public record RangeCoverage(
         Arrays.copyOf(union, length),
         Math.max(latestTimeMs, other.latestTimeMs),
         Math.max(boundMs, other.boundMs),
-        Bounds.selectTimeMs(boundMs, localBoundMs, other.boundMs, other.localBoundMs));
+        Math.max(localBoundMs, other.localBoundMs));
   }
 
   @Override
@@ -68,6 +68,10 @@ public record RangeCoverage(
 
   public long getLastCounter() {
     return limits[limits.length - 1];
+  }
+
+  public RangeCoverage withLocalBound(long newLocalBoundMs) {
+    return new RangeCoverage(actor, limits, latestTimeMs, boundMs, newLocalBoundMs);
   }
 
   /**

@@ -10,12 +10,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from the state that a read saw what a write with its context replaces. */
 public final class ReadContext {
   /** A generated dot is never retried. Keeping a few ranges lets most keys do without a floor. */
   private static final int RETAINED_RANGE_COUNT = 2;
+
+  /** Of the actors of other clusters and earlier loss epochs. */
+  private static final int RETAINED_FROZEN_COUNT = 8;
 
   private ReadContext() {}
 
@@ -67,18 +71,26 @@ public final class ReadContext {
   private static KeyState omitOldActors(
       KeyState state, int retainedCount, @Nullable ClusterOrigin floorOrigin) {
     VersionVector vector = state.vector();
-    if (vector.getActorCount() <= retainedCount) {
+    if (vector.getActorCount() <= Math.min(retainedCount, RETAINED_FROZEN_COUNT)) {
       return state;
     }
     Set<Actor> omittedActors =
-        listLatestFirst(vector, it -> it.isWriter() || !it.origin().equals(floorOrigin)).stream()
-            .skip(retainedCount)
+        Stream.concat(
+                listLatestFirst(vector, it -> it.isWriter() && it.origin().isLocal()).stream()
+                    .skip(retainedCount),
+                listLatestFirst(vector, it -> isFrozen(it, floorOrigin)).stream()
+                    .skip(RETAINED_FROZEN_COUNT))
             .map(Coverage::actor)
             .collect(Collectors.toCollection(HashSet::new));
     state.versions().forEach(version -> omittedActors.remove(version.dot().actor()));
     List<Coverage> coverages =
         vector.coverages.stream().filter(it -> !omittedActors.contains(it.actor())).toList();
     return new KeyState(new VersionVector(coverages, vector.floors), state.versions());
+  }
+
+  private static boolean isFrozen(Actor actor, @Nullable ClusterOrigin floorOrigin) {
+    return actor.origin().isForeign()
+        || (!actor.isWriter() && floorOrigin != null && !actor.origin().equals(floorOrigin));
   }
 
   private static VersionVector removeVersions(KeyState state, Predicate<Version> filter) {

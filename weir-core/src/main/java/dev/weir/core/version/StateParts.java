@@ -41,7 +41,7 @@ public final class StateParts {
   }
 
   /** Merges halves, because merging one state at a time takes quadratic time. */
-  private static KeyState mergeStates(List<KeyState> states) {
+  static KeyState mergeStates(List<KeyState> states) {
     int middle = states.size() / 2;
     return middle == 0
         ? states.get(0)
@@ -80,6 +80,14 @@ public final class StateParts {
             .filter(version -> version.valueLength() > 0)
             .map(Version::dot)
             .collect(Collectors.toSet());
+    return omitVersions(state, dots)
+        .mapVersions(
+            version ->
+                version.kind() == Version.Kind.VALUE ? version.withValue(new byte[0]) : version);
+  }
+
+  /** Returns {@code state} without the held versions with {@code dots} and their own entries. */
+  public static KeyState omitVersions(KeyState state, Set<Dot> dots) {
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer) {
@@ -102,9 +110,6 @@ public final class StateParts {
       }
     }
     return new KeyState(new VersionVector(coverages, state.vector().floors), state.versions())
-        .retainVersions(version -> !dots.contains(version.dot()))
-        .mapVersions(
-            version ->
-                version.kind() == Version.Kind.VALUE ? version.withValue(new byte[0]) : version);
+        .retainVersions(version -> !dots.contains(version.dot()));
   }
 }

@@ -128,6 +128,19 @@ public record Version(
             newTag);
   }
 
+  Version withDot(Dot newDot) {
+    return new Version(
+        newDot,
+        timestampMs,
+        horizonMs,
+        writtenAtMs,
+        expiresAtMs,
+        kind,
+        valueLength,
+        value,
+        location);
+  }
+
   /** Returns this version as an index keeps it: without the value, and with its location. */
   public Version withLocation(long newLocation) {
     return withPayload(valueLength, null, newLocation);

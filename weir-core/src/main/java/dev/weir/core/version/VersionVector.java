@@ -116,22 +116,6 @@ public final class VersionVector {
     return !floors.isEmpty() && floors.entries().stream().anyMatch(it -> !it.origin().isLocal());
   }
 
-  /** Returns this vector as release 0.3.0 would store it, provided that it has no origins. */
-  public VersionVector removeExpiryTimes() {
-    return new VersionVector(
-        coverages.stream()
-            .map(
-                coverage ->
-                    coverage instanceof WriterCoverage writer
-                        ? WriterCoverage.of(
-                            writer.markers.stream()
-                                .map(it -> it.withExpiryTime(Marker.NO_EXPIRY_TIME))
-                                .toList())
-                        : coverage)
-            .toList(),
-        floors);
-  }
-
   /** Returns whether the writer of {@code dot} has markers, all of which have lower positions. */
   public boolean isSuccessor(Dot dot) {
     return findCoverage(dot.actor()) instanceof WriterCoverage writer

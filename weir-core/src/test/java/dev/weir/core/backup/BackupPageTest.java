@@ -3,10 +3,10 @@ package dev.weir.core.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Actor;
-import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -64,7 +64,7 @@ class BackupPageTest {
 
   private static RestorePage decodeRestorePage(List<KeyEntry> entries) {
     return RestorePage.fromBytes(
-        new RestorePage(new BackupPage(entries, null), BackupSource.UNKNOWN).toBytes());
+        new RestorePage(new BackupPage(entries, null), new BackupSource(1, 0, false)).toBytes());
   }
 
   private static KeyEntry createEntry(Version version) {

@@ -4,10 +4,10 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Creates contexts that raise the writer floor, as those of release 0.2.0 do. */
-final class LegacyContexts {
+public final class LegacyContexts {
   private LegacyContexts() {}
 
-  static VersionVector createContext(
+  public static VersionVector createContext(
       KeyState state, long watermarkMs, ReadTime time, KeyLimits limits) {
     KeyState collected = state.collect(watermarkMs);
     VersionVector vector = collected.vector();

@@ -46,7 +46,8 @@ public final class AdminRoutes {
     routes.addRepairRoutes();
     routes.addMembershipRoutes();
     routes.addTransferRoutes();
-    new BackupRoutes(node.getBackup(), routes::requireView).addRoutes(routes.router);
+    new BackupRoutes(node.getBackup(), node.getRepair().getCollectionHolds(), routes::requireView)
+        .addRoutes(routes.router);
     new FaultRoutes(settings, node.getOperations(), diskFaults).addRoutes(routes.router);
   }
 

@@ -7,6 +7,7 @@ import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.LargeKeyException;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Placement;
@@ -40,9 +41,11 @@ final class BackupRoutes {
   private static final int MAX_PART_REQUEST_BYTES = 4 << 20;
 
   private final BackupCoordinator coordinator;
+  private final CollectionHolds holds;
   private final Supplier<ClusterView> views;
 
-  BackupRoutes(BackupCoordinator coordinator, Supplier<ClusterView> views) {
+  BackupRoutes(BackupCoordinator coordinator, CollectionHolds holds, Supplier<ClusterView> views) {
+    this.holds = holds;
     this.coordinator = coordinator;
     this.views = views;
   }
@@ -61,6 +64,16 @@ final class BackupRoutes {
         Set.of("cluster_id", "partition"),
         BackupPage.MAX_ENCODED_BYTES,
         this::restorePage);
+    router.addBulkRoute(
+        "POST", "/v1/restore/hold", Set.of("cluster_id", "id", "duration_ms"), 0, this::setHold);
+  }
+
+  private CompletableFuture<HttpReply> setHold(HttpCall call) {
+    requireCluster(call);
+    long durationMs = requireNumber(call, "duration_ms", 0, CollectionHolds.MAX_DURATION_MS);
+    holds.setHold(requireNumber(call, "id", 0, Long.MAX_VALUE), durationMs);
+    return CompletableFuture.completedFuture(
+        HttpReply.ofJson(200, Map.of("duration_ms", durationMs)));
   }
 
   private CompletableFuture<HttpReply> readPage(HttpCall call) {

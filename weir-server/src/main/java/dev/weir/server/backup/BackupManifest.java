@@ -3,8 +3,8 @@ package dev.weir.server.backup;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.version.BackupSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -25,8 +25,8 @@ public record BackupManifest(
     SlotRange slots,
     String startedAt,
     long stampOffsetMs) {
-  /** Version 1 has states of either format, and each key in one entry. */
-  public static final int FORMAT_VERSION = 2;
+  /** Version 1 has states of either format, and each key in one entry. Version 2 has no origins. */
+  public static final int FORMAT_VERSION = 3;
 
   public static final String DIRECTORY_PREFIX = "slots-";
   public static final String FILE_NAME = "manifest.json";

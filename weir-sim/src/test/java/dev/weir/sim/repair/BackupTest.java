@@ -12,9 +12,9 @@ import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -52,7 +52,7 @@ class BackupTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** Describes the latest backup. */
-  private BackupSource backupSource = BackupSource.UNKNOWN;
+  private BackupSource backupSource = new BackupSource(1, 0, false);
 
   @Test
   void replicaRefusesRestoreBelowItsHorizonFloor() {

@@ -14,10 +14,10 @@ import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.repair.sync.SyncSource;
 import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Actor;
-import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
@@ -102,7 +102,7 @@ class FrameFuzzTest {
                 .restoreEntries(
                     cluster.getView(),
                     partitionIndex,
-                    new RestorePage(page, BackupSource.UNKNOWN)));
+                    new RestorePage(page, new BackupSource(1, 0, false))));
     var range = new Response<RangeResult>();
     var query = new RangeQuery(Key.of("{key0}"), KeyRange.ALL, 3);
     first
@@ -180,7 +180,7 @@ class FrameFuzzTest {
 
     threeNodes.callNode(first, node -> node.getBackup().readPage(threeNodes.getView(), 0, null));
     var entry = new KeyEntry(Key.of("key"), RepairFixture.createWrite("writer", 1, 1));
-    var body = new RestorePage(new BackupPage(List.of(entry), null), BackupSource.UNKNOWN);
+    var body = new RestorePage(new BackupPage(List.of(entry), null), new BackupSource(1, 0, false));
     int partitionIndex = threeNodes.getView().getPartitionIndex(entry.key().getSlot());
     threeNodes.callNode(
         first, node -> node.getBackup().restoreEntries(threeNodes.getView(), partitionIndex, body));

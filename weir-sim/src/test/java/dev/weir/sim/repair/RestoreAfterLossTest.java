@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
-import dev.weir.core.version.BackupSource;
+import dev.weir.core.restore.BackupSource;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -16,11 +17,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore must tell a lost value from a replaced one, also below a later floor. */
 class RestoreAfterLossTest extends SingleKeyScenario {
-  private static final int OVERFLOWING_ACTOR_COUNT = 20;
+  private static final int SURVIVING_ACTOR_COUNT = 20;
 
   private final SimulatedHost fallback = fallbacks.get(0);
 
@@ -61,7 +61,7 @@ class RestoreAfterLossTest extends SingleKeyScenario {
 
   /** A nearly full disk refuses fetched values. */
   @Test
-  void pinsNeedNoFetchOfValues() {
+  void newLossEpochNeedsNoFetchOfValues() {
     loseHintedValue();
     var fetchCount = new AtomicInteger();
     cluster
@@ -79,7 +79,7 @@ class RestoreAfterLossTest extends SingleKeyScenario {
   }
 
   @Test
-  void survivorOfKeyWithTooManyRangesStaysReplaced() {
+  void survivorOfKeyWithManyRangesStaysReplaced() {
     third.crash();
     addActors();
     RestorePage backup = readBackup();
@@ -87,7 +87,8 @@ class RestoreAfterLossTest extends SingleKeyScenario {
     eraseDisks(List.of(second, third));
     acknowledgeLosses();
     raiseFloor();
-    assertThat(getState(first).vector().getActorCount()).isLessThan(5);
+    VersionVector vector = getState(first).vector();
+    assertThat(vector.countEntries() - vector.countFrozenRanges()).isLessThan(5);
 
     restoreBackup(backup);
 
@@ -95,8 +96,7 @@ class RestoreAfterLossTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("BK-13: a key with over 16 ranges in the loss period has no pins")
-  void lostHintedValueReturnsToKeyWithTooManyRanges() {
+  void lostHintedValueReturnsToKeyWithManyRanges() {
     RestorePage backup = loseHintedValue();
     addActors();
     acknowledgeLosses();
@@ -184,7 +184,7 @@ class RestoreAfterLossTest extends SingleKeyScenario {
   }
 
   private void addActors() {
-    for (int index = 0; index < OVERFLOWING_ACTOR_COUNT; index++) {
+    for (int index = 0; index < SURVIVING_ACTOR_COUNT; index++) {
       fallback.crash();
       fallback.start();
       fixture.runSeconds(2);

@@ -83,8 +83,6 @@ final class BucketTracker {
   private long keyDeficit;
   private long refillRoundCount;
   private boolean isPulling;
-  private long observedTreeId;
-  private long treeObservedAtMs = Long.MAX_VALUE;
   private List<BucketDigest> confirmedBuckets = List.of();
 
   BucketTracker(int partitionIndex) {
@@ -93,15 +91,6 @@ final class BucketTracker {
 
   Cursor getCursor() {
     return skippedCursor == null ? cursor : skippedCursor;
-  }
-
-  /** Returns the {@code stampMs} of the first call with this tree, which a restart replaces. */
-  long observeTree(long treeId, long stampMs) {
-    if (treeId != observedTreeId) {
-      observedTreeId = treeId;
-      treeObservedAtMs = stampMs;
-    }
-    return treeObservedAtMs;
   }
 
   Set<Long> getUnresolvedBucketsMs() {

@@ -1,6 +1,5 @@
 package dev.weir.core.repair.exchange;
 
-import dev.weir.core.clock.StampClock;
 import dev.weir.core.durability.CatchUp;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Correction;
@@ -263,36 +262,12 @@ public final class Exchange {
     Long requestNanos = roundStartNanos.get(peer);
     if (requestNanos != null) {
       tracker.lag.recordRound(requestNanos, tracker.getUnresolvedBucketsMs());
-      recordSyncedTime(summary, tracker);
     }
     List<BucketDigest> buckets = tracker.getConfirmedBuckets();
     if (!buckets.isEmpty()) {
       int partitionIndex = summary.position().partitionIndex();
       startPull(
           tracker, () -> pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
-    }
-  }
-
-  /**
-   * A restarted peer may have lost its copy, until this copy is complete beyond that restart. No
-   * complete time advances while a member is down or a loss is unacknowledged.
-   */
-  private void recordSyncedTime(Summary summary, BucketTracker tracker) {
-    int partitionIndex = summary.position().partitionIndex();
-    long stampMs = context.node().stamps().getMillis();
-    // Corruption resets the complete time without a restart.
-    boolean isReset = summary.completeTimeMs() < context.store().getWatermarkMs(partitionIndex);
-    long observedAtMs = tracker.observeTree(isReset ? 0 : summary.position().treeId(), stampMs);
-    if (!isReset
-        && summary.completeTimeMs() > 0
-        && observedAtMs < context.partitions().getCompleteTimeMs(partitionIndex)
-        && catchUp.isCaughtUp(partitionIndex)
-        && !summary.isBehind()) {
-      // FLOOR_LAG_MS exceeds the time from a write's stamp to its acknowledgement.
-      long lagMs = tracker.lag.getLagMs(loop.getNanos());
-      context
-          .partitions()
-          .raiseSyncedTime(partitionIndex, stampMs - StampClock.FLOOR_LAG_MS - lagMs);
     }
   }
 

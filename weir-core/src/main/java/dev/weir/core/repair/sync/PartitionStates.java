@@ -49,7 +49,6 @@ public final class PartitionStates {
   private final Map<Integer, Long> backfillRequests = new TreeMap<>();
 
   private long backfillRequestCount;
-  private final Map<Integer, Long> syncedTimesMs = new HashMap<>();
 
   /** By partition: the peers that were once not ahead of this generation, or caused a backfill. */
   private final Map<Integer, Set<NodeId>> matchedPeers = new HashMap<>();
@@ -113,18 +112,6 @@ public final class PartitionStates {
   /** Returns whether this process has ever reset the partition. */
   public boolean mayHaveDroppedKeys(int partitionIndex) {
     return resetPartitions.get(partitionIndex);
-  }
-
-  /**
-   * Returns a timestamp below which this process has pulled every write that one other replica
-   * acknowledged, or 0. If both others lose their copies, no such write is lost.
-   */
-  public long getSyncedTimeMs(int partitionIndex) {
-    return syncedTimesMs.getOrDefault(partitionIndex, 0L);
-  }
-
-  public void raiseSyncedTime(int partitionIndex, long timeMs) {
-    syncedTimesMs.put(partitionIndex, Math.max(timeMs, getSyncedTimeMs(partitionIndex)));
   }
 
   public long getCompleteTimeMs(int partitionIndex) {
@@ -222,7 +209,6 @@ public final class PartitionStates {
     clearTimes(partitionIndex);
     resetPartitions.set(partitionIndex);
     matchedPeers.remove(partitionIndex);
-    syncedTimesMs.remove(partitionIndex);
     backfillRequests.remove(partitionIndex);
     generations.remove(partitionIndex);
     treeIdentities.remove(partitionIndex);

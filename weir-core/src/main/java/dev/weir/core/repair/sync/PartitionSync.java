@@ -8,7 +8,6 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.RangePins;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -123,11 +122,7 @@ public final class PartitionSync {
             context.loop(),
             EntryFetcher.splitIntoPages(entries),
             2,
-            page ->
-                // A fetch would bring the keys' values too, which a nearly full disk refuses.
-                page.stream().map(KeyEntry::state).allMatch(RangePins::isDelta)
-                    ? puller.fetcher.storeDeltas(target, page)
-                    : puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
+            page -> puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
         .thenCompose(result -> syncStore(workClass));
   }
 
@@ -210,15 +205,6 @@ public final class PartitionSync {
     return session
         .describeSource(ScanRange.Dimension.KEY_HASH)
         .thenCompose(description -> session.scanLocalLeaves(description, session::offerEntries));
-  }
-
-  /** See {@link PinRun}. The partition must have another replica. */
-  public CompletableFuture<Void> pinRanges(int partitionIndex, long fromMs) {
-    List<SyncSession> sessions =
-        context.getOtherReplicas(partitionIndex).stream()
-            .map(replica -> createRoutineSession(partitionIndex, replica))
-            .toList();
-    return new PinRun(sessions, routinePuller.fetcher, fromMs).pinRanges();
   }
 
   private SyncSession createRoutineSession(int partitionIndex, NodeId peer) {

@@ -198,13 +198,6 @@ final class SyncSession {
         .thenCompose(ranges -> scanRanges(ranges, this::readLocalPage, handler));
   }
 
-  /** Lists all local keys. */
-  CompletableFuture<Void> scanLocalKeys(PageHandler handler) {
-    long keyCount = context.store().getKeyCount(partitionIndex);
-    return scanRange(
-        new ScanRange(ScanRange.Dimension.KEY_HASH, 0, -1, keyCount), this::readLocalPage, handler);
-  }
-
   private CompletableFuture<ScanPage> readLocalPage(ScanRange range, byte @Nullable [] cursor) {
     return submitStep(
         range.computePageCostBytes(cursor),

@@ -53,6 +53,7 @@ final class HorizonAggregator {
   private static final int FAN_OUT = 8;
   private static final long TIMEOUT_MS = 2_000;
 
+  final CollectionHolds holds;
   private final RepairContext context;
   private final Store store;
   private final StampClock stamps;
@@ -70,6 +71,7 @@ final class HorizonAggregator {
     this.store = context.store();
     this.stamps = context.node().stamps();
     this.handoff = handoff;
+    this.holds = new CollectionHolds(context.loop());
   }
 
   void start() {
@@ -142,7 +144,7 @@ final class HorizonAggregator {
 
   /** A transfer target's data is exempt, because no watermark advances during a transfer. */
   private void awaitDelivery(long horizonFloorMs) {
-    if (isAwaitingDelivery) {
+    if (isAwaitingDelivery || holds.hasHold()) {
       return;
     }
     isAwaitingDelivery = true;

@@ -2,7 +2,6 @@ package dev.weir.core.repair.watermark;
 
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.durability.CatchUp;
-import dev.weir.core.durability.LossRecords;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionStates;
@@ -16,10 +15,8 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.tree.HashTree;
-import dev.weir.core.version.LossPeriod;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -39,7 +36,8 @@ import java.util.concurrent.TimeUnit;
  * </ol>
  *
  * <p>Nothing advances during a transfer, or without three caught-up replicas. Neither does it after
- * an unacknowledged data loss, since a restore may still bring the lost writes.
+ * an unacknowledged data loss, since a restore may still bring the lost writes. It resumes once
+ * every member has a later loss epoch, whose floors do not cover them.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -50,9 +48,13 @@ public final class Watermarks {
   /** A report moves one level of the tree, and needs no disk write. */
   private static final int REPORTS_PER_ROUND = 5;
 
-  /** One owned partition since its placement last changed, which was at {@code sinceViewEpoch}. */
+  /**
+   * One owned partition since its placement or the loss epoch last changed, at {@code
+   * sinceViewEpoch}.
+   */
   private record Ownership(
       Placement placement,
+      long lossEpoch,
       long sinceViewEpoch,
       long sinceNanos,
       Map<NodeId, Long> peerCompleteTimesMs) {}
@@ -91,6 +93,10 @@ public final class Watermarks {
             Math.max(MIN_ROUND_INTERVAL_MS, roundIntervalMs / REPORTS_PER_ROUND),
             aggregator::reportFloors);
     context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
+  }
+
+  public CollectionHolds getHolds() {
+    return aggregator.holds;
   }
 
   /** Records the complete time that another replica of an owned partition reported. */
@@ -134,7 +140,7 @@ public final class Watermarks {
 
   private void advancePartition(ClusterView view, Ownership ownership) {
     int partitionIndex = ownership.placement().partitionIndex();
-    if (!canAdvance(ownership.placement())) {
+    if (!canAdvance(ownership)) {
       return;
     }
     long completeMs = partitions.getCompleteTimeMs(partitionIndex);
@@ -149,7 +155,6 @@ public final class Watermarks {
       Futures.detachFuture(
           context.loop(),
           syncFromReplicas(ownership)
-              .thenCompose(synced -> pinSurvivingRanges(ownership, targetMs))
               .thenRun(
                   () -> {
                     if (isCurrent(ownership)) {
@@ -158,28 +163,6 @@ public final class Watermarks {
                   })
               .whenComplete((result, failure) -> syncingPartitions.remove(partitionIndex)));
     }
-  }
-
-  /**
-   * Precedes the first complete time after a data loss, and so every floor above its period. A copy
-   * that is synced to {@code targetMs} has all surviving writes only if the period ends before.
-   */
-  private CompletableFuture<Void> pinSurvivingRanges(Ownership ownership, long targetMs) {
-    int partitionIndex = ownership.placement().partitionIndex();
-    LossRecords records = catchUp.getLossRecords();
-    List<LossPeriod> periods =
-        records.listLossPeriods(partitionIndex).stream().filter(it -> !it.pinned()).toList();
-    if (periods.isEmpty() || !isCurrent(ownership)) {
-      return CompletableFuture.completedFuture(null);
-    }
-    if (periods.stream().anyMatch(it -> it.untilMs() == 0 || it.untilMs() > targetMs)) {
-      throw new OperationException(
-          "a loss period of partitionIndex=%d ends after targetMs=%d"
-              .formatted(partitionIndex, targetMs));
-    }
-    long fromMs = periods.stream().mapToLong(LossPeriod::fromMs).min().orElseThrow();
-    return sync.pinRanges(partitionIndex, fromMs)
-        .thenCompose(pinned -> records.markPinned(partitionIndex, periods));
   }
 
   /** Returns 0 unless the cluster's floors were computed under the current placement. */
@@ -213,11 +196,14 @@ public final class Watermarks {
     }
   }
 
-  private boolean canAdvance(Placement placement) {
+  private boolean canAdvance(Ownership ownership) {
+    Placement placement = ownership.placement();
     int partitionIndex = placement.partitionIndex();
     return placement.transfer() == null
         && catchUp.isCaughtUp(partitionIndex)
         && !catchUp.getLossRecords().hasLoss(partitionIndex)
+        && catchUp.getLossRecords().listLossPeriods(partitionIndex).stream()
+            .allMatch(it -> it.precedesEpoch(ownership.lossEpoch()))
         && context.getOtherReplicas(partitionIndex).size() == placement.replicas().size() - 1;
   }
 
@@ -231,9 +217,13 @@ public final class Watermarks {
   private Ownership getOwnership(ClusterView view, int partitionIndex) {
     Placement placement = view.getPlacement(partitionIndex);
     Ownership ownership = ownerships.get(partitionIndex);
-    if (ownership == null || !hasSameOwners(ownership.placement(), placement)) {
+    long lossEpoch = view.getControl().lossEpoch();
+    if (ownership == null
+        || ownership.lossEpoch() != lossEpoch
+        || !hasSameOwners(ownership.placement(), placement)) {
       ownership =
-          new Ownership(placement, view.getEpoch(), context.loop().getNanos(), new HashMap<>());
+          new Ownership(
+              placement, lossEpoch, view.getEpoch(), context.loop().getNanos(), new HashMap<>());
       ownerships.put(partitionIndex, ownership);
     }
     return ownership;

@@ -1,11 +1,26 @@
-package dev.weir.core.version;
+package dev.weir.core.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.migration.Format1Conversion;
+import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.ClusterOrigin;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.KeyLimits;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.LegacyContexts;
+import dev.weir.core.version.ReadContext;
+import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.StateParts;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs one key through random histories with backups. Whatever the order and number of restores, a
@@ -97,7 +111,6 @@ class RestoreModelTest {
     runSeeds(model -> exchangeBackups(model, 3));
   }
 
-  /** RestoredStateTest has the known failure for a TTL below the difference of the stamp clocks. */
   @Test
   void writerWithRisingSequenceMovesBetweenClusters() {
     runSeeds(RestoreModelTest::moveWriter);
@@ -128,7 +141,6 @@ class RestoreModelTest {
   }
 
   @Test
-  @ExpectedToFail("BK-33: the derived dots of two writes with one sequence outlast both markers")
   void restartBelowReusedSequencePassesThroughThreeClusters() {
     restartFrequently(new Model(50_001_270));
   }
@@ -164,7 +176,6 @@ class RestoreModelTest {
         });
   }
 
-  /** RestoredStateTest has the known case in which a replaced value returns. */
   @Test
   void standbyAndPrimaryDropNoValueAcrossDataLoss() {
     runSeeds(
@@ -173,7 +184,6 @@ class RestoreModelTest {
           Model.Cluster primary = model.source;
           var clusters = List.of(primary, model.new Cluster(3, model.selectOffsetMs()));
           primary.limits = KeyLimits.DEFAULT;
-          model.hasOneCoordinator = true;
           for (int step = 0; step < 2 * STEP_COUNT; step++) {
             if (step == STEP_COUNT) {
               primary.loseData(null);
@@ -195,7 +205,6 @@ class RestoreModelTest {
 
   private static void exchangeBackups(Model model, int clusterCount) {
     model.source.limits = KeyLimits.DEFAULT;
-    model.hasOneCoordinator = true;
     List<Model.Cluster> clusters = new ArrayList<>(List.of(model.source));
     for (int id = 2; id <= clusterCount; id++) {
       clusters.add(model.new Cluster(id, model.selectOffsetMs()));
@@ -221,7 +230,6 @@ class RestoreModelTest {
   }
 
   @Test
-  @ExpectedToFail("BK-29: after the rollback, a restart has a lower stamp than the old marker")
   void standbyKeepsSequenceThatRestartedAfterRollback() {
     rollBackDisks(new Model(40_006_940));
     rollBackDisks(new Model(40_010_968));
@@ -231,7 +239,6 @@ class RestoreModelTest {
     Model.Cluster original = model.source;
     Model.Cluster standby = model.new Cluster(2, 0);
     original.limits = KeyLimits.DEFAULT;
-    model.hasOneCoordinator = true;
     long startMs = model.wallMs;
     for (int step = 0; step < 2 * STEP_COUNT; step++) {
       model.advanceSource();
@@ -324,7 +331,6 @@ class RestoreModelTest {
     final List<Backup> backups = new ArrayList<>();
     long wallMs = 1_800_000_000_000L;
     long writeCount;
-    boolean hasOneCoordinator;
     boolean allowsReplacedValues;
     final boolean restoresParts;
 
@@ -364,7 +370,7 @@ class RestoreModelTest {
                   wallMs,
                   cluster.isFormat1,
                   cluster.limits.equals(LIMITS) ? BackupSource.NO_OFFSET : cluster.offsetMs),
-              LossEntry.addPeriods(cluster.state, cluster.lossPeriods),
+              cluster.state,
               Set.copyOf(cluster.replacedDots)));
     }
 
@@ -384,7 +390,11 @@ class RestoreModelTest {
     }
 
     List<Dot> listLiveDots(KeyState state) {
-      return state.versions().stream().filter(it -> it.isLive(wallMs)).map(Version::dot).toList();
+      return state.selectVisibleVersions(0).versions().stream()
+          .filter(it -> it.isLive(wallMs))
+          .map(RestoreModelTest::getWriteId)
+          .sorted()
+          .toList();
     }
 
     final class Cluster {
@@ -392,7 +402,7 @@ class RestoreModelTest {
       long offsetMs;
       final Map<Dot, Version> receivedVersions = new HashMap<>();
       final Set<Dot> replacedDots = new HashSet<>();
-      final List<LossPeriod> lossPeriods = new ArrayList<>();
+      ClusterOrigin generatedOrigin = ClusterOrigin.LOCAL;
       KeyState state = KeyState.EMPTY;
       boolean hasHorizon = true;
       boolean hasHadWriterFloor;
@@ -401,7 +411,7 @@ class RestoreModelTest {
       /** With {@link #LIMITS}, it has the writer floors, deletes and backups of release 0.2.0. */
       KeyLimits limits = KeyLimits.DEFAULT;
 
-      /** An earlier backup has the marker that the floor drops; see RestoredStateTest. */
+      /** An earlier backup has the marker that the floor drops; see RestoreRuleTest. */
       boolean restartsBelowFloor = true;
 
       Cluster(long id, long offsetMs) {
@@ -420,14 +430,10 @@ class RestoreModelTest {
       void loseData(@Nullable Backup survivor) {
         state = survivor == null ? KeyState.EMPTY : survivor.state();
         receivedVersions.clear();
-        state.versions().forEach(it -> receivedVersions.put(it.dot(), it));
+        state.versions().forEach(it -> receivedVersions.put(getWriteId(it), it));
         replacedDots.retainAll(survivor == null ? Set.of() : survivor.replacedDots());
         wallMs++;
-        long syncedMs = survivor == null ? 0 : survivor.source().startedAtMs() + offsetMs + 1;
-        // A member that is down stops the complete time.
-        long completeLagMs = random.nextBoolean() ? HORIZON_LAG_MS : DAY_MS;
-        lossPeriods.add(
-            new LossPeriod(Math.max(0, syncedMs - completeLagMs), getTime().stampMs(), syncedMs));
+        generatedOrigin = ClusterOrigin.LOCAL.withLossEpoch(getTime().stampMs());
       }
 
       WriteTime getTime() {
@@ -436,9 +442,9 @@ class RestoreModelTest {
       }
 
       private VersionVector createContext(long watermarkMs, ReadTime time) {
-        return hasLegacyContexts
+        return hasLegacyContexts && generatedOrigin.isLocal()
             ? LegacyContexts.createContext(state, watermarkMs, time, limits)
-            : ReadContext.createContext(state, watermarkMs, time, limits);
+            : ReadContext.createContext(state, watermarkMs, time, limits, generatedOrigin);
       }
 
       /** Sequences are random, so one restarts whenever the key has forgotten a higher one. */
@@ -447,14 +453,18 @@ class RestoreModelTest {
             1 + random.nextInt(random.nextInt(hasFrequentRestarts ? 2 : 4) == 0 ? 100_000 : 5_000);
         WriteTime time = getTime();
         if (isFormat1) {
-          state = StateCollector.dropPassedVersions(state, time.horizonMs());
+          state = state.retainVersions(it -> state.getBoundMs(it) >= time.horizonMs());
         }
         if (isFormat1 || random.nextBoolean()) {
           state = state.collect(time.horizonMs());
         }
         boolean isWriter = random.nextBoolean() || (hasFrequentRestarts && random.nextBoolean());
         int actorIndex = random.nextInt(hasFrequentRestarts ? 2 : 4);
-        var actor = new Actor(isWriter, (getActorPrefix() + actorIndex).getBytes(UTF_8));
+        var actor =
+            new Actor(
+                isWriter,
+                (getActorPrefix() + actorIndex).getBytes(UTF_8),
+                isWriter ? ClusterOrigin.LOCAL : generatedOrigin);
         writeCount++;
         hasHadWriterFloor |= state.vector().hasWriterFloor();
         long sequence =
@@ -478,21 +488,21 @@ class RestoreModelTest {
                 ? VersionVector.EMPTY
                 : createContext(makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs));
         KeyState write =
-            KeyState.ofWrite(
-                version,
-                limits.equals(LIMITS)
-                    ? Bounds.computeBoundMs(version, time.stampMs(), GRACE_MS)
-                    : Bounds.computeNewWriteBoundMs(version, GRACE_MS),
-                context);
+            limits.equals(LIMITS)
+                ? KeyState.ofWrite(
+                    version, Bounds.computeBoundMs(version, time.stampMs(), GRACE_MS), context)
+                : KeyState.ofDatedWrite(
+                    version, Bounds.computeNewWriteBoundMs(version, GRACE_MS), context);
         if (write.versions().isEmpty()) {
           return;
         }
         KeyState next =
             WriteRule.decideWrite(state, write, Origin.CLIENT, time.horizonMs()).state();
+        List<Dot> nextDots = listLiveDots(next);
         listLiveDots(state).stream()
-            .filter(it -> next.findVersion(it) == null)
+            .filter(it -> !nextDots.contains(it))
             .forEach(replacedDots::add);
-        next.versions().forEach(it -> receivedVersions.put(it.dot(), it));
+        next.versions().forEach(it -> receivedVersions.put(getWriteId(it), it));
         state =
             isFormat1
                 ? new Format1Conversion(0, GRACE_MS, time.horizonMs()).convertState(next)
@@ -516,25 +526,21 @@ class RestoreModelTest {
         wallMs++;
         KeyState firstReplica = mergeBackup(state, first);
         KeyState sharedReplica = mergeBackup(firstReplica, second);
-        // RestoredStateTest has the known failure on a stamp clock that is behind the source's.
-        state =
-            hasOneCoordinator || offsetMs < source.offsetMs
-                ? sharedReplica
-                : mergeBackup(state, second).merge(firstReplica).merge(sharedReplica);
+        state = mergeBackup(state, second).merge(firstReplica).merge(sharedReplica);
         for (Backup backup : List.of(first, second)) {
-          backup.state().versions().forEach(it -> receivedVersions.put(it.dot(), it));
+          backup.state().versions().forEach(it -> receivedVersions.put(getWriteId(it), it));
           replacedDots.addAll(backup.replacedDots());
         }
         List<Dot> expected =
             receivedVersions.values().stream()
-                .filter(it -> it.isLive(wallMs) && !replacedDots.contains(it.dot()))
-                .map(Version::dot)
+                .filter(it -> it.isLive(wallMs) && !replacedDots.contains(getWriteId(it)))
+                .map(RestoreModelTest::getWriteId)
                 .toList();
         List<Dot> actual = listLiveDots(state.dropPassedVersions(getTime().horizonMs()));
         if (allowsReplacedValues) {
           assertThat(expected).isSubsetOf(actual);
         } else {
-          assertThat(actual).containsExactlyInAnyOrderElementsOf(expected);
+          assertThat(actual).isEqualTo(expected.stream().sorted().toList());
         }
       }
 
@@ -562,8 +568,9 @@ class RestoreModelTest {
 
       KeyState mergePart(KeyState current, Backup backup, KeyState part) {
         KeyState delta =
-            RestoredState.createDelta(
-                part, current, backup.source(), new RestoreTarget(id, getTime(), lossPeriods));
+            new RestoreRule(
+                    new StateImport(backup.source(), id, getTime(), GRACE_MS), PinnedLosses.NONE)
+                .createDelta(part, current);
         KeyState merged = WriteRule.mergeUnchecked(current, copyThroughCodec(delta));
         if (!merged.equals(current)) {
           assertThat(merged.versions())
@@ -576,5 +583,9 @@ class RestoreModelTest {
 
   private static KeyState copyThroughCodec(KeyState state) {
     return KeyStateCodec.WITH_VALUES.fromBytes(KeyStateCodec.WITH_VALUES.toBytes(state));
+  }
+
+  private static Dot getWriteId(Version version) {
+    return version.dot().withOrigin(ClusterOrigin.LOCAL);
   }
 }

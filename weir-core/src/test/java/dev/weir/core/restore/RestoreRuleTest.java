@@ -1,4 +1,4 @@
-package dev.weir.core.version;
+package dev.weir.core.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -7,7 +7,26 @@ import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.migration.Format1Replay;
+import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.ClusterOrigin;
+import dev.weir.core.version.Coverage;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Floors;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyLimits;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LossPeriod;
+import dev.weir.core.version.RangeCoverage;
+import dev.weir.core.version.ReadContext;
+import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.StateParts;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -15,20 +34,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases that {@link RestoreModelTest} does not generate. */
-class RestoredStateTest {
+class RestoreRuleTest {
   private static final long START_MS = 1_800_000_000_000L;
   private static final long HOUR_MS = 3_600_000;
   private static final long NOW_MS = START_MS + 3 * HOUR_MS;
+  private static final long FAR_FUTURE_MS = NOW_MS + 10_000 * HOUR_MS;
   private static final long NEVER = Version.NEVER_EXPIRES;
   private static final Actor WRITER = new Actor(true, new byte[] {'w'});
   private static final Actor FIRST_NODE = new Actor(false, new byte[] {1});
   private static final Actor SECOND_NODE = new Actor(false, new byte[] {2});
   private static final Cluster PRIMARY = new Cluster(1, 0);
   private static final Cluster BEHIND = new Cluster(2, -24 * HOUR_MS);
-  private static final LossPeriod LOSS = new LossPeriod(START_MS, START_MS + 1_000);
+  private static final LossPeriod LOSS =
+      new LossPeriod(START_MS, START_MS + 1_000, /* pinned= */ true);
 
   /** {@code offsetMs} is its stamp clock minus wall time. */
   private record Cluster(long id, long offsetMs) {}
@@ -51,7 +71,8 @@ class RestoredStateTest {
 
     KeyState restored = restoreState(KeyState.EMPTY, delete).collect(value.expiresAtMs());
 
-    assertThat(restored.vector().findCoveringDot(value.dot(), value.expiresAtMs())).isNotNull();
+    Version retry = createValue(WRITER, 1, value.expiresAtMs(), NEVER);
+    assertThat(WriteRule.findRefusal(restored, retry)).isNotNull();
   }
 
   @Test
@@ -59,7 +80,8 @@ class RestoredStateTest {
     Version restarted = createValue(WRITER, 1, NOW_MS, NEVER).withStamp(NOW_MS, 0);
     KeyState expired = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1));
 
-    assertThat(restoreState(createWrite(restarted), expired).versions()).containsExactly(restarted);
+    assertThat(listLiveDots(restoreState(createWrite(restarted), expired)))
+        .containsExactly(restarted.dot());
   }
 
   @Test
@@ -76,8 +98,10 @@ class RestoredStateTest {
     source = new BackupSource(clusterId, START_MS, true);
     KeyState restarted = createWrite(createValue(WRITER, 1, START_MS + HOUR_MS, NEVER));
 
-    assertThat(restoreState(restarted, createWrite(createValue(WRITER, 100, START_MS, NEVER))))
-        .isEqualTo(restarted);
+    assertThat(
+            listLiveDots(
+                restoreState(restarted, createWrite(createValue(WRITER, 100, START_MS, NEVER)))))
+        .isEqualTo(listLiveDots(restarted));
   }
 
   @Test
@@ -88,7 +112,8 @@ class RestoredStateTest {
     Version next =
         createValue(WRITER, 2, NOW_MS, NOW_MS + 1).withStamp(time.stampMs(), time.horizonMs());
 
-    assertThat(restored.merge(createWrite(next)).versions()).containsExactly(next);
+    assertThat(restored.merge(createWrite(next)).selectVisibleVersions(0).versions())
+        .containsExactly(next);
   }
 
   @Test
@@ -124,7 +149,7 @@ class RestoredStateTest {
   @Test
   void floorOfStandbyRemovesOnlyWhatItHadRestored() {
     KeyState original = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
-    KeyState standby = restoreState(KeyState.EMPTY, original).merge(createWriteWithFloors(NOW_MS));
+    KeyState standby = rewriteWithFloors(restoreState(KeyState.EMPTY, original), NOW_MS);
     Version unseen = createValue(FIRST_NODE, 1, START_MS, NEVER);
     source = new BackupSource(2, NOW_MS, false);
     clusterId = 1;
@@ -137,7 +162,7 @@ class RestoredStateTest {
   void writerFloorCoversValueOfAnotherClusterOnlyAfterItsFirstRestore() {
     Version value = createValue(WRITER, 1, START_MS, NEVER);
     KeyState replaced =
-        restoreState(KeyState.EMPTY, createWrite(value)).merge(createWriteWithFloors());
+        rewriteWithFloors(restoreState(KeyState.EMPTY, createWrite(value)), START_MS + HOUR_MS);
     KeyState unseen = restoreState(createWriteWithFloors(), createWrite(value));
 
     assertThat(listLiveDots(restoreState(unseen, createWrite(value)))).contains(value.dot());
@@ -161,7 +186,7 @@ class RestoredStateTest {
   void writerFloorOfStandbyRemovesWhatItHadRestored() {
     Version value = createValue(WRITER, 1, START_MS, NEVER);
     KeyState standby =
-        restoreState(KeyState.EMPTY, createWrite(value)).merge(createWriteWithFloors());
+        rewriteWithFloors(restoreState(KeyState.EMPTY, createWrite(value)), START_MS + HOUR_MS);
     source = new BackupSource(2, NOW_MS, false);
     clusterId = 1;
 
@@ -189,7 +214,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-14: restores through two coordinators at once do not see each other")
   void restartedSequenceSurvivesConcurrentRestoresOnStampClockThatIsBehind() {
     setStampClockBehind();
     KeyState first =
@@ -211,7 +235,7 @@ class RestoredStateTest {
     VersionVector context =
         ReadContext.createContext(state, NOW_MS + HOUR_MS, ReadTime.ofWallTime(NOW_MS));
 
-    assertThat(context.floors.getLocalFloor().generatedMs()).isZero();
+    assertThat(context.getFloors().getLocalFloor().generatedMs()).isZero();
   }
 
   @Test
@@ -254,7 +278,7 @@ class RestoredStateTest {
   void failbackRemovesValueThatAFloorHidFromTheSecondRestore() {
     Version deleted = createValue(FIRST_NODE, 0, START_MS, NEVER);
     KeyState standby =
-        restoreState(KeyState.EMPTY, createWrite(deleted)).merge(createWriteWithFloors(NOW_MS));
+        rewriteWithFloors(restoreState(KeyState.EMPTY, createWrite(deleted)), NOW_MS);
     KeyState primary =
         createWrite(deleted).merge(createWrite(createValue(WRITER, 1, NOW_MS, NEVER)));
     time = new WriteTime(NOW_MS + HOUR_MS, NOW_MS + HOUR_MS, NOW_MS + HOUR_MS);
@@ -288,21 +312,22 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-13: after an undetected loss, a floor covers older values that it never saw")
-  void floorOfItsOwnClusterSparesLostValue() {
+  void newOriginRestoresValueBelowFloorAfterAnUnrecordedLoss() {
     clusterId = source.clusterId();
+    source = source.withNewOrigin();
+
     floorOfRewrittenKeySparesRestoredValue();
   }
 
   @Test
-  @ExpectedToFail("BK-4: a value that format 1 had deleted and forgotten looks like a lost one")
-  void valueThatFormat1HadForgottenStaysDeleted() {
+  void keyThatFormat1HadForgottenCountsAsLost() {
     source = new BackupSource(clusterId, START_MS, true);
 
     assertThat(
             listLiveDots(
-                restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 1, START_MS, NEVER)))))
-        .isEmpty();
+                restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 1, START_MS, NEVER)))
+                    .collect(FAR_FUTURE_MS)))
+        .containsExactly(new Dot(WRITER, 1, 0));
   }
 
   @ParameterizedTest
@@ -336,25 +361,49 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-9: a key whose values only expire leaves nothing")
-  void forgottenValueWithTtlReplacesLowerSequenceOfBackup() {
+  void keyThatForgotItsSuccessorBeforeTheRestoreCountsAsLost() {
     KeyState expired =
         createWrite(createValue(WRITER, 2, START_MS + 1, START_MS + 2)).collect(time.horizonMs());
 
     assertThat(
             listLiveDots(
-                restoreState(expired, createWrite(createValue(WRITER, 1, START_MS, NEVER)))))
-        .isEmpty();
+                restoreState(expired, createWrite(createValue(WRITER, 1, START_MS, NEVER)))
+                    .collect(FAR_FUTURE_MS)))
+        .containsExactly(new Dot(WRITER, 1, 0));
+    assertThat(expired).isEqualTo(KeyState.EMPTY);
   }
 
   @Test
-  @ExpectedToFail("BK-13: a restore by 0.2.0 left no import entry")
-  void valueThatWasRestoredWithoutImportEntryStaysBelowFloor() {
+  void uncollectedSuccessorHidesLowerSequenceOfBackupForEver() {
+    KeyState expired = createWrite(createValue(WRITER, 2, START_MS + 1, START_MS + 2));
+
+    KeyState state = restoreState(expired, createWrite(createValue(WRITER, 1, START_MS, NEVER)));
+
+    assertThat(listLiveDots(state.collect(FAR_FUTURE_MS))).isEmpty();
+  }
+
+  @Test
+  void slowWallClockHidesRestartWithoutFreeingIt() {
+    Version restarted = createValue(WRITER, 1, START_MS - HOUR_MS, NEVER);
+    KeyState ended = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1));
+    KeyState state = restoreState(createWrite(restarted), ended).collect(FAR_FUTURE_MS);
+    VersionVector context =
+        ReadContext.createContext(state, FAR_FUTURE_MS, ReadTime.ofWallTime(NOW_MS));
+
+    assertThat(listLiveDots(state)).isEmpty();
+    assertThat(state.merge(new KeyState(context, List.of())).versions()).contains(restarted);
+  }
+
+  @Test
+  void valueThatWasRestoredWithoutImportEntryCountsAsUnseen() {
     Version value = createValue(FIRST_NODE, 0, START_MS, NEVER);
     KeyState replaced = createWrite(value).merge(createWriteWithFloors());
 
-    assertThat(listLiveDots(restoreState(replaced, createWrite(value))))
-        .doesNotContain(value.dot());
+    assertThat(listLiveDots(restoreState(replaced, createWrite(value)).collect(FAR_FUTURE_MS)))
+        .containsExactly(value.dot(), new Dot(SECOND_NODE, 0, 0));
+    assertThat(replaced)
+        .as("equals a key that never had the value")
+        .isEqualTo(createWriteWithFloors());
   }
 
   @Test
@@ -371,14 +420,14 @@ class RestoredStateTest {
   }
 
   @Test
-  void restartBetweenBackupsOfFormat1StaysAfterOlderSiblingWasDeleted() {
+  void restartBetweenBackupsOfFormat1RemovesNoSiblingThatMayBeLost() {
     KeyState sibling =
         createWrite(createValue(new Actor(true, new byte[1]), 1, START_MS - 1, NEVER));
     KeyState earlier = sibling.merge(createWrite(createValue(WRITER, 100, START_MS, NEVER)));
     Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
 
     assertThat(restoreFormat1Backups(earlier, createWrite(restarted), /* isNewestFirst= */ false))
-        .containsExactly(restarted.dot());
+        .containsExactly(sibling.versions().get(0).dot(), restarted.dot());
   }
 
   @Test
@@ -427,7 +476,7 @@ class RestoredStateTest {
   void floorPassesThroughAThirdCluster() {
     Version replaced = createValue(FIRST_NODE, 0, START_MS, NEVER);
     KeyState imported = restoreState(KeyState.EMPTY, createWrite(replaced));
-    KeyState replacing = imported.merge(createWriteWithFloors(NOW_MS + HOUR_MS));
+    KeyState replacing = rewriteWithFloors(imported, NOW_MS + HOUR_MS);
     assertThat(listLiveDots(restoreLater(2, 1, createWrite(replaced), replacing)))
         .doesNotContain(replaced.dot());
 
@@ -523,7 +572,7 @@ class RestoredStateTest {
     lossPeriods = List.of(LOSS);
 
     KeyState state = restoreBackup(supplier, START_MS, backup, PRIMARY, createWriteWithFloors());
-    KeyState replaced = state.merge(createWriteWithFloors(NOW_MS));
+    KeyState replaced = rewriteWithFloors(state, NOW_MS);
 
     assertThat(listLiveDots(state)).contains(lost.dot());
     assertThat(
@@ -549,22 +598,38 @@ class RestoredStateTest {
     assertThat(listLiveDots(state)).doesNotContain(replaced.dot());
   }
 
-  @Test
-  @ExpectedToFail("BK-13: a value that survived its loss period looks like a lost one")
-  void floorCoversValueThatSurvivedWithinLossPeriod() {
-    floorCoversValueThatSurvivedRecordedLoss(0, 0);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void survivorsStayReplacedAndLostValueReturnsInALaterLossEpoch(int survivorCount) {
+    KeyState state = KeyState.EMPTY;
+    for (int index = 0; index < survivorCount; index++) {
+      state = state.merge(createWrite(createValue(createActor(index), 0, START_MS, NEVER)));
+    }
+    Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    KeyState backup = state.merge(createWrite(lost));
+    KeyState rewritten = rewriteAfterLoss(state, START_MS + HOUR_MS);
+
+    assertThat(listLiveDots(restoreBackup(PRIMARY, START_MS, backup, PRIMARY, rewritten)))
+        .containsExactly(listLiveDots(rewritten).get(0), lost.dot());
   }
 
-  @Test
-  void floorCoversValueThatTheSurvivingCopyHadPulled() {
-    Version replaced = createValue(FIRST_NODE, 0, START_MS, NEVER);
-    lossPeriods = List.of(new LossPeriod(LOSS.fromMs(), LOSS.untilMs(), START_MS + 1));
+  /** Writes with contexts through enough actors to raise the floor of the epoch after the loss. */
+  private static KeyState rewriteAfterLoss(KeyState state, long timeMs) {
+    ClusterOrigin origin = ClusterOrigin.LOCAL.withLossEpoch(LOSS.untilMs() + 1);
+    for (int index = 0; index < 6; index++) {
+      VersionVector context =
+          ReadContext.createContext(
+              state, timeMs + index, ReadTime.ofWallTime(timeMs), KeyLimits.DEFAULT, origin);
+      Version version =
+          createValue(createActor(1_000 + index).withOrigin(origin), 0, timeMs + index, NEVER);
+      state = state.merge(KeyState.ofWrite(version, context));
+    }
+    assertThat(state.vector().getFloors().getFloor(origin).generatedMs()).isGreaterThan(timeMs);
+    return state;
+  }
 
-    assertThat(
-            listLiveDots(
-                restoreBackup(
-                    PRIMARY, START_MS, createWrite(replaced), PRIMARY, createWriteWithFloors())))
-        .doesNotContain(replaced.dot());
+  private static Actor createActor(int index) {
+    return new Actor(false, ByteBuffer.allocate(Integer.BYTES).putInt(index).array());
   }
 
   @Test
@@ -573,26 +638,24 @@ class RestoredStateTest {
     KeyState standby = restoreBackup(PRIMARY, START_MS, createWrite(lost), BEHIND, KeyState.EMPTY);
     lossPeriods = List.of(LOSS);
     KeyState recovered = restoreBackup(BEHIND, START_MS, standby, PRIMARY, createWriteWithFloors());
-    KeyState later = LossEntry.addPeriods(createWriteWithFloors(), lossPeriods);
+    KeyState later = new PinnedLosses(lossPeriods).addEntry(createWriteWithFloors());
 
     assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, later, PRIMARY, recovered)))
         .contains(lost.dot());
   }
 
   @Test
-  @ExpectedToFail("BK-13: the standby's import entry names the primary by its id after the loss")
   void deleteThatAStandbySuppliesAfterTheLossOutlastsAFloor() {
     KeyState value = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
     KeyState standby =
         restoreBackup(PRIMARY, START_MS + 10, deleteValues(value), BEHIND, KeyState.EMPTY);
-    lossPeriods = List.of(LOSS);
     KeyState state =
-        restoreBackup(BEHIND, START_MS + 20, standby, PRIMARY, KeyState.EMPTY)
-            .merge(createWriteWithFloors(NOW_MS));
+        rewriteAfterLoss(
+            restoreBackup(BEHIND, START_MS + 20, standby, PRIMARY, KeyState.EMPTY), NOW_MS);
 
     assertThat(
             listLiveDots(restoreBackup(PRIMARY, START_MS, value, new Cluster(1, HOUR_MS), state)))
-        .containsExactly(new Dot(SECOND_NODE, 0, 0));
+        .isEqualTo(listLiveDots(state));
   }
 
   @Test
@@ -602,21 +665,19 @@ class RestoredStateTest {
     KeyState earlier = restoreBackup(PRIMARY, START_MS, ended, BEHIND, KeyState.EMPTY);
     KeyState later =
         restoreBackup(PRIMARY, START_MS + HOUR_MS, createWrite(restarted), BEHIND, earlier);
-    lossPeriods = List.of(new LossPeriod(0, NOW_MS));
+    lossPeriods = List.of(new LossPeriod(0, NOW_MS, /* pinned= */ true));
 
     KeyState state = restoreBackup(BEHIND, NOW_MS - 1, earlier, PRIMARY, KeyState.EMPTY);
 
     assertThat(listLiveDots(restoreBackup(BEHIND, NOW_MS, later, PRIMARY, state)))
         .containsExactly(restarted.dot());
-    KeyState afterLoss = LossEntry.addPeriods(state, lossPeriods);
+    KeyState afterLoss = new PinnedLosses(lossPeriods).addEntry(state);
     lossPeriods = List.of();
     assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, afterLoss, BEHIND, later)))
         .containsExactly(restarted.dot());
   }
 
   @Test
-  @ExpectedToFail(
-      "BK-14: the earlier backup's marker lasts until the stamp clock reaches its bound")
   void restartedSequenceContinuesOnStampClockThatIsBehind() {
     KeyState ended = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1));
     KeyState restarted = createWrite(createValue(WRITER, 1, START_MS + HOUR_MS, NEVER));
@@ -659,8 +720,7 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-27: format 1 does not tell a replaced counter from an expired one")
-  void valueThatAnExpiringWriteOfFormat1ReplacedStaysReplaced() {
+  void valueThatAnExpiringWriteOfFormat1ReplacedCountsAsLost() {
     Version value = createValue(FIRST_NODE, 1, START_MS, NEVER);
     KeyState replacing =
         KeyState.ofWrite(
@@ -670,7 +730,10 @@ class RestoredStateTest {
         new Format1Conversion(START_MS, Bounds.DEFAULT_GRACE_MS).convertState(replacing);
     source = new BackupSource(clusterId, START_MS, true);
 
-    assertThat(listLiveDots(restoreState(migrated.collect(NOW_MS), createWrite(value)))).isEmpty();
+    assertThat(
+            listLiveDots(
+                restoreState(migrated.collect(NOW_MS), createWrite(value)).collect(FAR_FUTURE_MS)))
+        .containsExactly(value.dot());
   }
 
   @Test
@@ -698,7 +761,7 @@ class RestoredStateTest {
 
   private List<Dot> restoreBackupsAroundLoss(boolean isNewestFirst) {
     KeyState earlier = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
-    KeyState later = LossEntry.addPeriods(createWriteWithFloors(), List.of(LOSS));
+    KeyState later = new PinnedLosses(List.of(LOSS)).addEntry(createWriteWithFloors());
     KeyState state = KeyState.EMPTY;
     for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {
       state =
@@ -714,19 +777,17 @@ class RestoredStateTest {
 
   @Test
   void restartBetweenBackupsOfFormat1StaysInItsOwnClusterAfterRecordedLoss() {
-    lossPeriods = List.of(new LossPeriod(0, NOW_MS));
+    lossPeriods = List.of(new LossPeriod(0, NOW_MS, /* pinned= */ true));
     restartBetweenBackupsOfFormat1StaysInItsOwnCluster();
   }
 
   @Test
-  @ExpectedToFail("BK-14: without a recorded loss, a restored marker looks like a late write's")
   void restartBetweenBackupsOfFormat1StaysInItsOwnCluster() {
     clusterId = 1;
     sequenceThatRestartedBetweenTwoBackupsOfFormat1Stays(/* isNewestFirst= */ false);
   }
 
   @Test
-  @ExpectedToFail("BK-14: the floor would drop a value that the request cannot supply again")
   void restartBetweenBackupsOfFormat1StaysBesideOlderValueOfTarget() {
     Version sibling = createValue(new Actor(true, new byte[1]), 1, START_MS - 1, NEVER);
     Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
@@ -824,7 +885,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-26: a marker has no wall time, so the lower sequence looks like a restart")
   void deletedSequenceReplacesLowerOneOfClusterThatIsAheadByMoreThanItsTtl() {
     deletedSequenceReplacesLowerOneOfClusterThatIsAhead(1, /* isFailback= */ true);
   }
@@ -850,12 +910,6 @@ class RestoredStateTest {
   void successorInLaterBackupReplacesRestartWithRaisedHorizon() {
     KeyState ended = createWrite(createValue(WRITER, 3, START_MS, START_MS + 1));
     KeyState state = restoreBackup(PRIMARY, START_MS, ended, BEHIND, KeyState.EMPTY);
-    // Restores through a cluster that is ahead prolong a marker and its origin dot like this.
-    Dot endedDot = ended.versions().get(0).dot();
-    for (Dot dot : List.of(endedDot, new SourceEntries(PRIMARY.id()).deriveOriginDot(endedDot))) {
-      var marker = new Marker(dot, START_MS, NOW_MS + 24 * HOUR_MS);
-      state = state.merge(new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of()));
-    }
 
     for (long sequence : List.of(1L, 2L)) {
       Version value = createValue(WRITER, sequence, NOW_MS - 10 + sequence, NOW_MS + HOUR_MS);
@@ -881,7 +935,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-29: a marker has no wall time, so the restart looks like an earlier sequence")
   void sequenceThatRestartedDuringOutageOfStandbyIsRestoredThere() {
     long beforeOutageMs = NOW_MS + BEHIND.offsetMs();
     KeyState standby =
@@ -991,7 +1044,9 @@ class RestoredStateTest {
     KeyState delete = createWrite(Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), START_MS));
     KeyState migrated = migrateState(expiring.merge(delete));
     List<Coverage> entries =
-        migrated.vector().coverages.stream().filter(Format1Deletes::isDeleteEntry).toList();
+        migrated.vector().getCoverages().stream()
+            .filter(it -> it.getLatestTimeMs() > NOW_MS)
+            .toList();
     var afterLoss = new KeyState(new VersionVector(entries, Floors.NONE), List.of());
     source = new BackupSource(clusterId, START_MS, true);
 
@@ -1002,7 +1057,7 @@ class RestoredStateTest {
         .isEqualTo(migrateState(expiring));
   }
 
-  /** Format 1 has the state of {@link #valueThatAnExpiringWriteOfFormat1ReplacedStaysReplaced}. */
+  /** Format 1 has the state of {@link #valueThatAnExpiringWriteOfFormat1ReplacedCountsAsLost}. */
   @Test
   void migratedKeyWhoseValuesAllHadTtlsLeavesNothing() {
     Version value = createValue(FIRST_NODE, 1, START_MS, START_MS + 2);
@@ -1032,6 +1087,11 @@ class RestoredStateTest {
     return state.retainVersions(version -> false);
   }
 
+  /** Replaces what a read of {@code state} sees, with a context that also has floors. */
+  private static KeyState rewriteWithFloors(KeyState state, long timeMs) {
+    return deleteValues(state).merge(createWriteWithFloors(timeMs));
+  }
+
   private KeyState restoreLater(long sourceId, long targetId, KeyState current, KeyState backup) {
     long nowMs = time.wallMs() + 2 * HOUR_MS;
     time = new WriteTime(nowMs, nowMs - 3_000, nowMs);
@@ -1054,15 +1114,16 @@ class RestoredStateTest {
   }
 
   private KeyState restoreState(KeyState current, KeyState backup) {
-    return current.merge(
-        RestoredState.createDelta(
-            backup, current, source, new RestoreTarget(clusterId, time, lossPeriods)));
+    var stateImport = new StateImport(source, clusterId, time, Bounds.DEFAULT_GRACE_MS);
+    return WriteRule.mergeUnchecked(
+        current,
+        new RestoreRule(stateImport, new PinnedLosses(lossPeriods)).createDelta(backup, current));
   }
 
   private List<Dot> listLiveDots(KeyState state) {
-    return state.versions().stream()
+    return state.selectVisibleVersions(0).versions().stream()
         .filter(it -> it.isLive(restoreWallMs))
-        .map(Version::dot)
+        .map(it -> it.dot().withOrigin(ClusterOrigin.LOCAL))
         .toList();
   }
 
@@ -1077,7 +1138,10 @@ class RestoredStateTest {
   }
 
   private static KeyState createWrite(Version version) {
-    return KeyState.ofWrite(version, VersionVector.EMPTY);
+    return KeyState.ofDatedWrite(
+        version,
+        Bounds.computeBoundMs(version, version.timestampMs(), Bounds.DEFAULT_GRACE_MS),
+        VersionVector.EMPTY);
   }
 
   private static KeyState createWrite(Cluster cluster, Version version) {

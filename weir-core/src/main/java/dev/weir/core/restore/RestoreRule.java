@@ -1,0 +1,116 @@
+package dev.weir.core.restore;
+
+import dev.weir.core.migration.Format1Backups;
+import dev.weir.core.migration.LegacyProofs;
+import dev.weir.core.migration.PinnedLosses;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Coverage;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.Floor;
+import dev.weir.core.version.Floors;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.RangeCoverage;
+import dev.weir.core.version.StateParts;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Derives the delta that a replica stores for one key of a backup: its {@link StateImport}, with
+ * the records of earlier releases decoded.
+ *
+ * <p>Invariant: no decision depends on which values are loaded, so a key that is restored in parts
+ * gets the same result.
+ *
+ * @param losses those of the key's partition in this cluster
+ */
+public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
+  /**
+   * Returns what the replica merges into {@code current}, which need not be up to date.
+   *
+   * @param backup a key's whole state. A large key is restored with some of its values loaded at a
+   *     time, and last with none that has bytes.
+   */
+  public KeyState createDelta(KeyState backup, KeyState current) {
+    KeyState imported = reuseLocalBounds(importBackup(backup, current), current);
+    return addRepairTombstone(selectPart(imported, backup), current);
+  }
+
+  private KeyState importBackup(KeyState backup, KeyState current) {
+    BackupSource source = stateImport.source();
+    KeyState decoded =
+        source.isFormat1()
+            ? Format1Backups.assignOrigins(backup, source.startedAtMs())
+            : PinnedLosses.decodeEntry(backup);
+    KeyState imported = stateImport.importState(decoded);
+    if (source.hasNewOrigin()) {
+      return imported;
+    }
+    boolean hasOwnStamp =
+        source.clusterId() == stateImport.clusterId()
+            && source.stampOffsetMs() != BackupSource.NO_OFFSET;
+    long heldAtMs = hasOwnStamp ? stateImport.getStartTimeMs() + source.stampOffsetMs() : 0;
+    imported = losses.exemptLostVersions(imported, stateImport.clusterId(), heldAtMs);
+    imported = new RollbackRule(stateImport, current).separateHistories(imported);
+    return new LegacyProofs(
+            stateImport.clusterId(), losses, source.clusterId(), stateImport.getCopyTimeMs(backup))
+        .removeReplacedVersions(imported, current);
+  }
+
+  /** A repeated restore prolongs no range, and so writes nothing. */
+  private static KeyState reuseLocalBounds(KeyState imported, KeyState current) {
+    List<Coverage> coverages = new ArrayList<>(imported.vector().getCoverages());
+    coverages.replaceAll(
+        coverage -> {
+          if (coverage instanceof RangeCoverage ranges
+              && ranges.actor().origin().isForeign()
+              && current.vector().findCoverage(ranges.actor()) instanceof RangeCoverage known) {
+            RangeCoverage repeated = ranges.withLocalBound(known.localBoundMs());
+            return known.merge(repeated).equals(known) ? repeated : ranges;
+          }
+          return coverage;
+        });
+    return new KeyState(
+        new VersionVector(coverages, imported.vector().getFloors()), imported.versions());
+  }
+
+  /** A restore that is interrupted removes no value without its successor. */
+  private static KeyState selectPart(KeyState delta, KeyState backup) {
+    if (backup.isLoaded()) {
+      return delta;
+    }
+    if (backup.getValueBytes(it -> it.value() != null) == 0) {
+      return StateParts.omitValues(delta);
+    }
+    // A writer floor drops the markers above a restarted sequence.
+    List<Floor> writerFloors =
+        delta.vector().getFloors().entries().stream()
+            .map(it -> it.withLimits(0, it.writerMs()))
+            .toList();
+    return StateParts.isolateVersions(
+            delta, delta.versions().stream().filter(it -> it.value() != null).toList())
+        .applyFloors(new Floors(writerFloors));
+  }
+
+  /** Repair finds a change only through a version above the watermark. */
+  private KeyState addRepairTombstone(KeyState delta, KeyState current) {
+    WriteTime time = stateImport.time();
+    KeyState merged = WriteRule.mergeUnchecked(current, delta);
+    if (merged.equals(current)
+        || merged.versions().stream().anyMatch(it -> it.timestampMs() >= time.stampMs())) {
+      return delta;
+    }
+    // A horizon is below no floor. Every replica derives the same dot from the page's times.
+    Version seed =
+        Version.ofTombstone(
+            new Dot(new Actor(false, new byte[0]), time.stampMs(), 0), time.wallMs());
+    Version tombstone =
+        Version.ofTombstone(DotGenerator.deriveDot(seed), time.wallMs())
+            .withStamp(time.stampMs(), time.horizonMs());
+    return delta.merge(KeyState.ofWrite(tombstone, time.stampMs(), VersionVector.EMPTY));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.weir.core.restore;
+
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.ClusterOrigin;
+import dev.weir.core.version.Coverage;
+import dev.weir.core.version.Floor;
+import dev.weir.core.version.Floors;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Marker;
+import dev.weir.core.version.OriginMapper;
+import dev.weir.core.version.RangeCoverage;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
+import dev.weir.core.version.WriterCoverage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Translates a key state of {@code source} into one that the cluster {@code clusterId} merges like
+ * any other. It needs no state of that cluster, so imports commute and can be repeated.
+ *
+ * <p>Invariant: dots, horizons, bounds and floors keep their values and their {@link
+ * ClusterOrigin}. Only the times of repair and collection are set on this cluster's stamp clock.
+ */
+public record StateImport(BackupSource source, long clusterId, WriteTime time, long graceMs) {
+  public KeyState importState(KeyState state) {
+    long shiftMs = time.stampMs() - estimateSourceStampMs(state);
+    KeyState renamed = OriginMapper.mapOrigins(state, this::renameOrigin);
+    Map<Actor, Long> valueBoundsMs = new HashMap<>();
+    for (Version version : renamed.versions()) {
+      valueBoundsMs.merge(version.dot().actor(), computeValueBoundMs(version), Math::max);
+    }
+    List<Coverage> coverages =
+        renamed.vector().getCoverages().stream()
+            .map(it -> localizeCoverage(it, renamed, valueBoundsMs, shiftMs))
+            .toList();
+    List<Floor> floors =
+        renamed.vector().getFloors().entries().stream()
+            .map(it -> it.origin().isForeign() ? localizeFloor(it, state, shiftMs) : it)
+            .toList();
+    return new KeyState(new VersionVector(coverages, new Floors(floors)), renamed.versions())
+        .mapVersions(it -> it.withStamp(time.stampMs(), it.horizonMs()));
+  }
+
+  /** The host that took the backup may have had a fast clock. */
+  long getStartTimeMs() {
+    return Math.min(source.startedAtMs(), time.wallMs());
+  }
+
+  /** Returns a wall time at which the source had {@code state}. */
+  long getCopyTimeMs(KeyState state) {
+    return state.versions().stream()
+        .mapToLong(Version::writtenAtMs)
+        .reduce(getStartTimeMs(), Math::max);
+  }
+
+  private ClusterOrigin renameOrigin(ClusterOrigin origin) {
+    long id = origin.resolveClusterId(source.clusterId());
+    if (source.hasNewOrigin()) {
+      return origin.withClusterId(ClusterOrigin.deriveClusterId(id, source.startedAtMs()));
+    }
+    return origin.withClusterId(id == clusterId ? ClusterOrigin.THIS_CLUSTER : id);
+  }
+
+  /** An estimate that is too low only delays collection. */
+  private long estimateSourceStampMs(KeyState state) {
+    boolean hasOffset = source.stampOffsetMs() != BackupSource.NO_OFFSET;
+    long stampMs = hasOffset ? getStartTimeMs() + source.stampOffsetMs() : 0;
+    for (Version version : state.versions()) {
+      stampMs = Math.max(stampMs, version.timestampMs());
+    }
+    return stampMs > 0
+        ? stampMs
+        : state.vector().getCoverages().stream()
+            .mapToLong(Coverage::getLatestTimeMs)
+            .filter(timeMs -> timeMs > 0 && timeMs < getStartTimeMs())
+            .max()
+            .orElse(getStartTimeMs());
+  }
+
+  private Coverage localizeCoverage(
+      Coverage coverage, KeyState state, Map<Actor, Long> valueBoundsMs, long shiftMs) {
+    if (!coverage.actor().origin().isForeign()) {
+      return coverage;
+    }
+    if (coverage instanceof RangeCoverage ranges) {
+      return ranges.withLocalBound(
+          Math.max(
+              shiftBound(ranges.localBoundMs(), shiftMs),
+              valueBoundsMs.getOrDefault(ranges.actor(), Bounds.NONE)));
+    }
+    return WriterCoverage.of(
+        ((WriterCoverage) coverage)
+            .getMarkers().stream().map(it -> localizeMarker(it, state, shiftMs)).toList());
+  }
+
+  private Marker localizeMarker(Marker marker, KeyState state, long shiftMs) {
+    long boundMs = shiftBound(marker.localBoundMs(), shiftMs);
+    Version version = state.findVersion(marker.dot());
+    if (version == null || version.expiresAtMs() == Version.NEVER_EXPIRES) {
+      return marker.withLocalBound(boundMs);
+    }
+    return marker
+        .withLocalBound(Math.max(boundMs, computeValueBoundMs(version)))
+        .withExpiryTime(Math.max(marker.expiresAtMs(), version.expiresAtMs()));
+  }
+
+  private Floor localizeFloor(Floor floor, KeyState state, long shiftMs) {
+    return new Floor(
+        floor.origin(),
+        floor.generatedMs(),
+        floor.writerMs(),
+        floor.boundMs(),
+        shiftBound(floor.localBoundMs(), shiftMs),
+        floor.wallMs() == 0 ? getCopyTimeMs(state) : floor.wallMs());
+  }
+
+  /** A value is kept for a whole TTL, because only wall clocks say how much of it has passed. */
+  private long computeValueBoundMs(Version version) {
+    return version.kind() == Version.Kind.VALUE
+        ? Bounds.computeBoundMs(version, time.stampMs(), graceMs)
+        : Bounds.NONE;
+  }
+
+  /** An entry lasts here for as long as it had left in the source when the backup started. */
+  private long shiftBound(long sourceBoundMs, long shiftMs) {
+    return sourceBoundMs >= Bounds.PERMANENT - Math.max(0, shiftMs)
+        ? Bounds.PERMANENT
+        : Math.max(time.stampMs(), sourceBoundMs + shiftMs);
+  }
+}

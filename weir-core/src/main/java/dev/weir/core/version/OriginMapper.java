@@ -1,0 +1,62 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Moves the entries and versions of a state to other origins. */
+public final class OriginMapper {
+  private OriginMapper() {}
+
+  /** Moves all actors and floors. */
+  public static KeyState mapOrigins(KeyState state, UnaryOperator<ClusterOrigin> mapper) {
+    Floors floors = state.vector().floors;
+    return moveActors(state.applyFloors(floors), it -> mapper.apply(it.actor().origin()))
+        .applyFloors(
+            Floors.of(
+                floors.entries().stream()
+                    .map(it -> it.withOrigin(mapper.apply(it.origin())))
+                    .toList()));
+  }
+
+  /** Moves each actor to the origin that {@code selector} returns. The result has no floors. */
+  public static KeyState moveActors(KeyState state, Function<Coverage, ClusterOrigin> selector) {
+    List<KeyState> parts = new ArrayList<>();
+    List<Version> versions = state.versions();
+    int versionIndex = 0;
+    for (Coverage coverage : state.vector().coverages) {
+      ClusterOrigin origin = selector.apply(coverage);
+      List<Version> moved = new ArrayList<>();
+      while (versionIndex < versions.size()
+          && versions.get(versionIndex).dot().actor().equals(coverage.actor())) {
+        Version version = versions.get(versionIndex++);
+        moved.add(version.withDot(version.dot().withOrigin(origin)));
+      }
+      parts.add(new KeyState(VersionVector.of(moveCoverage(coverage, origin)), moved));
+    }
+    return parts.isEmpty() ? KeyState.EMPTY : StateParts.mergeStates(parts);
+  }
+
+  private static Coverage moveCoverage(Coverage coverage, ClusterOrigin origin) {
+    if (coverage instanceof RangeCoverage ranges) {
+      return new RangeCoverage(
+          ranges.actor().withOrigin(origin),
+          ranges.limits(),
+          ranges.latestTimeMs(),
+          ranges.boundMs(),
+          origin.isForeign() ? ranges.localBoundMs() : ranges.boundMs());
+    }
+    return WriterCoverage.of(
+        ((WriterCoverage) coverage).markers.stream().map(it -> moveMarker(it, origin)).toList());
+  }
+
+  private static Marker moveMarker(Marker marker, ClusterOrigin origin) {
+    return new Marker(
+        marker.dot().withOrigin(origin),
+        marker.timestampMs(),
+        marker.boundMs(),
+        origin.isForeign() ? marker.localBoundMs() : marker.boundMs(),
+        marker.expiresAtMs());
+  }
+}
