@@ -41,7 +41,7 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
     ImportEntries entries = ImportEntries.decodeEntries(merged.vector());
     List<Version> replaced =
         merged.versions().stream()
-            .filter(it -> isReplaced(it, merged, entries, !current.hasVersion(it.dot())))
+            .filter(it -> isReplaced(it, merged, entries, imported.hasVersion(it.dot())))
             .toList();
     Set<Dot> dots = replaced.stream().map(Version::dot).collect(Collectors.toSet());
     return imported
@@ -55,7 +55,7 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
   }
 
   private boolean isReplaced(
-      Version version, KeyState state, ImportEntries entries, boolean isOnlyInBackup) {
+      Version version, KeyState state, ImportEntries entries, boolean isInBackup) {
     ClusterOrigin origin = version.dot().actor().origin();
     Marker marker = state.vector().findMarker(version.dot());
     long originId = origin.resolveClusterId(clusterId);
@@ -63,7 +63,7 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
     observations.add(
         new Observation(
             originId,
-            isOnlyInBackup && originId == sourceId ? copiedAtMs : Long.MAX_VALUE,
+            isInBackup && originId == sourceId ? copiedAtMs : Long.MAX_VALUE,
             marker == null ? version.horizonMs() : marker.timestampMs(),
             /* isImport= */ false));
     for (Import entry : entries.imports()) {

@@ -130,7 +130,7 @@ public final class WriteRule {
     if (marker == null) {
       return null;
     }
-    boolean isPermanent = CrossOriginRule.getExpiryTimeMs(state, marker) == Version.NEVER_EXPIRES;
+    boolean isPermanent = marker.boundMs() == Bounds.PERMANENT;
     return ApplyResult.ofSuperseded(
         marker.dot().epoch(),
         marker.dot().sequence(),

@@ -39,34 +39,18 @@ public final class CrossOriginRule {
     if (state.vector().hasOnlyActor(version.dot().actor())) {
       return null;
     }
+    var expiry = new MarkerExpiry(state);
     Marker hiding = null;
     for (Marker marker : listOtherMarkers(state, version.dot())) {
-      if (follows(state, marker, version)
-          && (version.writtenAtMs() <= getExpiryTimeMs(state, marker)
-              || isMarkerOfCopy(state, marker, version))
-          && (hiding == null || marker.dot().comparePosition(hiding.dot()) > 0)) {
-        hiding = marker;
+      if ((hiding == null || marker.dot().comparePosition(hiding.dot()) > 0)
+          && follows(state, marker, version)) {
+        long endMs = isEnded(state, marker) ? marker.timestampMs() : expiry.getExpiryTimeMs(marker);
+        if (version.writtenAtMs() <= endMs || isMarkerOfCopy(state, marker, version)) {
+          hiding = marker;
+        }
       }
     }
     return hiding;
-  }
-
-  /**
-   * Returns the wall time up to which {@code marker} hides writes of other origins. An earlier
-   * release's marker without a version has only its bound. No stamp clock leads a correct wall
-   * clock, so its cluster had not forgotten it by then.
-   */
-  public static long getExpiryTimeMs(KeyState state, Marker marker) {
-    if (isEnded(state, marker)) {
-      return marker.timestampMs();
-    }
-    if (marker.expiresAtMs() != Marker.NO_EXPIRY_TIME) {
-      return marker.expiresAtMs();
-    }
-    Version version = state.findVersion(marker.dot());
-    return version == null || version.expiresAtMs() == Version.NEVER_EXPIRES
-        ? marker.boundMs()
-        : version.expiresAtMs();
   }
 
   /**

@@ -8,7 +8,6 @@ import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Format1;
-import dev.weir.core.version.Format1Deletes;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Marker;
 import dev.weir.core.version.Version;

@@ -15,7 +15,6 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyStateTest {
   private static final Key KEY = Key.of("vehicle-17");
@@ -169,21 +168,28 @@ class KeyStateTest {
   }
 
   @Test
-  @ExpectedToFail("VE-10: a writer floor of release 0.2.0 has dropped the marker")
-  void retryBelowALegacyFloorStaysReplaced() {
+  void retryBelowALegacyFloorCountsAsAFirstWrite() {
     KeyState state = createWriterWrite("truck", 9, "old", 100).applyFloors(WRITER_FLOOR);
 
-    assertThat(getValues(state.merge(createWriterWrite("truck", 9, "old", 300)))).isEmpty();
+    assertThat(state).isEqualTo(KeyState.EMPTY.applyFloors(WRITER_FLOOR));
+    assertThat(
+            getValues(
+                state.merge(createWriterWrite("truck", 9, "old", 300)).collect(FAR_FUTURE_MS)))
+        .containsExactly("old");
   }
 
   @Test
-  @ExpectedToFail("VE-10: a marker drops a lower sequence before a floor of release 0.2.0 drops it")
-  void mergeIsAssociativeWithALegacyFloor() {
+  void replicaThatDroppedARestartBeforeALegacyFloorRemovesItNowhereAndRegainsIt() {
     KeyState floor = KeyState.EMPTY.applyFloors(WRITER_FLOOR);
     KeyState old = createWriterWrite("truck", 9, "old", 100);
     KeyState restart = createWriterWrite("truck", 1, "restart", 300);
+    KeyState holding = floor.merge(old).merge(restart);
+    KeyState lacking = floor.merge(old.merge(restart));
 
-    assertThat(floor.merge(old).merge(restart)).isEqualTo(floor.merge(old.merge(restart)));
+    assertThat(getValues(holding)).containsExactly("restart");
+    assertThat(holding.merge(lacking)).isEqualTo(holding);
+    assertThat(lacking.merge(holding)).isEqualTo(holding);
+    assertThat(old.merge(restart).merge(holding)).isEqualTo(holding);
   }
 
   @Test

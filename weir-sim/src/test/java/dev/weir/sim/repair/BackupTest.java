@@ -345,6 +345,33 @@ class BackupTest {
     assertThat(readSiblings(target, "key")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"120000, 0", "5000, 1"})
+  void collectionHoldKeepsExpiredSuccessorForTheRestore(long holdMs, int expectedValueCount) {
+    var source = new RepairFixture(configureThreeNodes());
+    submitWrite(source, "key", "value", "a", 1, 0).getResult();
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    RepairFixture target = createTargetWithWatermark(2, source.getNowMs());
+    target.third.getNode().getRepair().getCollectionHolds().setHold(1, holdMs);
+    submitWrite(target, "key", "successor", "a", 2, 1).getResult();
+    target.runSeconds(60);
+
+    restoreBackup(target, backup, () -> {});
+    target.third.getNode().getRepair().getCollectionHolds().setHold(1, 0);
+    long releasedAtMs = target.getNowMs();
+    target.runSeconds(60);
+
+    assertThat(readSiblings(target, "key")).hasSize(expectedValueCount);
+    assertThat(
+            target
+                .first
+                .getNode()
+                .getContext()
+                .store()
+                .getWatermarkMs(target.getPartitionIndex("key")))
+        .isGreaterThan(releasedAtMs);
+  }
+
   @Test
   void restoreContinuesAfterKeysWithMuchMetadata() {
     var target = new RepairFixture(configureThreeNodes());
