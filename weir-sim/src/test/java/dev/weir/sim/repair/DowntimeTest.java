@@ -405,6 +405,45 @@ class DowntimeTest {
     assertThat(readValues()).containsExactly("a");
   }
 
+  /** A limit (VE-11): the offsets equal those of a write under slow clocks after an outage. */
+  @Test
+  void secondOutageHidesNoValueIfFastClocksMeasuredTheFirst() {
+    startCluster(true, 600_000);
+    setClockSkews(SingleKeyScenario.HOUR_MS);
+    rebootHosts(cluster.getHosts(), 0);
+    setClockSkews(0);
+    cluster.runFor(Duration.ofSeconds(3));
+    writeValue();
+    rebootHosts(cluster.getHosts(), TTL_SECONDS);
+
+    assertValueExpiresWithinItsTtl();
+  }
+
+  /** A limit (VE-11): the first outage is not recorded until every member has returned. */
+  @Test
+  void secondOutageFreesNoWriteUnderSlowClocksWhileAMemberIsDown() {
+    startCluster(true, 600_000);
+    List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+    cluster.getFallbacks(KEY).forEach(SimulatedHost::cutPower);
+    rebootHosts(replicas, TTL_SECONDS);
+    setClockSkews(-SingleKeyScenario.HOUR_MS);
+    cluster.runFor(Duration.ofSeconds(3));
+    writeValue(replicas.get(0)).getResult();
+    setClockSkews(0);
+    rebootHosts(replicas, 0);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS - 11));
+
+    assertThat(cluster.readValues(replicas.get(0), KEY)).isEmpty();
+    assertThat(replicas).allMatch(host -> cluster.getDurableValues(host, KEY).size() == 1);
+  }
+
+  private void rebootHosts(List<SimulatedHost> hosts, int outageSeconds) {
+    hosts.forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(outageSeconds));
+    hosts.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+  }
+
   private void writeValueUnderSlowClocksAfterAnOutage() {
     startCluster(true, 600_000);
     cluster.getHosts().forEach(SimulatedHost::cutPower);
