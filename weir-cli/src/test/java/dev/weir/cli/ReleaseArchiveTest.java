@@ -51,7 +51,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ReleaseArchiveTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String HOST = "127.0.0.1";
 
   /** The archived ring has fixed ports, so concurrent builds on one host take turns. */
@@ -233,7 +233,7 @@ class ReleaseArchiveTest {
 
   private boolean tryLockPorts() {
     try {
-      portLock = new ServerSocket(LOCK_PORT, 1, InetAddress.getByName(HOST));
+      portLock = new ServerSocket(LOCK_PORT, 1, InetAddress.getAllByName(HOST)[0]);
       return true;
     } catch (IOException e) {
       return false;
