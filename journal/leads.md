@@ -14,6 +14,7 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - A restore into a mixed cluster once kept a replaced value. A coordinator of 0.2.0 drops the backup's floors ([BK-6](bugs/BK-6.md)), which would explain it.
 - Two nodes that are cut off together also list themselves first, and redis-py's reads kept failing ([CL-10](bugs/CL-10.md)). They send the Java client no notice, since each has a usable peer.
 - At a load average of about 110, `multi_get_retries_overload_client.py` refused 6,654 reads, and also shed reads before its fault. It passed at about 95. `large_multi_get_fails_keys.py --many-tags` and `multi_get_fails_beside_isolated_node.py` were each inconclusive once.
+- At a load average above 60, `unobserved_rollback_discards_writes.py --unrecorded` failed 111 of 1,000 pipelined reads on 0.4.0, with `OVERLOADED` or `UNAVAILABLE`. No key was absent.
 - A half-close over TLS 1.2 dropped outstanding replies. TLS 1.3 kept them.
 - `secret  # old` in a secret file and `; unused` as a setting's value are passwords, not comments. An empty `auth.password_file` starts a loopback node without a password.
 - With one node's disk reads blocked, a backup of 3 s was half done after 80 s, and that node's replacement was unfinished after 70 s.
@@ -24,7 +25,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 **By reading**
 
 - If every peer with a stamp clock is erased after a node got only an overdue sample, that node may need a restart ([VE-47](bugs/VE-47.md)).
-- A rolled-back node without a partition counts as a lost disk until it syncs one, which may cause a false `DATA_LOSS` ([ME-29](bugs/ME-29.md)).
 - A nearly full node scans its whole index once per damaged segment.
 
 **From the simulation**

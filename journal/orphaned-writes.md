@@ -1,5 +1,7 @@
 # The only copy of a write, on a disk that returns
 
+The discard below is superseded: release 0.4.0 [keeps these writes](#040-never-discard).
+
 ## Problem
 
 A node stores a value that no other node gets, and its disk is replaced. The writer deletes the key, and the key forgets that delete, because
@@ -38,3 +40,23 @@ A vector does not say which write added an entry, so the key keeps only its othe
   `OldWriteTest.watermarkWaitsForAnOldDiskThatHasPassedItsCheck` does.
 - *One replica's answer covers both.* It can have lost its latest complete time in a crash, while the other has already forgotten the delete. This was found by
   reasoning. A replica now gets values only after it has answered itself.
+
+## 0.4.0: never discard
+
+The discard lost acknowledged writes after two disk faults ([ME-1](bugs/ME-1.md)), and needed an answer from every member. Now only a merge or expiry removes a version.
+The check, both archives, the disk loss times and the hold on complete times are deleted. Two traps follow when the key has forgotten an expiring successor.
+
+**The orphan's marker replaces a sequence that has restarted since.** That would lose an acknowledged write after one disk fault. A copy that is complete beyond a marker and lacks it knows that the marker is late.
+Before it merges one, it writes the later values that the marker covers again, without a writer and under a derived dot (`LateMarkers`). The merge itself is unchanged.
+The price is a sibling that only a context or its TTL removes. Nodes of 0.3.0 do not do this.
+
+**The orphan's value reappears.** [No rule can prevent that](bugs/ME-1.md#040-no-discard). These were considered, and none was built:
+
+| Option | Why not |
+|---|---|
+| Forget no marker while a directory is away | A destroyed disk is away for ever, so every key with a TTL would stay for ever. |
+| One floor per writer and partition | Sequences belong to one key. |
+| Hide the value without freeing it | An acknowledged value is hidden too, which is the bug of 0.3.0. |
+
+**Mixed clusters.** A node of 0.3.0 still asks the other replicas before it discards. This release answers as if it had a `DATA_LOSS` record, which vetoes the discard.
+`unobserved_rollback_discards_writes.py --unrecorded --mixed` checks that on real processes. `ReleaseArchiveTest` restores a `discarded/` directory of 0.3.0.

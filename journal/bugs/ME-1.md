@@ -1,6 +1,6 @@
 # ME-1: Remounted volumes delete acknowledged writes as orphans
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **Found by.** The membership tester, the tester of public reports and the design review (all models).
 
@@ -36,3 +36,18 @@ The first version counted every removal and the upgrade as a loss, and never gav
 `returningVolumeRevealsTheRollbackOfTheOtherDisk` and `rollbackUnderASlowClockIsDetected` failed without their fixes. `unobserved_rollback_discards_writes.py` lost 1,000 of 1,000 writes before and passes. With `--unrecorded` it is the expected failure, and `--restore` then recovers every write.
 
 **Cost.** An old directory with suspected orphans does not catch up on those partitions while a member is down. After a second disk loss, or in a cluster of mixed releases, it keeps unacknowledged values, so one whose delete is forgotten can return. One new blob, and new fields in the ring and in two replies. Partitions with orphans also wait while the disk has no space for their backup.
+
+## 0.4.0: no discard
+
+This supersedes the fix above. [An old disk's writes are merged](../orphaned-writes.md#040-never-discard), so history 1 is right, and history 2 is a limit.
+
+**Proof of the limit.** A stores W, and then runs on an empty directory. B reboots.
+
+1. B had stored W too, and boots from a snapshot from just before it. The key gets no other write.
+2. B never stored W. A higher sequence with a TTL is acknowledged, expires and is collected.
+
+Collection leaves nothing of a key, and the snapshot equals B's disk in history 2. When A's first directory returns, all nodes therefore hold the same of this key in both histories.
+One needs W and the other its absence. Keeping W is the side that a client can undo. History 2 needs one disk fault and history 1 two, so 0.3.0 was right in the more likely one.
+
+**Tests.** `RemountedVolumeTest.acknowledgedWriteReturnsWithOneVolumeAfterAnUnobservedRollbackOfTheOther` and `unobserved_rollback_discards_writes.py --unrecorded` have history 1.
+`orphanWhoseSuccessorIsForgottenStaysUntilItsWriterReplacesIt` and `old_directory_returns_orphans.py` have history 2.

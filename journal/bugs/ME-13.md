@@ -1,6 +1,6 @@
 # ME-13: Catch-up's wait can end before writes in flight do
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The design review (a model), by reading.
 
@@ -26,3 +26,9 @@ The arguments for the safety of the metadata log's recovery were not revisited, 
 This concerns a status that does not wait. A write is acknowledged with two copies, so under constant writes some lack their third at every moment. Such a status must tolerate a lag, or never be healthy.
 On five simulated nodes without a fault, at 500 writes/s, the highest replication lag was above 0 in all 400 samples, with a median of 1.2 s and a maximum of 2.0 s.
 A lower limit than 10 s would therefore only shorten the window, and was not set.
+
+## 0.4.0: the status has a time
+
+A status that does not wait cannot speak for the latest writes, but it can say which writes it covers. `replicated_until_millis` is the start of the request minus the highest sync lag or hint age.
+It is absent unless every member has reported, is caught up and tracks no loss. The dashboard shows it, and the metrics already had both terms.
+`ClusterStatusTest.replicatedTimePassesAWriteOnlyOnceItHasItsThirdCopy` replaces the expected failure.

@@ -1,6 +1,6 @@
 # ME-21: An added node revives deleted values on an old directory
 
-Status: fixed
+Status: superseded
 
 **Found by.** the independent follow-up reviewer (a model). The fix of [ME-1](ME-1.md) caused it; no release has it.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `RemountedVolumeTest.addedNodeDoesNotCountAnEarlierForcedRemovalAsANewLoss` and `added_node_revives_orphans.py` failed without the fix.
 
 **Cost.** None.
+
+Release 0.4.0 has no orphan check, and this history is a [documented limit](ME-1.md#040-no-discard). The script is now `old_directory_returns_orphans.py`.

@@ -1,6 +1,6 @@
 # ME-29: Two rollbacks that a peer reveals late raise no DATA_LOSS
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **Found by.** The membership fixer (a model), from a lead.
 
@@ -42,3 +42,14 @@ Evidence now stays until the parent directory is gone too, at 8 KiB of memory ea
 
 **A regression.** The independent tester of this fix (a model) rolled a node back to a copy from before its first partition, and erased another. 249 of 249 writes were lost without `DATA_LOSS`, which 0.2.0 reports.
 The node had no partition to sync in its old view, and took the loss for repaired. A loss now ends only in a current view with a partition. `lossIsReportedAfterARollbackToACopyWithoutPartitions` failed before.
+
+## 0.4.0: the remainder is a limit
+
+**Proof.** C is down. In one history, A and B acknowledge W and reboot on snapshots from just before it, before any other node has saved a later position of theirs. In the other, they reboot at the time of the snapshots, and W is never sent.
+A reboot erases the evidence in memory, so every disk and every process is equal in both. A report in the first history would be a false one after each reboot of two replicas. The first also loses two disks.
+
+**Safe side.** Neither node counts before it has synced from C, and W returns with either disk, also after the watermark has passed it.
+`DataLossReportTest.writeThatTwoUnobservedRollbacksLostReturnsWithOneOfItsDisks` checks both, and replaces the expected failure.
+
+**A lead that was not confirmed.** A rolled-back node without a partition does count as a lost disk until it syncs one. But a loss is recorded only between replicas, and a transfer marks its target's copy as restored before the commit.
+`RollbackWithoutPartitionTest` erases another replica at that commit, and gets no `DATA_LOSS` in its four cases.

@@ -1,6 +1,6 @@
 # ME-36: A wrong clock at an earlier reboot makes a later rollback raise a false DATA_LOSS
 
-Status: open
+Status: fixed
 
 **Found by.** The simulation, in seed 53018849 of f05c575e.
 
@@ -18,3 +18,9 @@ Saving the start that lost each position could use that. It changes a blob, and 
 **Tests.** `LateRollbackTest.returnOfADirectoryThatRebootedUnderAFastClockIsNoSecondLoss` is the expected failure. `returnOfADirectoryAfterAnEmptyOneIsNoSecondLoss` has the same history with a correct clock, and passes. It has not been shown on real processes.
 
 **An untested lead.** The start that really was a rollback is not listed as one. If a peer reveals it late, a true loss of two copies might not be reported.
+
+## Fix in 0.4.0
+
+Each lost position is saved with the start that lost it. The incarnations give the first estimate, which is the running process if no start skipped the position. That also answers the lead.
+Each peer's history then moves the estimate between the directory's own processes that the peer saw before and after the position. Positions that 0.3.0 saved start from the old rule.
+The test passes. The estimate can stay wrong only under a wrong clock, if every peer that saw the position missed a whole process of the directory.

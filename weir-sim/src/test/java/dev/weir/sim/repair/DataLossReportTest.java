@@ -169,8 +169,8 @@ class DataLossReportTest extends SingleKeyScenario {
     assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
   }
 
-  @Test
   /** The disks equal those of a reboot without the write, so no node can report a loss. */
+  @Test
   void writeThatTwoUnobservedRollbacksLostReturnsWithOneOfItsDisks() {
     DiskImage latestImage = rollBackTwoReplicas(/* rebootsHosts= */ true);
     assertThat(listLostPartitions(third)).isEmpty();
