@@ -115,7 +115,7 @@ class KeyHistory:
             write = self.writes_by_value.get(value)
             if write is None or write.start > read.end or (write.writer, write.sequence) != (writer, sequence):
                 yield Violation("invented value", f"{read} returned {value}")
-            elif write.outcome == "SUPERSEDED" and read.source == "QUORUM" and read.start > write.end:
+            elif write.outcome == "SUPERSEDED" and read.source == "QUORUM":
                 yield Violation("superseded value", f"{read} returned {write}")
             elif write in visible:
                 yield Violation("duplicate sibling", f"{read} returned {value} twice")

@@ -60,6 +60,7 @@ class HistoryTest(unittest.TestCase):
         refused = create_write("a", 30, "SUPERSEDED", writer="w", sequence=1, node="Java")
         writes = [create_write(None, 0, writer="w", sequence=9), refused]
         self.assertEqual(list_violations(writes, ["a"], start=40), ["superseded value"])
+        self.assertEqual(list_violations(writes, ["a"], start=30), ["superseded value"])
 
     def test_allows_only_bounded_late_expiry_under_wrong_clocks(self):
         writes = [create_write("a", 0, ttl_seconds=20)]

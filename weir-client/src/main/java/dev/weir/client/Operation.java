@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One call and its attempts. Created by the caller's thread, then owned by one event loop. */
@@ -111,7 +112,8 @@ final class Operation<T> implements OutboundRequest {
   }
 
   void recordQuorumRefusal(SupersededTerm term) {
-    if (quorumTerm != SupersededTerm.PERMANENT) {
+    long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    if (quorumTerm != SupersededTerm.PERMANENT && ageMs <= SupersededRule.MAX_ATTEMPT_AGE_MS) {
       quorumTerm = term;
     }
   }

@@ -1,6 +1,7 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.StateSummaries;
@@ -70,14 +71,12 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
   }
 
   private void readStore(long maxValueBytes, Predicate<Version> isSelected) {
-    context
-        .store()
-        .read(
-            partitionIndex,
-            key,
-            maxValueBytes,
-            isSelected,
-            state -> runStep(() -> handleState(state, maxValueBytes)));
+    service.replica.readKey(
+        partitionIndex,
+        key,
+        maxValueBytes,
+        isSelected,
+        state -> runStep(() -> handleState(state, maxValueBytes)));
   }
 
   private void readLiveValues() {
@@ -91,6 +90,8 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     } else if (service.votes.getVote(partitionIndex) != startVote
         || !context.clock().isConfirmed()) {
       succeed(UNCOUNTED);
+    } else if (EarlyRestarts.hasEarlyRestart(state, startWatermarkMs)) {
+      succeed(UNCOUNTED); // A coordinator also knows the other replica's complete time.
     } else if (reservation != null) {
       // A coordinator answers for a key that is too large, or has outgrown the reservation.
       ReadResult result = createResult(state);

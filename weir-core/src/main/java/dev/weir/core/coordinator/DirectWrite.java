@@ -2,6 +2,7 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.CopyEffect;
 import dev.weir.core.replica.VoteIssuer;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Transfer;
@@ -124,7 +125,8 @@ final class DirectWrite extends Operation<Long> {
                   : getWriteVote(result));
       case SUPERSEDED -> {
         long vote =
-            result.hasHigherPosition(dot) && !result.isOutlasted()
+            result.hasHigherPosition(dot)
+                    && service.replica.assessCopies(key, dot, result) == CopyEffect.NONE
                 ? service.votes.getVote(placement.partitionIndex())
                 : Vote.NONE;
         var refusal = new DirectRefusal(vote, DeltaFactory.describeSuperseded(dot, result));

@@ -13,6 +13,7 @@ import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.version.Dot;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
 import dev.weir.protocol.ErrorCode;
@@ -314,7 +315,7 @@ final class ReadOperation extends Operation<ReadResult> {
     resources.repair().repairCopies(key, merged, countedCopies);
     long watermarkMs = ReplicaCopy.getWatermarkMs(countedCopies);
     if (!lacksClock) {
-      succeedWith(merged, watermarkMs, ReadSource.QUORUM);
+      succeedWith(EarlyRestarts.hideValues(merged, watermarkMs), watermarkMs, ReadSource.QUORUM);
     } else if (allowsStale) {
       succeedWith(merged, watermarkMs, ReadSource.STALE);
     } else {

@@ -5,10 +5,12 @@ import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -94,11 +98,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** Whether a fallback gets the copy of a skipped replica once another replica has stored it. */
   private boolean isSpareCopyDue;
 
-  /** The caught-up owners that hold a higher sequence, as a mask for {@code isQuorum}. */
-  private int supersedingOwnerMask;
-
-  /** How long all of those owners remember it. */
-  private SupersededTerm supersedingTerm = SupersededTerm.PERMANENT;
+  /** Set once a caught-up owner has refused the current stamp for a higher sequence. */
+  private @Nullable SequenceDispute dispute;
 
   /** This node's own copy, which it refuses until a peer has vouched for its stamp clock. */
   private @Nullable Attempt deferredOwnAttempt;
@@ -276,7 +277,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     deferredOwnAttempt = null;
     delayedOwnAttempt = null;
     isClockCompared = false;
-    supersedingOwnerMask = 0;
+    dispute = null;
     supersedingNodeCount = 0;
     suspensionCount = dispatcher.context.stamps().getSuspensionCount();
     laggingOwnerMask = 0;
@@ -391,8 +392,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
         if (reply.result().hasHigherPosition(delta.versions().get(0).dot())
             && isOwner(attempt)
             && checkEpoch(attempt, reply.epoch())) {
-          supersedingOwnerMask |= placement.getOwnerBit(attempt.peer.getId());
-          supersedingTerm = supersedingTerm.getShorterTerm(reply.result().term());
+          if (dispute == null) {
+            dispute = new SequenceDispute(placement);
+          }
+          dispute.recordRefusal(attempt.peer.getId(), reply.effect(), reply.result().term());
         }
       }
       case SUPERSEDED_UNTIL_WATERMARK -> {
@@ -522,15 +525,16 @@ final class WriteOperation extends Operation<WriteOutcome> {
       refusal = null;
       resendToLaggingOwners(nowNanos);
     }
+    if (dispute != null && dispute.isReplacedOnQuorum() && !hasContext && !isRefusalFinal()) {
+      advanceDispute(dispute, nowNanos);
+      return;
+    }
     if (refusal != null && !hasQuorum()) {
       boolean mayStillSucceed =
           expectsQuorum(startNanos) && nowNanos - sentNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
       // A skipped replica can still complete a quorum, of either copies or refusals. A wait for a
       // cooled one would delay every later reply of the client's pipeline.
-      if (!mayStillSucceed
-          && (isRefusalFinal()
-              || (attempts.stream().noneMatch(each -> each.isPending() && each.peer.isUsable())
-                  && !sendToFirst(placement.replicas(), Peer::isUsable, false, nowNanos)))) {
+      if (!mayStillSucceed && (isRefusalFinal() || !awaitUsableReplica(nowNanos))) {
         expire();
       }
       return;
@@ -577,6 +581,61 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   /**
+   * A quorum has a higher sequence, but a copy on another node may have had an effect. The write is
+   * {@code SUPERSEDED} once the other owners have refused it unread too, so one that stored it is
+   * asked again. Otherwise it counts as having preceded the higher sequence, and is {@code HINTED}.
+   */
+  private void advanceDispute(SequenceDispute current, long nowNanos) {
+    long ageNanos = nowNanos - sentNanos;
+    List<Attempt> holders = attempts.stream().filter(it -> isDurable(it) && isOwner(it)).toList();
+    if (ageNanos >= Dispatcher.MAX_HEDGE_DELAY_NANOS && current.isMergedOnQuorum()) {
+      expire();
+    } else if (holders.isEmpty()) {
+      if (!awaitUsableReplica(nowNanos)) {
+        expire();
+      }
+    } else if (current.mayBeWithoutEffect()) {
+      if (current.tryStartResend(ageNanos)) {
+        for (Attempt holder : holders) {
+          attempts.remove(holder);
+          sendIfPresent(findAvailablePeer(holder.peer.getId()), false, nowNanos);
+        }
+      }
+    } else if (current.isMergedOnQuorum()) {
+      expire();
+    } else {
+      placement.listQuorumMembers().stream()
+          .filter(current::tryRequestMarker)
+          .forEach(owner -> sendMarker(current, owner));
+    }
+  }
+
+  private void sendMarker(SequenceDispute current, NodeId owner) {
+    var marker = new KeyEntry(key, delta.retainVersions(version -> false));
+    long timeoutMs = TimeUnit.NANOSECONDS.toMillis(Dispatcher.MAX_HEDGE_DELAY_NANOS);
+    Consumer<Boolean> handleResponse =
+        isDurable -> {
+          if (isDurable) {
+            current.recordMarker(owner);
+            advanceIfActive(dispatcher.context.loop().getNanos());
+          } else if (isActive()) {
+            expire();
+          }
+        };
+    Futures.handleOutcome(
+        dispatcher.context.loop(),
+        dispatcher.context.rpc().call(owner, ReplicaProtocol.MERGE_MARKER, marker, timeoutMs),
+        handleResponse,
+        failure -> handleResponse.accept(false));
+  }
+
+  /** Returns whether a usable node has yet to answer, and asks a skipped replica if none has. */
+  private boolean awaitUsableReplica(long nowNanos) {
+    return attempts.stream().anyMatch(each -> each.isPending() && each.peer.isUsable())
+        || sendToFirst(placement.replicas(), Peer::isUsable, false, nowNanos);
+  }
+
+  /**
    * A fallback would store a write that the only usable replica is about to refuse. Once that
    * replica has left any write unanswered for the whole wait, later writes do not repeat it.
    */
@@ -612,6 +671,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
       failAsRefused(ErrorCode.SIBLINGS, describeLimit(refusal.status()));
     } else if (refusal != null && refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED) {
       failAsRefused(ErrorCode.OVERLOADED, describeLimit(refusal.status()));
+    } else if (dispute != null && dispute.isMergedOnQuorum() && !hasContext && !isRefusalFinal()) {
+      succeed(WriteOutcome.HINTED);
     } else if (refusal != null) {
       failAsRefused(ErrorCode.SUPERSEDED, describeSuperseded(refusal));
     } else if (hasTwoCopies()) {
@@ -641,22 +702,27 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** A quorum's refusal says so, because it also holds for the client's other attempts. */
   private String describeSuperseded(ApplyResult result) {
     Dot dot = delta.versions().get(0).dot();
-    if (!placement.isQuorum(supersedingOwnerMask)) {
+    if (!isWithoutEffect()) {
       return DeltaFactory.describeSuperseded(dot, result);
     }
     return SupersededTerm.QUORUM_PREFIX
         + DeltaFactory.describeSuperseded(
             dot,
             ApplyResult.ofSuperseded(
-                result.currentEpoch(), result.currentSequence(), supersedingTerm));
+                result.currentEpoch(),
+                result.currentSequence(),
+                Objects.requireNonNull(dispute).getTerm()));
+  }
+
+  private boolean isWithoutEffect() {
+    return dispute != null && dispute.isWithoutEffect();
   }
 
   /** Returns false while a stored copy may change what reads show, despite the refusal. */
   private boolean isRefusalFinal() {
     return isHorizonConfirmed
         && ((isRefusedForKeyLimit() && !hasContext)
-            || SupersededRule.isFinal(
-                possibleCopyCount, hasContext, placement.isQuorum(supersedingOwnerMask)));
+            || SupersededRule.isFinal(possibleCopyCount, hasContext, isWithoutEffect()));
   }
 
   /** Returns whether the answer is {@code SIBLINGS}, after which a value may still appear. */

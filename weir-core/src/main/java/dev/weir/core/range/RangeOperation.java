@@ -7,6 +7,7 @@ import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.PageLimit;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -115,7 +116,8 @@ final class RangeOperation {
         : scanAfter(lastKey);
   }
 
-  private void addEntry(Key key, KeyState state, long watermarkMs) {
+  private void addEntry(Key key, KeyState merged, long watermarkMs) {
+    KeyState state = EarlyRestarts.hideValues(merged, watermarkMs);
     if (!isClockConfirmed && state.hasExpiringVersion()) {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }

@@ -42,8 +42,8 @@ public final class RangeReplica {
     int partitionIndex = request.partitionIndex();
     guard.checkReadable(sender, partitionIndex, request.placementEpoch());
     long startWatermarkMs = guard.replica().getCompleteTimeMs(partitionIndex);
-    return context
-        .store()
+    return guard
+        .replica()
         .readRange(partitionIndex, request.range(), request.limit())
         .thenApply(
             page -> {

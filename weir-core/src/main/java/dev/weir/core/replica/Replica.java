@@ -1,5 +1,6 @@
 package dev.weir.core.replica;
 
+import java.util.List;
 import dev.weir.core.clock.sync.ClockSampler;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
@@ -20,7 +21,11 @@ import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.Origin;
+import dev.weir.core.store.PageLimit;
+import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
@@ -64,6 +69,7 @@ public final class Replica {
   private final IntToLongFunction completeTimesMs;
   private final RestartCheck restartCheck;
   private final ReadProgressReporter readProgress;
+  private final RecentReads recentReads = new RecentReads();
 
   /** The heap of the writes that wait for a save of the clock or a {@link RestartCheck}. */
   private long waitingBytes;
@@ -98,7 +104,69 @@ public final class Replica {
     context.messenger().register(ReplicaProtocol.LIVE_READ, this::handleRead);
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
     context.rpc().registerQuery(ReplicaProtocol.READ_VALUES, this::handleValueRead);
+    context.rpc().register(ReplicaProtocol.MERGE_MARKER, this::handleMarkerMerge);
     new SequenceCheckService(context, this).start();
+    if (topology.getView() != null) {
+      recentReads.recordUnknownReads();
+    }
+    context.loop().scheduleRepeating(RecentReads.RETENTION_MS, recentReads::rotateGenerations);
+  }
+
+  /** As {@link Store#read}, for a state that can count for a client's quorum read. */
+  public void readKey(
+      int partitionIndex,
+      Key key,
+      long maxValueBytes,
+      Predicate<Version> isSelected,
+      Consumer<@Nullable KeyState> callback) {
+    long startNumber = recentReads.startRead(key);
+    context
+        .store()
+        .read(
+            partitionIndex,
+            key,
+            maxValueBytes,
+            isSelected,
+            state -> {
+              if (recentReads.finishRead(
+                  key, state == null ? KeyState.EMPTY : state, startNumber)) {
+                callback.accept(state);
+              } else {
+                readKey(partitionIndex, key, maxValueBytes, isSelected, callback);
+              }
+            });
+  }
+
+  /** As {@link #readKey}. The keys of {@code range} have one order hash. */
+  public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
+    long orderHash = range.lower().orderHash();
+    long startNumber = recentReads.startRangeRead(orderHash);
+    return context
+        .store()
+        .readRange(partitionIndex, range, limit)
+        .whenComplete(
+            (page, failure) -> {
+              if (failure != null) {
+                recentReads.finishRangeRead(orderHash, List.of(), startNumber);
+              }
+            })
+        .thenCompose(
+            page ->
+                recentReads.finishRangeRead(orderHash, page.entries(), startNumber)
+                    ? CompletableFuture.completedFuture(page)
+                    : readRange(partitionIndex, range, limit));
+  }
+
+  /**
+   * Returns what other copies of the write with {@code dot} can do, if {@code result} refuses it.
+   */
+  public CopyEffect assessCopies(Key key, Dot dot, ApplyResult result) {
+    if (result.status() != ApplyResult.Status.SUPERSEDED) {
+      return CopyEffect.NONE;
+    }
+    return result.isOutlasted()
+        ? CopyEffect.LATER_BOUND
+        : recentReads.recordRefusal(key, dot, result);
   }
 
   public void countRead() {
@@ -142,7 +210,7 @@ public final class Replica {
     int partitionIndex = write.partitionIndex();
     Placement placement = findPlacement(coordinator, partitionIndex);
     if (placement == null || (write.isSpare() && isDiskSpaceLow())) {
-      sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
+      sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED, CopyEffect.NONE);
       return;
     }
     boolean isOwner = placement.isOwner(context.selfId());
@@ -152,24 +220,33 @@ public final class Replica {
         coordinator.equals(context.selfId())
             && !context.stamps().tryAcceptOwnStamp(version.timestampMs());
     if (isUnchecked || hasAddressConflict() || (!isOwner && !isEligibleFallback())) {
-      sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED);
+      sendWriteReply(
+          coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED, CopyEffect.NONE);
       return;
     }
     if (!tryCheckWriteAge(coordinator, version)
         || !context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
       var reply =
           new WriteReply(
-              requestId, ReplicaProtocol.NO_EPOCH, ApplyResult.FAILED, context.stamps().getState());
+              requestId,
+              ReplicaProtocol.NO_EPOCH,
+              ApplyResult.FAILED,
+              CopyEffect.NONE,
+              context.stamps().getState());
       context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
       return;
     }
+    Key key = write.key();
+    Dot dot = version.dot();
     trackAndStoreWrite(
         coordinator,
         placement,
-        write.key(),
+        key,
         write.delta(),
         write.isSpare(),
-        result -> sendWriteReply(coordinator, requestId, partitionIndex, result));
+        result ->
+            sendWriteReply(
+                coordinator, requestId, partitionIndex, result, assessCopies(key, dot, result)));
   }
 
   /** A connection keeps its order, so the response precedes the restamped write. */
@@ -306,10 +383,18 @@ public final class Replica {
   }
 
   private void sendWriteReply(
-      NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
+      NodeId coordinator,
+      long requestId,
+      int partitionIndex,
+      ApplyResult result,
+      CopyEffect effect) {
+    // A coordinator of release 0.3.0 takes each counted refusal for one without an effect.
+    CopyEffect sentEffect = context.features().isOpen() ? effect : CopyEffect.NONE;
     long epoch =
-        result.countsForQuorum() ? getQuorumEpoch(partitionIndex) : ReplicaProtocol.NO_EPOCH;
-    var reply = new WriteReply(requestId, epoch, result, null);
+        result.countsForQuorum() && sentEffect == effect
+            ? getQuorumEpoch(partitionIndex)
+            : ReplicaProtocol.NO_EPOCH;
+    var reply = new WriteReply(requestId, epoch, result, sentEffect, null);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 
@@ -366,14 +451,12 @@ public final class Replica {
               getReadStatus(partitionIndex) == startStatus ? startStatus : ReadStatus.NOT_CAUGHT_UP;
           sendReadReply(coordinator, read, epoch, status, watermarkMs, state);
         };
-    context
-        .store()
-        .read(
-            partitionIndex,
-            read.key(),
-            read.maxValueBytes(),
-            read.createValueFilter(),
-            state -> runReadStep(coordinator, read, () -> finishRead.accept(state)));
+    readKey(
+        partitionIndex,
+        read.key(),
+        read.maxValueBytes(),
+        read.createValueFilter(),
+        state -> runReadStep(coordinator, read, () -> finishRead.accept(state)));
   }
 
   private static MessageType<ReadReply> selectReplyType(Read read, KeyState state) {
@@ -437,20 +520,27 @@ public final class Replica {
       return CompletableFuture.completedFuture(false);
     }
     return scheduler.submit(
-        WorkClass.READ_REPAIR,
-        entry.state().getValueBytes(),
-        () -> {
-          var stored = new CompletableFuture<Boolean>();
-          context
-              .store()
-              .apply(
-                  placement.partitionIndex(),
-                  entry.key(),
-                  entry.state(),
-                  Origin.REPAIR,
-                  result -> stored.complete(result.status() == ApplyResult.Status.DURABLE));
-          return stored;
-        });
+        WorkClass.READ_REPAIR, entry.state().getValueBytes(), () -> mergeEntry(placement, entry));
+  }
+
+  private CompletableFuture<Boolean> handleMarkerMerge(NodeId coordinator, KeyEntry entry) {
+    Placement placement = findPlacement(coordinator, entry.key());
+    return placement == null || !placement.isOwner(context.selfId())
+        ? CompletableFuture.completedFuture(false)
+        : mergeEntry(placement, entry);
+  }
+
+  private CompletableFuture<Boolean> mergeEntry(Placement placement, KeyEntry entry) {
+    var stored = new CompletableFuture<Boolean>();
+    context
+        .store()
+        .apply(
+            placement.partitionIndex(),
+            entry.key(),
+            entry.state(),
+            Origin.REPAIR,
+            result -> stored.complete(result.status() == ApplyResult.Status.DURABLE));
+    return stored;
   }
 
   @Nullable Placement findPlacement(NodeId coordinator, Key key) {

@@ -68,21 +68,29 @@ public final class ReplicaProtocol {
    * @param stamps null unless the node refused the write for its stamp or horizon
    */
   public record WriteReply(
-      long requestId, long epoch, ApplyResult result, @Nullable StampState stamps) {
+      long requestId,
+      long epoch,
+      ApplyResult result,
+      CopyEffect effect,
+      @Nullable StampState stamps) {
+    private static final List<CopyEffect> EFFECTS = List.of(CopyEffect.values());
+
     private void encode(ByteBuf output) {
       encodeResult(result, output.writeLong(requestId).writeLong(epoch));
-      output.writeBoolean(stamps != null);
+      // Release 0.3.0 reads this byte as a boolean.
+      output.writeByte(effect.ordinal() << 1 | (stamps == null ? 0 : 1));
       if (stamps != null) {
         StampState.CODEC.encode(stamps, output);
       }
     }
 
     private static WriteReply decode(ByteBuf input) {
-      return new WriteReply(
-          input.readLong(),
-          input.readLong(),
-          decodeResult(input),
-          input.readBoolean() ? StampState.CODEC.decode(input) : null);
+      long requestId = input.readLong();
+      long epoch = input.readLong();
+      ApplyResult result = decodeResult(input);
+      int flags = input.readUnsignedByte();
+      StampState stamps = (flags & 1) == 0 ? null : StampState.CODEC.decode(input);
+      return new WriteReply(requestId, epoch, result, EFFECTS.get(flags >> 1), stamps);
     }
   }
 
@@ -326,6 +334,17 @@ public final class ReplicaProtocol {
           TrafficClass.BACKGROUND,
           MessageSafety.CONTROL,
           MessageSafety.CONTROL,
+          KeyEntry.VALUES_CODEC,
+          Codec.BOOLEAN);
+
+  /** Durably merges the marker of a write that was refused with {@link CopyEffect#LATER_BOUND}. */
+  public static final RpcMethod<KeyEntry, Boolean> MERGE_MARKER =
+      new RpcMethod<>(
+          8,
+          "marker merge",
+          TrafficClass.FOREGROUND,
+          MessageSafety.CLIENT_REQUEST,
+          MessageSafety.REPLICA_ACKNOWLEDGEMENT,
           KeyEntry.VALUES_CODEC,
           Codec.BOOLEAN);
 

@@ -66,7 +66,7 @@ public record ApplyResult(
    * covers can still arrive. The marker of such a write would replace it.
    */
   public boolean countsForQuorum() {
-    return !isOutlasted && restartBoundMs == Bounds.NONE;
+    return restartBoundMs == Bounds.NONE;
   }
 
   /** Returns the result for a copy that held every write with a horizon below {@code timeMs}. */

@@ -93,7 +93,7 @@ public final class ReadContext {
         || (!actor.isWriter() && floorOrigin != null && !actor.origin().equals(floorOrigin));
   }
 
-  private static VersionVector removeVersions(KeyState state, Predicate<Version> filter) {
+  static VersionVector removeVersions(KeyState state, Predicate<Version> filter) {
     VersionVector vector = state.vector();
     if (state.versions().stream().noneMatch(filter)) {
       return vector;

@@ -301,9 +301,7 @@ public final class KeyOracle {
                       other -> "(" + attempt + ") is visible although replaced by (" + other + ")");
       if (violation.isEmpty()
           && attempt.isSuperseded
-          && attempts.stream().noneMatch(it -> mayOutlast(attempt.write, it.write, read))
-          && (attempt.interval.endNanos < read.startNanos
-              || areAllReplacersRequired(attempt, required))) {
+          && attempts.stream().noneMatch(it -> mayOutlast(attempt.write, it.write, read))) {
         violation = Optional.of("superseded value is visible: " + attempt);
       }
       // No retry brings back a value without a TTL that was stored and replaced.
@@ -313,17 +311,6 @@ public final class KeyOracle {
       hasLiveAttempt |= violation.isEmpty();
     }
     return hasLiveAttempt ? Optional.empty() : violation;
-  }
-
-  /** A read that overlaps a refusal need not see a replacing write that was still in flight. */
-  private boolean areAllReplacersRequired(WriteAttempt attempt, List<WriteAttempt> required) {
-    return attempts.stream()
-        .filter(it -> it.interval.startNanos <= attempt.interval.endNanos)
-        .filter(
-            it ->
-                it.write.followsInSequence(attempt.write)
-                    || it.write.contextValues().contains(attempt.write.name()))
-        .allMatch(required::contains);
   }
 
   private boolean mustReplaceAll(WriteAttempt replacer, String value, RequestInterval read) {

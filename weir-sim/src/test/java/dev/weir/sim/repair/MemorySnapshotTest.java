@@ -1,5 +1,6 @@
 package dev.weir.sim.repair;
 
+import dev.weir.core.coordinator.WriteRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +29,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The first replica resumes with the memory, disk and clocks of an earlier time. A suspension keeps
@@ -59,13 +59,28 @@ class MemorySnapshotTest extends SingleKeyScenario {
     assertThat(getStamps(first).getSuspensionCount()).isOne();
   }
 
+  /** The two running replicas cannot tell this from a pause (journal/bugs/VE-16.md). */
   @Test
-  @ExpectedToFail("VE-16: a stamp that lags by under 2.5 s equals that of a delayed reply")
-  void replicaThatResumesFromARecentSnapshotCountsForNoQuorumRead() {
+  void readFromARecentSnapshotSucceedsAndItsContextRemovesNoUnseenWrite() throws ReflectiveOperationException {
     resumeWithReadMessagesOnly(1);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("before");
+    cluster.getNetwork().heal();
+    // The forgotten write has spent the snapshot's token.
+    var snapshot = new DotAllocatorSnapshot(first);
+    var request = new WriteRequest(Key.of("other"), new byte[1], null, 0, null, 0);
+    cluster.waitForResponse(cluster.submitWrite(first, request)).getResult();
+    snapshot.restoreMemory();
 
-    assertThat(cluster.waitForResponse(cluster.submitRead(third, KEY, false)).isSuccess())
-        .isFalse();
+    // Enough actors and time for a context to raise a floor, if a complete time allowed it.
+    for (SimulatedHost coordinator : List.of(first, third, fallbacks.get(0), fallbacks.get(1))) {
+      writeKey(coordinator, null, 0, "after", readContext(third), 0).getResult();
+      fixture.runSeconds(20);
+    }
+    writeKey(first, null, 0, null, readContext(first), 0).getResult();
+    second.start();
+    waitUntilWatermarkPassesNow();
+
+    assertReplicasHold("forgotten");
   }
 
   @Test

@@ -20,8 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
 class OldWriteTest extends SingleKeyScenario {
@@ -175,16 +175,17 @@ class OldWriteTest extends SingleKeyScenario {
     return putSequence(first, 2, 0).getResult();
   }
 
-  @Test
-  @ExpectedToFail("VE-9: the higher sequence still replaces the restart")
-  void hintedRestartThatAQuorumReadReturnedStays() {
+  @ParameterizedTest
+  @EnumSource
+  void quorumReadReturnsNoRestartThatTheHigherSequenceCanStillReplace(ReadPath path) {
     retryRestartBesideItsEarlierAttempt();
-    var returnedValues = cluster.readValues(first, KEY);
+    assertThat(fixture.getValues(first, KEY)).containsExactly("writer:2");
+    var returnedValues = readValues(path, replicas);
 
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
 
-    assertThat(cluster.readValues(first, KEY)).isEqualTo(returnedValues);
+    assertThat(readValues(path, replicas)).isEqualTo(returnedValues);
   }
 
   @Test
@@ -215,7 +216,10 @@ class OldWriteTest extends SingleKeyScenario {
     first.crash();
 
     assertThat(putSequence(third, 2, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:2");
+    first.start();
+    cluster.getNetwork().heal();
+    waitUntilWatermarkPassesNow();
+    assertReplicasHold("writer:2");
   }
 
   @Test
@@ -232,7 +236,9 @@ class OldWriteTest extends SingleKeyScenario {
         replicas, null, new WriteRequest(Key.of(KEY), writer, writer, 2, null, 0), response);
 
     assertThat(cluster.waitForResponse(response).getResult()).isEqualTo(WriteOutcome.HINTED);
-    assertThat(cluster.readValues(first, KEY)).containsExactly("writer");
+    cluster.getNetwork().heal();
+    waitUntilWatermarkPassesNow();
+    assertReplicasHold("writer");
   }
 
   @Test
@@ -308,13 +314,38 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  void hintedRestartIsReadableWhileAMemberIsDown() {
+  void earlyRestartFailsNoReadAndAppearsWhenTheKeyForgetsTheHigherSequence() {
     restartSequenceOnFallbacks();
     third.crash();
     cluster.getNetwork().heal();
     fixture.runSeconds(60);
 
-    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+    writeKey(first, null, 0, "other", readContext(first), 0).getResult();
+    third.start();
+    waitUntilWatermarkPassesNow();
+
+    assertReplicasHold("writer:1", "other");
+  }
+
+  @Test
+  void restartThatGotOkStaysVisibleAfterEachReplicaIsRefilled() {
+    admitRestartOnOneWatermark();
+    assertThat(putSequence(second, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    fallbacks.get(0).crash();
+    first.start();
+    cluster.getNetwork().heal();
+
+    for (SimulatedHost replica : List.of(second, third, first)) {
+      fixture.waitUntil(
+          () -> replicas.stream().allMatch(it -> fixture.isCaughtUp(it, KEY)), TIMEOUT);
+      replica.replaceDisk(new DiskImage());
+      replica.start();
+      fixture.waitUntil(() -> fixture.isCaughtUp(replica, KEY), TIMEOUT);
+      for (ReadPath path : ReadPath.values()) {
+        assertThat(readValues(path, replicas)).containsExactly("writer:2");
+      }
+    }
   }
 
   /** Hands the replicas sequence 1 before their watermarks have passed the delete of 100. */

@@ -1,5 +1,9 @@
 package dev.weir.sim.repair;
 
+import dev.weir.core.replica.CopyEffect;
+import dev.weir.core.replica.Replica;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.version.Dot;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,8 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a write can still do after replicas have refused it. */
 class RefusedWriteTest extends SingleKeyScenario {
@@ -83,37 +87,100 @@ class RefusedWriteTest extends SingleKeyScenario {
     assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
-  @Test
-  @ExpectedToFail("VE-8: a read can show a copy before the other replicas refuse it")
-  void valueThatAnOverlappingReadReturnedIsNotSuperseded() {
+  @ParameterizedTest
+  @EnumSource
+  void valueThatAnOverlappingReadReturnedIsNotSuperseded(ReadPath path) {
+    fixture.runSeconds(5);
     cluster.getNetwork().delayFrames(third.getId(), WRITE_MESSAGE_ID, 100);
     var lower = submitWrite(third, "writer", 1, "writer:1", null, 0);
     fixture.runSeconds(0.01);
-    List<String> values = cluster.readValues(third, KEY);
+    assertThat(readValues(path, List.of(third, first))).containsExactly("writer:1");
     putSequence(first, 2, 0).getResult();
-    cluster.waitForResponse(lower);
 
-    assertThat(values.contains("writer:1") && lower.getErrorCode() == ErrorCode.SUPERSEDED)
-        .isFalse();
+    assertThat(cluster.waitForResponse(lower).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertReplicasHold("writer:2");
   }
 
   @Test
-  void copyThatOutlastsTheHigherSequenceIsNotReportedAsSuperseded() {
+  void unreadCopyOfARecentlyReadKeyIsSupersededOnceItsReplicaHasTheHigherSequence() {
+    readAndRaiseSequenceOnTwoReplicas();
+    var lower = submitWrite(third, "writer", 1, "writer:1", null, 0);
+    fixture.runSeconds(0.02);
+    assertThat(fixture.getValues(third, KEY)).containsExactly("writer:1");
+    assertThat(lower.isDone()).isFalse();
+
+    fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), third);
+
+    assertThat(cluster.waitForResponse(lower).getErrorMessage())
+        .startsWith("SUPERSEDED " + SupersededTerm.QUORUM_PREFIX);
+  }
+
+  @Test
+  void copyThatAPausedReplicaMayGiveToAnEarlierReadIsAcknowledged() {
+    readAndRaiseSequenceOnTwoReplicas();
+    third.getLoop().pause();
+
+    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+  }
+
+  @Test
+  void readsOfTheHigherSequenceDoNotMakeARefusalWaitForAPausedReplica() {
+    fixture.runSeconds(5);
+    putSequence(first, 2, 0).getResult();
+    fixture.runSeconds(0.1);
+    replicas.forEach(host -> cluster.readValues(host, KEY));
+    third.getLoop().pause();
+
+    assertThat(putSequence(first, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+  }
+
+  @Test
+  void refusedRetryDoesNotCoverAnAttemptThatWasRead() {
+    fixture.runSeconds(5);
+    putSequence(first, 1, 0).getResult();
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+    putSequence(first, 2, 0).getResult();
+
+    assertThat(putSequence(first, 1, 0).getErrorMessage())
+        .startsWith("SUPERSEDED")
+        .doesNotContain(SupersededTerm.QUORUM_PREFIX);
+  }
+
+  @Test
+  void restartedReplicaAssumesThatItsEarlierProcessServedTheValue() {
+    fixture.runSeconds(5);
+    first.crash();
+    first.start();
+    fixture.runSeconds(1);
+    Dot dot = createWrite("writer", 1, fixture.getNowMs()).versions().get(0).dot();
+    ApplyResult refusal = ApplyResult.ofSuperseded(0, 2, SupersededTerm.PERMANENT);
+    Replica replica = first.getNode().getReplica();
+
+    assertThat(replica.assessCopies(Key.of(KEY), dot, refusal)).isEqualTo(CopyEffect.VALUE_READ);
+    fixture.runSeconds(4);
+    assertThat(replica.assessCopies(Key.of(KEY), dot, refusal)).isEqualTo(CopyEffect.NONE);
+  }
+
+  private void readAndRaiseSequenceOnTwoReplicas() {
+    fixture.runSeconds(5);
+    fixture.disableExchange();
+    replicas.forEach(host -> cluster.readValues(host, KEY));
+    fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first, second);
+  }
+
+  /** The copy's permanent marker is an effect, so the write preceded the higher sequence. */
+  @Test
+  void copyThatOutlastsTheHigherSequenceIsAcknowledgedWithItsMarkerOnAQuorum() {
     storeExpiringSequenceOnTwoReplicas();
 
-    assertThat(putSequence(third, 50, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(putSequence(third, 50, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
     assertThat(fixture.getValues(third, KEY)).containsExactly("writer:50");
-  }
-
-  @Test
-  @ExpectedToFail("VE-8: the third replica stores the write before the others refuse it")
-  void writeThatRacesAHigherSequenceWithATtlIsSupersededWithoutEffect() {
-    storeExpiringSequenceOnTwoReplicas();
-
-    assertThat(putSequence(third, 50, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    third.replaceDisk(new DiskImage());
+    third.start();
     cluster.getNetwork().heal();
     cluster.waitUntilConverged();
-    assertThat(getState(third).vector().countMarkers()).isEqualTo(1);
+
+    assertThat(replicas).allMatch(host -> getState(host).vector().countMarkers() == 2);
   }
 
   private void storeExpiringSequenceOnTwoReplicas() {

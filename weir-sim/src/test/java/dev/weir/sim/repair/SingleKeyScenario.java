@@ -5,11 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.clock.StampClock;
+import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.durability.DataLoss;
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -19,6 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster with a short grace period, and a client of one key. */
 abstract class SingleKeyScenario {
+  /** The ways to make a quorum read. */
+  enum ReadPath {
+    COORDINATOR,
+    DIRECT,
+    RANGE
+  }
+
   static final String KEY = "key";
   static final int WRITE_MESSAGE_ID = 1;
   static final int GET_TIME_MESSAGE_ID = 19;
@@ -83,6 +95,35 @@ abstract class SingleKeyScenario {
         .waitForResponse(cluster.submitRead(coordinator, KEY, false))
         .getResult()
         .context();
+  }
+
+  /** The first of {@code hosts} coordinates, also a direct read that finds no quorum. */
+  List<String> readValues(ReadPath path, List<SimulatedHost> hosts) {
+    SimulatedHost coordinator = hosts.get(0);
+    if (path == ReadPath.RANGE) {
+      var range = new Response<RangeResult>();
+      Key key = Key.of(KEY);
+      var query = new RangeQuery(key, KeyRange.ofPrefix(key.getOrderHash(), new byte[0], false), 3);
+      coordinator.getNode().getRanges().readRange(query, coordinator.getLoop().getNanos(), range);
+      return cluster.waitForResponse(range).getResult().entries().stream()
+          .flatMap(entry -> decodeValues(entry.result()).stream())
+          .toList();
+    }
+    if (path == ReadPath.DIRECT) {
+      var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
+      client.pollClocks(hosts);
+      fixture.runSeconds(0.005);
+      var read = new Response<ReadResult>();
+      client.read(hosts, Key.of(KEY), read);
+      if (cluster.waitForResponse(read).isSuccess()) {
+        return decodeValues(read.getResult());
+      }
+    }
+    return cluster.readValues(coordinator, KEY);
+  }
+
+  private static List<String> decodeValues(ReadResult result) {
+    return result.siblings().stream().map(it -> new String(it.value(), UTF_8)).toList();
   }
 
   KeyState getState(SimulatedHost host) {
