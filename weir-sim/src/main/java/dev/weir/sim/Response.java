@@ -1,5 +1,6 @@
 package dev.weir.sim;
 
+import dev.weir.core.coordinator.RefusalCause;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
 import java.util.function.Consumer;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class Response<T> implements ResultCallback<T> {
   private @Nullable T result;
   private @Nullable ErrorCode errorCode;
+  private @Nullable RefusalCause refusalCause;
   private String errorMessage = "no answer yet";
   private Consumer<Response<T>> listener = response -> {};
 
@@ -30,6 +32,16 @@ public final class Response<T> implements ResultCallback<T> {
     errorCode = code;
     errorMessage = code + " " + message;
     listener.accept(this);
+  }
+
+  @Override
+  public void onRefusal(ErrorCode code, RefusalCause cause, String message) {
+    refusalCause = cause;
+    onFailure(code, message);
+  }
+
+  public @Nullable RefusalCause getRefusalCause() {
+    return refusalCause;
   }
 
   public boolean isDone() {

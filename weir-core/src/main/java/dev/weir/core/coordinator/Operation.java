@@ -107,6 +107,10 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
     takeCallback().onFailure(code, message);
   }
 
+  final void refuse(ErrorCode code, RefusalCause cause, String message) {
+    takeCallback().onRefusal(code, cause, message);
+  }
+
   /** A read changes no replicated state, so a bug in it need not stop the node. */
   final void failWithInternalError(String step, RuntimeException cause) {
     dispatcher.context.loop().reportRequestFailure(step, cause);

@@ -82,11 +82,21 @@ public final class RequestMetrics {
 
       @Override
       public void onFailure(ErrorCode code, String message) {
+        countFailure(code);
+        callback.onFailure(code, message);
+      }
+
+      @Override
+      public void onRefusal(ErrorCode code, RefusalCause cause, String message) {
+        countFailure(code);
+        callback.onRefusal(code, cause, message);
+      }
+
+      private void countFailure(ErrorCode code) {
         unansweredCount--;
         if (isCounted.test(code)) {
           countOutcome(code);
         }
-        callback.onFailure(code, message);
       }
 
       @Override

@@ -15,6 +15,11 @@ public interface ResultCallback<T> {
   /** {@code message} may contain a client's key or writer id. */
   void onFailure(ErrorCode code, String message);
 
+  /** Takes the place of {@link #onFailure} for a write that a replica has refused. */
+  default void onRefusal(ErrorCode code, RefusalCause cause, String message) {
+    onFailure(code, message);
+  }
+
   /**
    * Runs at most once before the result of a read, when only unresponsive replicas could complete
    * its quorum. The caller must then stop counting the read against any limit that delays others.

@@ -136,7 +136,7 @@ final class SequenceCheck {
           DeltaFactory.describeSuperseded(write.state().versions().get(0).dot(), refusal);
       refusingOwners.add(owner);
       if (refusingOwners.size() >= QUORUM_SIZE) {
-        failWrite(ErrorCode.SUPERSEDED, refusalMessage);
+        refuseWrite(ErrorCode.SUPERSEDED, RefusalCause.REPLACED, refusalMessage);
       }
       return completion.isDone();
     }
@@ -215,22 +215,33 @@ final class SequenceCheck {
 
   private void failWithTimeout() {
     if (refusalMessage != null) {
-      failWrite(ErrorCode.OVERLOADED, WriteOperation.UNCONFIRMED_REFUSAL_PREFIX + refusalMessage);
+      refuseWrite(
+          ErrorCode.OVERLOADED,
+          RefusalCause.REPLACED,
+          WriteOperation.UNCONFIRMED_REFUSAL_PREFIX + refusalMessage);
       return;
     }
-    failWrite(
-        ErrorCode.OVERLOADED,
-        lacksMarker
-            ? WriteRequest.UNREPLICATED_CONTEXT_MESSAGE
-            : "no quorum of the replicas "
-                + operation.placement.replicas()
-                + " checked the sequence, which a write with a writer and a context needs;"
-                + " retry later");
+    if (lacksMarker) {
+      refuseWrite(
+          ErrorCode.OVERLOADED,
+          RefusalCause.UNREPLICATED_CONTEXT,
+          WriteRequest.UNREPLICATED_CONTEXT_MESSAGE);
+      return;
+    }
+    if (operation.isActive()) {
+      operation.fail(
+          ErrorCode.OVERLOADED,
+          "no quorum of the replicas "
+              + operation.placement.replicas()
+              + " checked the sequence, which a write with a writer and a context needs;"
+              + " retry later");
+    }
+    completion.complete(null);
   }
 
-  private void failWrite(ErrorCode code, String message) {
+  private void refuseWrite(ErrorCode code, RefusalCause cause, String message) {
     if (operation.isActive()) {
-      operation.fail(code, message);
+      operation.refuse(code, cause, message);
     }
     completion.complete(null);
   }

@@ -233,8 +233,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
     Version version = delta.versions().get(0);
     ApplyResult contextRefusal = DeltaFactory.findRefusal(replaced, version);
     if (contextRefusal != null) {
-      fail(
+      refuse(
           ErrorCode.OVERLOADED,
+          RefusalCause.REPLACED,
           UNCONFIRMED_REFUSAL_PREFIX
               + DeltaFactory.describeSuperseded(version.dot(), contextRefusal));
       return;
@@ -291,7 +292,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     try {
       delta = deltaFactory.createDelta(Objects.requireNonNull(request), replaced, time, dot);
     } catch (RefusedException e) {
-      failAsRefused(e.code, e.reason);
+      fail(isRefusalFinal() ? e.code : ErrorCode.UNAVAILABLE, e.reason);
       return;
     }
     sendToOwners(nowNanos);
@@ -446,6 +447,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
       dispatcher.context.stamps().recordSuspension();
     }
     restampWrite(/* isDotReused= */ true, nowNanos);
+  }
+
+  private static RefusalCause getLimitCause(ApplyResult.Status status) {
+    return switch (status) {
+      case TOO_MANY_SIBLINGS -> RefusalCause.SIBLING_LIMIT;
+      case METADATA_BUDGET_EXCEEDED -> RefusalCause.METADATA_RATE;
+      default -> RefusalCause.METADATA_LIMIT;
+    };
   }
 
   private static String describeLimit(ApplyResult.Status status) {
@@ -668,13 +677,15 @@ final class WriteOperation extends Operation<WriteOutcome> {
   @Override
   void expire() {
     if (refusal != null && isRefusedForKeyLimit()) {
-      failAsRefused(ErrorCode.SIBLINGS, describeLimit(refusal.status()));
+      failAsRefused(
+          ErrorCode.SIBLINGS, getLimitCause(refusal.status()), describeLimit(refusal.status()));
     } else if (refusal != null && refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED) {
-      failAsRefused(ErrorCode.OVERLOADED, describeLimit(refusal.status()));
+      failAsRefused(
+          ErrorCode.OVERLOADED, RefusalCause.METADATA_RATE, describeLimit(refusal.status()));
     } else if (dispute != null && dispute.isMergedOnQuorum() && !hasContext && !isRefusalFinal()) {
       succeed(WriteOutcome.HINTED);
     } else if (refusal != null) {
-      failAsRefused(ErrorCode.SUPERSEDED, describeSuperseded(refusal));
+      failAsRefused(ErrorCode.SUPERSEDED, RefusalCause.REPLACED, describeSuperseded(refusal));
     } else if (hasTwoCopies()) {
       succeed(WriteOutcome.HINTED);
     } else if (dotAllocation != null) {
@@ -688,14 +699,20 @@ final class WriteOperation extends Operation<WriteOutcome> {
     } else if (attempts.isEmpty() && possibleCopyCount == 0) {
       fail(ErrorCode.OVERLOADED, "the window of every replica and fallback is full; retry later");
     } else {
-      fail(
-          ErrorCode.UNAVAILABLE,
+      String message =
           "the write is durable on "
               + countDurableCopies()
               + " of the 2 required nodes (replicas "
               + placement.replicas()
-              + "); it may still appear"
-              + (fallbackLimit == null ? "" : "; on a fallback, " + describeLimit(fallbackLimit)));
+              + "); it may still appear";
+      if (fallbackLimit == null) {
+        fail(ErrorCode.UNAVAILABLE, message);
+      } else {
+        refuse(
+            ErrorCode.UNAVAILABLE,
+            getLimitCause(fallbackLimit),
+            message + "; on a fallback, " + describeLimit(fallbackLimit));
+      }
     }
   }
 
@@ -732,15 +749,16 @@ final class WriteOperation extends Operation<WriteOutcome> {
             || refusal.status() == ApplyResult.Status.TOO_MUCH_METADATA);
   }
 
-  private void failAsRefused(ErrorCode code, String reason) {
+  private void failAsRefused(ErrorCode code, RefusalCause cause, String reason) {
     if (!isRefusalFinal()) {
-      fail(
+      refuse(
           ErrorCode.UNAVAILABLE,
+          cause,
           "a node refused the write, but it may still take effect; read the key again: " + reason);
     } else if (code == ErrorCode.SUPERSEDED && supersedingNodeCount < QUORUM_SIZE) {
-      fail(ErrorCode.OVERLOADED, UNCONFIRMED_REFUSAL_PREFIX + reason);
+      refuse(ErrorCode.OVERLOADED, cause, UNCONFIRMED_REFUSAL_PREFIX + reason);
     } else {
-      fail(code, reason);
+      refuse(code, cause, reason);
     }
   }
 

@@ -33,8 +33,8 @@ final class RecentReads {
   /** The reads that ended in one period of {@link #RETENTION_MS}. */
   private static final class Generation {
     /**
-     * Has the hash of each key, range and writer's position that was read. A position maps to 1
-     * if the first read of its key had it.
+     * Has the hash of each key, range and writer's position that was read. A position maps to 1 if
+     * the first read of its key had it.
      */
     final Long2IntOpenHashMap entries = new Long2IntOpenHashMap();
 

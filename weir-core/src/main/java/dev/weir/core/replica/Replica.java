@@ -1,6 +1,5 @@
 package dev.weir.core.replica;
 
-import java.util.List;
 import dev.weir.core.clock.sync.ClockSampler;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
@@ -32,6 +31,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

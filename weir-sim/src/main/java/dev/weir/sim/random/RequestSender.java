@@ -2,6 +2,7 @@ package dev.weir.sim.random;
 
 import dev.weir.core.Node;
 import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.RefusalCause;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.NodeId;
@@ -14,7 +15,6 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
@@ -174,9 +174,7 @@ final class RequestSender {
                   && response.getErrorCode() == ErrorCode.OVERLOADED
                   && (!hadReadQuorum
                       || !health.hasReadQuorum(host, request.key(), readTargets)
-                      || (response
-                              .getErrorMessage()
-                              .endsWith(WriteRequest.UNREPLICATED_CONTEXT_MESSAGE)
+                      || (response.getRefusalCause() == RefusalCause.UNREPLICATED_CONTEXT
                           && mayHaveUnreplicatedContext.getAsBoolean()));
       this.<WriteOutcome>send(
           () -> request.key() + ": " + description,
@@ -293,6 +291,13 @@ final class RequestSender {
               finishRequest();
             }
 
+            @Override
+            public void onRefusal(ErrorCode code, RefusalCause cause, String message) {
+              response.onRefusal(code, cause, message);
+              counters.increment("error " + code);
+              finishRequest();
+            }
+
             void finishRequest() {
               simulator.trace(
                   () -> description.get() + " via " + host + " -> " + describeResponse(response));
@@ -335,7 +340,8 @@ final class RequestSender {
 
   /** A refused write whose context may still take effect has the code {@code UNAVAILABLE}. */
   static boolean isSuperseded(Response<?> response) {
-    return response.getErrorMessage().contains(" is replaced by ");
+    return response.getErrorCode() == ErrorCode.SUPERSEDED
+        || response.getRefusalCause() == RefusalCause.REPLACED;
   }
 
   /** Returns whether the Java client would report {@code SUPERSEDED} after a direct attempt. */
@@ -354,9 +360,9 @@ final class RequestSender {
 
   /** Only keys with tiny limits can have too many metadata entries. */
   private boolean hasTooManySiblings(Response<?> response) {
-    return response.getErrorMessage().contains(Limits.MAX_SIBLING_COUNT + " siblings")
+    return response.getRefusalCause() == RefusalCause.SIBLING_LIMIT
         || (cluster.getKeyLimits().maxEntryCount() < KeyLimits.DEFAULT.maxEntryCount()
-            && response.getErrorMessage().contains(Limits.MAX_METADATA_ENTRY_COUNT + " metadata"));
+            && response.getRefusalCause() == RefusalCause.METADATA_LIMIT);
   }
 
   private static String describeResponse(Response<?> response) {

@@ -1,11 +1,11 @@
 package dev.weir.sim.repair;
 
-import dev.weir.core.coordinator.WriteRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.clock.sync.StampTrailer;
 import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.StampRule;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
@@ -61,7 +61,8 @@ class MemorySnapshotTest extends SingleKeyScenario {
 
   /** The two running replicas cannot tell this from a pause (journal/bugs/VE-16.md). */
   @Test
-  void readFromARecentSnapshotSucceedsAndItsContextRemovesNoUnseenWrite() throws ReflectiveOperationException {
+  void readFromARecentSnapshotSucceedsAndItsContextRemovesNoUnseenWrite()
+      throws ReflectiveOperationException {
     resumeWithReadMessagesOnly(1);
     assertThat(cluster.readValues(third, KEY)).containsExactly("before");
     cluster.getNetwork().heal();

@@ -1,13 +1,13 @@
 package dev.weir.sim.repair;
 
-import dev.weir.core.replica.CopyEffect;
-import dev.weir.core.replica.Replica;
-import dev.weir.core.store.ApplyResult;
-import dev.weir.core.version.Dot;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.replica.CopyEffect;
+import dev.weir.core.replica.Replica;
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
