@@ -91,8 +91,14 @@ final class DotAllocator {
     context = dispatcher.context;
     timeoutMs = context.settings().get(Coordinator.TIMEOUT_MS);
     unconfirmedGenerator = new DotGenerator(context.loop().getRandom());
-    context.stamps().addSuspensionListener(unconfirmedGenerator::dropActors);
+    context.stamps().addSuspensionListener(this::dropActors);
     nextSearchNanos = context.loop().getNanos();
+  }
+
+  /** A session's peer may have resumed from a snapshot too, and then redeems a spent token. */
+  private void dropActors() {
+    unconfirmedGenerator.dropActors();
+    sessions.forEach(session -> session.generator.dropActors());
   }
 
   /** Calls {@link WriteOperation#acceptDelta}, possibly at once, unless the write ends first. */
@@ -143,13 +149,16 @@ final class DotAllocator {
         batch.add(new Candidate(write, session.generator, delta));
       }
     }
+    int suspensionCount = context.stamps().getSuspensionCount();
     var request = new Request(session.token, computeDigest(batch));
     Futures.handleOutcome(
         context.loop(),
         context.rpc().call(session.peer, DotTokenService.EXCHANGE, request, timeoutMs),
         response -> {
           boolean isConfirmed =
-              response.isRedeemed() && response.batchDigest() == request.batchDigest();
+              response.isRedeemed()
+                  && response.batchDigest() == request.batchDigest()
+                  && suspensionCount == context.stamps().getSuspensionCount();
           finishBatch(session, isConfirmed ? batch : null, response.nextToken());
         },
         failure -> {
