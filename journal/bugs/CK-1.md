@@ -39,6 +39,9 @@ a coordinator that reaches only the third cannot do better.
 With the new rule applied to each seed's own commit, 8060617 and 8105486 still fail at the same write, and 7029681, 46001760 and 73100246 pass.
 `KeyOracleTest.allowsOnlyASingleReplicaToRefuseTheSuccessorOfAShownRestart` covers the oracle's part.
 
+Since 0.4.0 a refusal carries a `RefusalCause`, and the simulator selects its rule by that field instead of the message's text. It still takes the replies from `WriteReplyLog`,
+because a count from the coordinator would share the coordinator's bugs.
+
 ## New seeds
 
 Only finished batches count. Up to a quarter of each had tiny limits.

@@ -1,6 +1,8 @@
 # VE-16: A node that resumes from a memory snapshot reuses dots and keeps its vote
 
-Status: partly fixed
+Status: fixed, with a limit
+
+Since 0.4.0, [a peer confirms each generated dot](../dot-tokens.md), which ends the loss under "Remainder". The stale read is a limit, proved below.
 
 **Found by** a review of the design (a model). It was never shown on real processes, and the simulator cannot restore memory, so the tests use suspensions. CRIU 3.17 could not start on the test kernel.
 
@@ -27,14 +29,23 @@ Three more were rejected by reasoning:
 **Remainder.** A snapshot under 2.5 s old, or among peers that have stopped too, is noticed only by a reused dot. Until then the node answers from its old state.
 If a node that lacks the earlier write stores the later one, one of the two is lost.
 
-## Why no fix is possible
+## Why the stale read is a limit
 
-In one history node A pauses for a second. In the other it writes to itself and B during that second, and returns to its snapshot. B then fails. A and C have the same state in both, so their quorum read is either wrong in the second or refused in the first.
-They also give the next write the same dot in both. Only a new actor for each write avoids that, which was built and failed.
+A, B and C are a key's replicas. Take two histories that are equal up to time t, and in which no message reaches C from t until t + 1 s.
+
+1. A's machine stops at t with its clocks, and continues at t + 1 s. B fails just before that.
+2. A snapshot of A is taken at t. A and B store a write, which gets `OK`. B fails, and A resumes the snapshot at t + 1 s.
+
+At t + 1 s, A has the memory, disk and clocks of time t in both, and C has received the same messages in both. No later message differs while B is down.
+A read through A and C therefore has one outcome in both: it misses the write in the second, or fails in the first. The argument holds for any interval in which a write can finish,
+and a few milliseconds are indistinguishable from network delay. Failing would thus mean that every read needs all three replicas, or every `OK` a third node.
+If C has stopped too, its clock shows no gap, and the interval can have any length.
+
+Weir serves the read, and removes nothing on its basis. A context covers only what its read saw, and no complete time advances while B is down.
+`MemorySnapshotTest.readFromARecentSnapshotSucceedsAndItsContextRemovesNoUnseenWrite` rewrites and deletes the key for 80 s, and the write appears when B returns.
 
 **Tests.** The `resumed…` cases of `MemorySnapshotTest`, `ClientDirectTest.readsThroughACoordinatorWhileTheStampClockOfAReplicaLags`, `LaggingStampTest.writeWithoutWriterSucceedsWhileTwoResumedNodesRejoin` and
 `MetadataLogTest.suspendedVoterCommitsNothingUntilItHasRecoveredFromBothOthers` failed without their fixes. So did `coordinatorThatResumesFromARecentSnapshotReusesNoDot`. The drop of Raft messages caused [VE-37](VE-37.md).
-`recentSnapshotLosesNoWriteThatOneReplicaMissed` and `replicaThatResumesFromARecentSnapshotCountsForNoQuorumRead` are expected to fail.
 
 **Cost.** A coordinator that is a replica syncs its copy after the first peer's, for writes with a TTL or without a writer. Direct writes are unchanged. On a busy host, three alternating runs of 1,500 sequential writes with and without a TTL had these median latencies:
 

@@ -2,6 +2,9 @@
 
 Status: partly fixed
 
+Since 0.4.0, [refusals report recent reads](../refusals-and-reads.md). That ends the overlapping read, and a coordinator's unknown outcome without a fault. The oracle and the promise check no longer excuse that read.
+The Java client still reports an unknown outcome if its direct attempt had an effect and all replicas refuse its retry. A fix needs the retry to tell the coordinator of that attempt. The rest of this entry describes 0.3.0.
+
 **Found by** the independent design review, and shown on real processes by the independent history tester (both models).
 
 **Cause.** One replica's refusal was final, although it could rest on an unacknowledged write and another node had stored the refused one.

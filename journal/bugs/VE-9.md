@@ -1,6 +1,9 @@
 # VE-9: A restarted sequence made a key's quorum reads fail while any member was down
 
-Status: partly fixed
+Status: fixed
+
+Since 0.4.0, quorum reads [hide such a restart](../refusals-and-reads.md) until nothing can replace it. That supersedes "Cost" and the first rejected option below.
+`OldWriteTest.quorumReadReturnsNoRestartThatTheHigherSequenceCanStillReplace` was the expected failure.
 
 **Found by** the promise check, with no fault. The independent history tester (a model) showed it with one node down: 6 and 8 of 200 keys.
 

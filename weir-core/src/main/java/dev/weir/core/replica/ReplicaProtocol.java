@@ -89,6 +89,9 @@ public final class ReplicaProtocol {
       long epoch = input.readLong();
       ApplyResult result = decodeResult(input);
       int flags = input.readUnsignedByte();
+      if (flags >> 1 >= EFFECTS.size()) {
+        throw new IllegalArgumentException("a write reply has unknown flags=" + flags);
+      }
       StampState stamps = (flags & 1) == 0 ? null : StampState.CODEC.decode(input);
       return new WriteReply(requestId, epoch, result, EFFECTS.get(flags >> 1), stamps);
     }

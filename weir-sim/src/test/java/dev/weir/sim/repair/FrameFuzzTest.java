@@ -215,6 +215,13 @@ class FrameFuzzTest {
             node.getContext()
                 .rpc()
                 .call(coordinator.getId(), ReplicaProtocol.CHECK_RESTART, write, 1_000));
+    var marker = new KeyEntry(write.key(), write.state().retainVersions(version -> false));
+    cluster.callNode(
+        stopped,
+        node ->
+            node.getContext()
+                .rpc()
+                .call(coordinator.getId(), ReplicaProtocol.MERGE_MARKER, marker, 1_000));
     stopped.cutPower();
     stopped.start();
     for (int sequence = 1; sequence <= 2_000; sequence++) {

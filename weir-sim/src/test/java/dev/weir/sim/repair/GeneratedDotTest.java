@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes without a writer, through a coordinator that is no replica and may be rolled back. */
 class GeneratedDotTest extends SingleKeyScenario {
@@ -61,10 +63,16 @@ class GeneratedDotTest extends SingleKeyScenario {
     assertReplicasHold("forgotten", "after");
   }
 
-  @Test
-  void pausedIssuerDelaysOneWriteByTheHedgeDelay() {
+  @ParameterizedTest
+  @ValueSource(strings = {"pause", "crash", "partition", "disk stall"})
+  void faultOfTheIssuerDelaysOneWriteByTheHedgeDelay(String fault) {
     startSession(first, 0);
-    first.getLoop().pause();
+    switch (fault) {
+      case "pause" -> first.getLoop().pause();
+      case "crash" -> first.crash();
+      case "partition" -> cluster.isolateHost(first);
+      default -> first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    }
 
     assertThat(measureWriteMs()).isLessThan(30);
     assertThat(measureWriteMs()).isLessThan(8);

@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.replica.CopyEffect;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.store.ApplyResult;
@@ -16,15 +17,19 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a write can still do after replicas have refused it. */
 class RefusedWriteTest extends SingleKeyScenario {
@@ -181,6 +186,28 @@ class RefusedWriteTest extends SingleKeyScenario {
     cluster.waitUntilConverged();
 
     assertThat(replicas).allMatch(host -> getState(host).vector().countMarkers() == 2);
+  }
+
+  /** The Java client reports an unknown outcome unless the refusal covers its earlier attempt. */
+  @Test
+  @ExpectedToFail("VE-8: the coordinator does not know that an earlier attempt was stored")
+  void retryOfACopyThatOutlastsTheHigherSequenceHasAKnownOutcome() {
+    storeExpiringSequenceOnTwoReplicas();
+    var client = new DirectClient(cluster.getSimulator(), () -> 200_000);
+    client.pollClocks(replicas);
+    fixture.runSeconds(0.005);
+    byte[] writer = "writer".getBytes(StandardCharsets.UTF_8);
+    var request = new WriteRequest(Key.of(KEY), writer, writer, 50, null, 0);
+    var direct = new Response<WriteOutcome>();
+    client.write(replicas, request, direct);
+    cluster.waitForResponse(direct);
+    fixture.storeState(KEY, getState(first), third);
+    fixture.runSeconds(0.01);
+
+    var retry = cluster.waitForResponse(cluster.submitWrite(first, request));
+
+    assertThat(retry.isSuccess() || retry.getErrorMessage().contains(SupersededTerm.QUORUM_PREFIX))
+        .isTrue();
   }
 
   private void storeExpiringSequenceOnTwoReplicas() {

@@ -1,0 +1,37 @@
+# Generated dots that survive a memory snapshot
+
+## Problem
+
+A write without a writer gets its dot from a counter in the coordinator's memory. A snapshot restores the counter, the random numbers and both clocks,
+so the next write gets a dot that is in use. If a node that lacks the first write stores the second, one is lost ([VE-16](bugs/VE-16.md)).
+That entry called a fix impossible, because the nodes that remain have the same state as after a pause. The wrong step was to assume that they must keep the actor in both histories.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A new actor for each write | Built earlier. A key reached its metadata limit with valid appends. |
+| A digest in each dot, with the last 64 in each range | Reasoned. It changes stored states, hashes and contexts, and adds up to 512 bytes to each range. It still loses a write after 64 replaced ones, and merges two appends of equal bytes. |
+| **A peer redeems a single-use token before a batch of dots is used** | Chosen. No stored format changes. |
+
+A generator belongs to a session with one peer on another host. Writes take their dots, the peer exchanges the session's token for a new one, and only then
+are the writes sent. A process that has used a dot since its snapshot therefore holds a spent token. It then derives new actors from the peer's random number.
+It does the same if the peer is gone, so an actor changes when a peer fails, not with each write. The response repeats a digest of the batch, because a snapshot also restores call ids.
+
+## Which histories each design closes
+
+| History | Digests (reasoned) | Tokens |
+|---|---|---|
+| One node resumes, after 1 to 64 writes of the key | No loss | No loss (`GeneratedDotTest`) |
+| One node resumes, after 200 replaced writes | Loss | No loss (`GeneratedDotTest`) |
+| One node resumes, and its session's peer is down | No loss | No loss (`GeneratedDotTest`) |
+| The coordinator and its session's peer both resume from before the same exchange | No loss up to 64 writes | **Loss is possible**, as in 0.3.0 |
+
+The last row is two rolled-back disks, which promise 1 excludes. The two nodes equal two that have paused, so no check between them can help. The older defences remain for it:
+a running node refuses a stamp that lags by 2.5 s, and a replica that holds the dot says so. Either renews all actors.
+
+## Cost
+
+A write without a writer waits for one more round trip, which touches no disk, and for two if an exchange is in flight. Fifty concurrent writes took two exchanges.
+Writes with a writer are unchanged. In the simulator, a peer that is paused, killed, cut off or stalled delays one write by under 30 ms, and the next takes under 8 ms.
+Until every member runs 0.4.0, dots are not confirmed.
