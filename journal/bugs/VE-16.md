@@ -1,6 +1,6 @@
 # VE-16: A node that resumes from a memory snapshot reuses dots and keeps its vote
 
-Status: fixed, with a limit
+Status: fixed, with a documented limit
 
 Since 0.4.0, [a peer confirms each generated dot](../dot-tokens.md), which ends the loss under "Remainder". The stale read is a limit, proved below.
 
