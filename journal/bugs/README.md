@@ -85,7 +85,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-47](VE-47.md) | A clock that starts from an overdue sample records a false lag | fixed |
 | [VE-48](VE-48.md) | A process that is paused at its reboot records a false lag | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
-| [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
+| [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
 | [BK-4](BK-4.md) | Restoring a 0.1.0 backup destroys newer writes | partly fixed |
 | [BK-5](BK-5.md) | A repeated restore destroys or revives values | fixed |
@@ -111,9 +111,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | partly fixed |
 | [BK-28](BK-28.md) | A restore fails on an expired version whose marker a higher sequence outlasts | fixed |
 | [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | partly fixed |
-| [BK-30](BK-30.md) | `repair verify` fails after the upgrade from 0.1.0 | open |
-| [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | open |
-| [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | open |
+| [BK-30](BK-30.md) | `repair verify` fails after the upgrade from 0.1.0 | fixed |
+| [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | fixed |
+| [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
