@@ -23,6 +23,8 @@ keys with one hash.
 
 ## Old timestamps against the watermark
 
+[Origins](origins.md) supersede the treatment of bounds and horizons in this section.
+
 A new cluster's watermark is at "now minus the grace period" within seconds. The store drops an unknown version below it and
 still answers `DURABLE`, so applying the backup as repair data would report success and restore nothing.
 

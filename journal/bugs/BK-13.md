@@ -2,6 +2,16 @@
 
 Status: partly fixed
 
+**In 0.4.0.** [Origins](../origins.md) and loss epochs replace the import entries, pins and synced times below. A floor covers one epoch of one cluster, which ends the cases of a standby's delete and of over 16 ranges. Their tests pass.
+The two proofs below still hold. After an undetected loss, `weir restore --new-origin` brings the value back. After a restore by 0.2.0, Weir keeps it: `RestoreRuleTest.valueThatWasRestoredWithoutImportEntryCountsAsUnseen`.
+The first proof also covers a key whose pins overflowed under 0.3.0, where Weir now restores the value.
+
+**Open.** Release 0.3.0 restored a delete into a standby, whose floor then dropped its range. A third cluster restores an earlier backup of the primary, and then the standby's. The deleted value stays until the first restore is repeated.
+The standby's import entry proves the delete only against the start of the earlier backup, which a version does not record. Its write time would remove a `HINTED` write that the later backup lacked.
+`LegacyImportTest.thirdClusterAppliesLaterImportEntryAtOnce` is the expected failure. Release 0.3.0 kept that time, so this is new.
+
+## Up to 0.3.0
+
 The backup documentation of 0.2.0 mentioned it. `restore_drops_value_under_generated_floor.py` lost 500 of 500 values in a new cluster, and 11 of 11 after a data loss.
 
 **Cause.** A floor covers every version below a time, because its read reflected every acknowledged write below the watermark. That is false for a lost key, and for another cluster's writes.

@@ -1,6 +1,10 @@
 # BK-14: A sequence that restarted between two restored backups can be lost
 
-Status: partly fixed
+Status: fixed
+
+**In 0.4.0.** [Origins](../origins.md) replace the rules below. Two backups of one cluster merge on that cluster's own stamps, and a later, lower sequence ends a marker of format 1. The four expected failures pass, in `RestoreRuleTest`.
+
+## Up to 0.3.0
 
 `RestoreModelTest` found it.
 

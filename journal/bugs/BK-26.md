@@ -1,6 +1,10 @@
 # BK-26: A restore revives the lower sequence of a writer that moved between clusters
 
-Status: partly fixed
+Status: fixed, with a documented limit
+
+**In 0.4.0.** [Origins](../origins.md) replace the rules below. A marker records its wall expiry time, and the expected failure passes in `RestoreRuleTest`. A marker whose value an earlier release deleted has no such time, so the two histories under "What remains" stay equal for it. Weir keeps the lower sequence, now in both directions of the restore.
+
+## Up to 0.3.0
 
 **Found by.** `RestoreModelTest.writerWithRisingSequenceMovesBetweenClusters`, a new property.
 

@@ -1,6 +1,10 @@
 # BK-27: The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected
 
-Status: partly fixed
+Status: fixed, with a documented limit
+
+**In 0.4.0.** `LegacyProofs` now applies the delete entries ([origins](../origins.md)). "What remains" below is the proof of the limit. Weir restores the value: `RestoreRuleTest.valueThatAnExpiringWriteOfFormat1ReplacedCountsAsLost`, and `upgrade_forgets_replacements.py`.
+
+## Up to 0.3.0
 
 **Found by.** The independent operator tester (a model).
 

@@ -1,6 +1,13 @@
 # BK-29: A restore drops a sequence that restarted in another cluster
 
-Status: partly fixed
+Status: fixed, with a documented limit
+
+**In 0.4.0.** [Origins](../origins.md) replace the rules below. Both expected failures pass, and `OriginModelTest` has the restarting writer.
+
+**Why no fix is possible** for the rest. A lower sequence that was written before the higher one expired equals a restart under wall clocks that are that much slower, because two clusters share no other clock.
+Weir hides it and frees nothing: `RestoreRuleTest.slowWallClockHidesRestartWithoutFreeingIt`. A restart below a lost value that has not expired needs the loss of two disks, and equals a delayed lower sequence.
+
+## Up to 0.3.0
 
 **Found by.** The fixer of the restore code (a model), with a variant of `RestoreModelTest`. Its moving writer has a TTL of 30 s, and restarts its sequence after 100 s without a write.
 The clusters' outages differ by up to a day. It was not run on real processes.

@@ -1,6 +1,10 @@
 # BK-33: Prolonged derived dots of a reused sequence drop a later restart
 
-Status: open
+Status: fixed
+
+**In 0.4.0.** [Origins](../origins.md) have no derived dots, and shift no bound. The seed passes.
+
+## Up to 0.3.0
 
 **Found by.** The fixer of the restore code (a model), with new seeds of `RestoreModelTest.frequentRestartsPassThroughThreeClusters`. It was not run on real processes.
 

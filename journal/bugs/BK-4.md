@@ -1,6 +1,10 @@
 # BK-4: Restoring a 0.1.0 backup destroys newer writes
 
-Status: partly fixed
+Status: fixed, with a documented limit
+
+**In 0.4.0.** [Origins](../origins.md) replace the fixes and the quorum lookup below. The writers of each backup of format 1 have their own origin. The proof below still holds, and Weir restores the value: `RestoreRuleTest.keyThatFormat1HadForgottenCountsAsLost`.
+
+## Up to 0.3.0
 
 The independent operator tester (a model) found it on real processes. 100 of 100 live values vanished.
 

@@ -1,6 +1,10 @@
 # BK-9: A restore undoes an earlier delete, and shortens how long a delete is remembered
 
-Status: partly fixed
+Status: fixed, with a documented limit
+
+**In 0.4.0.** `weir restore` now stops the watermarks from its start, and a marker stays for as long as it hides a restored value. `BackupTest.collectionHoldKeepsExpiredSuccessorForTheRestore` runs with and without that hold. The proof below holds only for a successor that was collected before the command started. Weir then restores the value: `RestoreRuleTest.keyThatForgotItsSuccessorBeforeTheRestoreCountsAsLost`.
+
+## Up to 0.3.0
 
 The independent operator tester (a model) found it on real processes. 100 of 100 deleted values returned in each of two scripts.
 

@@ -2,6 +2,10 @@
 
 Status: partly fixed
 
+**In 0.4.0.** The floors of 0.2.0 are a documented limit, by the proof below. `KeyStateTest.retryBelowALegacyFloorCountsAsAFirstWrite` and `replicaThatDroppedARestartBeforeALegacyFloorRemovesItNowhereAndRegainsIt` replace their two expected failures, and show that the value stays.
+
+## Up to 0.3.0
+
 **Found by** a review of the journal, and shown by the independent history tester (models). The tester of the fixes (a model) showed that a recent writer's older marker was dropped too.
 
 **Cause.** A context replaced the markers of all but 256 writers by a writer floor, which keeps only a time. A forgotten writer's retry has a new stamp and equals a new writer's first write.

@@ -2,20 +2,17 @@
 """A backup under fleet traffic must restore every live key that got OK before it started.
 
 Vehicles overwrite their status and add history, half of which expires and is collected during the run.
---mixed restores into a cluster with one node of 0.2.0, and needs PREVIOUS_WEIR_LAUNCHER.
 """
-import os
 import sys
 import threading
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import LAUNCHER, build_keys, execute_commands, log_message, require_precondition, run_main
+from harness import build_keys, execute_commands, log_message, require_precondition, run_main
 from operator_tools import ReleaseCluster, read_values
 
 SETTINGS = ["tombstone.grace_ms=5000"]
-IS_MIXED = "--mixed" in sys.argv
 
 
 def write_reports(port, stop_event, sequences_by_live_key):
@@ -34,8 +31,7 @@ def write_reports(port, stop_event, sequences_by_live_key):
 
 
 def run_scenario():
-    launcher = os.environ["PREVIOUS_WEIR_LAUNCHER"] if IS_MIXED else LAUNCHER
-    with ReleaseCluster(SETTINGS) as source, ReleaseCluster(SETTINGS, 20, launcher) as target:
+    with ReleaseCluster(SETTINGS) as source, ReleaseCluster(SETTINGS, 20) as target:
         names = source.form_cluster(3)
         stop_event, sequences = threading.Event(), {}
         writer = threading.Thread(target=write_reports, args=(source.ports["n1"], stop_event, sequences), daemon=True)
@@ -48,8 +44,6 @@ def run_scenario():
         writer.join()
         source.stop_nodes(names)
         target.form_cluster(3, 8)
-        for name in names[:2] if IS_MIXED else []:
-            target.upgrade_nodes([name])
         target.require_cli("n0", "restore", "--dir", source.directory / "backup")
         lost_count = sum(
             isinstance(values, str) or len(values) != 1 or int(values[0]) < sequence

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Compares random writes without a writer, two-disk losses and restores with a set model. Run from a checkout.
 
---mixed runs n2 on PREVIOUS_WEIR_LAUNCHER until the rewrites end. --faults kills and rolls back nodes after the acknowledgement.
+--mixed runs n2 on LAST_WEIR_LAUNCHER until the rewrites end. --faults kills and rolls back nodes after the acknowledgement.
 --two-losses repeats the loss. --old-contexts also uses contexts from before the loss. --short ends after the first restore.
  TEST_LAUNCHER selects another build.
 """
@@ -85,7 +85,7 @@ def run_scenario():
 
         def start_nodes(selected):
             for name in selected:
-                cluster.launcher = os.environ["PREVIOUS_WEIR_LAUNCHER"] if name == old_name else launcher
+                cluster.launcher = os.environ["LAST_WEIR_LAUNCHER"] if name == old_name else launcher
                 cluster.start_node(name)
             cluster.launcher = launcher
             for name in selected:
@@ -171,7 +171,7 @@ def run_scenario():
         cluster.require_cli("n0", "backup", "--dir", cluster.directory / "final")
         check_values(cluster, "later writes")
         cluster.stop_nodes(names, signal.SIGKILL)
-        for target_launcher in (os.environ["PREVIOUS_WEIR_LAUNCHER"], launcher):
+        for target_launcher in (os.environ["LAST_WEIR_LAUNCHER"], launcher):
             with ReleaseCluster(["tombstone.grace_ms=5000"], 20, target_launcher) as target:
                 target.form_cluster(3, 8)
                 for backup in [cluster.directory / "final"] + (backups if target_launcher == launcher else []):

@@ -4,7 +4,7 @@
 0.1.0 runs with the default tombstone.grace_ms. The upgrade lowers it only to shorten the wait.
 The backup of 0.1.0 is restored into its own cluster, and with a backup from after the upgrade into a new cluster.
 --control upgrades before the deletes. --newest-first reverses the restores in the new cluster. --lagging stops n2 before the deletes.
---skip-expiring-keys omits the keys that hold only values with a TTL at the upgrade.
+A key that holds only values with a TTL at the upgrade counts as lost, so its old value returns.
 """
 import collections, sys, time
 
@@ -13,6 +13,7 @@ from harness import build_keys, log_message, run_main
 from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
 
 TTL = ("TTL", 25)
+EXPIRING_CASES = ("writer_replaced_by_ttl", "writer_delete_then_ttl")
 
 
 def build_writer(sequence, name="gateway"):
@@ -49,8 +50,9 @@ CASES = {
 }
 if not IS_CONTROL and "--lagging" not in sys.argv:
     CASES["writer_delete_then_restart"] = (WRITER_PUT, [WRITER_DELETE], [("KV.PUT", "new", *build_writer(1))], [b"new"])
-if "--skip-expiring-keys" in sys.argv:
-    del CASES["writer_replaced_by_ttl"], CASES["writer_delete_then_ttl"]
+if not IS_CONTROL:
+    for expiring_case in EXPIRING_CASES:
+        CASES[expiring_case] = (*CASES[expiring_case][:3], [b"old"])
 failures = []
 
 
@@ -68,6 +70,8 @@ def apply_write(port, case, write):
 def check_cases(stage, cluster, is_final=True):
     for case, (_, _, later_writes, expected) in CASES.items():
         expected = expected if is_final or not later_writes else []
+        if case in EXPIRING_CASES and stage in ("upgraded", "rewritten"):
+            expected = []
         mismatches = collections.Counter(
             str(it) for it in read_values(cluster.ports["n0"], build_keys(case, 30)) if it != expected
         )

@@ -1,0 +1,64 @@
+# Origins: a restore is an ordinary merge
+
+This entry supersedes the restore rules in [backup.md](backup.md) and in the BK bug files of 0.3.0.
+
+## Problem
+
+Release 0.3.0 converted a backup's stamps to the target's clock, and stored provenance as dots of no write. Each replica derived its delta from a quorum's state, in 906 lines.
+Stamp clocks stop during outages, so no conversion is right: BK-26 and BK-29 had equal stamps and needed opposite results. Fixes had stopped converging.
+
+An abstract model on the classes of 0.3.0 compared four policies. It has three clusters, outages, mutual restores, and moving and restarting writers. The counts are failing histories of 6,000.
+
+| Policy | Value missing | Replaced value shown |
+|---|---|---|
+| Release 0.3.0 | 93 | 303 |
+| A lower sequence is always lower | 2,179 | 0 |
+| Siblings when in doubt | 0 | 4,916 |
+| Origins and loss epochs | 0 | 0 |
+
+## Design
+
+Invariant: a bound, horizon or floor is compared only within the history that issued it, and is never rewritten.
+
+- An actor has a `ClusterOrigin`, so one writer id in two clusters is two actors, and `KeyState.merge` is unchanged. A state calls its own cluster 0, so stored rows stay valid.
+- `StateImport` renames origins and needs no other state. It sets the timestamp for repair, and a *local bound* for collection.
+- `CrossOriginRule` hides a lower sequence that was written before a higher one of another origin expired. Markers therefore carry their wall expiry time.
+  Wall time only hides. A permanent marker, an exact range or a later local write frees.
+- Generated actors carry the ring's loss epoch, and a context raises only that epoch's floor. A watermark resumes after a loss once every member has a later epoch.
+- `weir restore` holds a lease that stops the watermarks, so that an expired successor is still known when its predecessor arrives.
+
+A replica still reads its own row, for four things that no other replica must agree on: the repair tombstone, the local bound of a repeated range, `LegacyProofs` and `RollbackRule`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A map from origin to `KeyState`, as in the model | Not built. Every store, codec and transfer would change, and the write path would gain a level. |
+| Expiry times in the hash | Built and removed. Replicas build a direct write's marker themselves, and their feature gates open at different times. |
+| Expiry times only in contexts | Not built. It leaves writes unchanged, but a marker that outlasts its successor has no time. The usual key shares the time with its version, at no byte. |
+| Collecting foreign entries by wall time | Not built, because fast clocks would end values. A restored value is stored for a whole TTL instead, also if it has expired. |
+| The lower local bound of two equal ranges | Built, so that a repeated restore changes nothing. It lost a value at seed 30,004,593: after an outage, one bound covers a later write. The merge now takes the higher. |
+| A loss epoch for each partition | Not built. One number in the ring freezes a few ranges in the keys of other partitions too. |
+| A loss epoch derived from the stamp clock's offset | Not built. It would cover a rollback of all disks, but every outage and clock step would freeze ranges. |
+| A new origin for the whole key after a rollback | Built. Later floors then missed the earlier copies, and seed 0 revived a value. `RollbackRule` keeps one fork. |
+| 256 frozen actors in a context | Reduced to 8. At about 60 bytes each, they would exceed the HTTP header limit. |
+
+## Earlier releases
+
+The plan assumed that only permanent markers of format 1 needed to end at a restart. That format also forgot a marker with a TTL together with its successor, and the model lost values until both ended.
+
+A variant of `RestoreModelTest` ran the first 30 writes and their restores on the classes of 0.3.0, and the rest on the new ones, for 500 seeds of each of five properties. It is not in the repository.
+It lacked a writer's value in 11 histories. In the five that were traced, 0.3.0 had raised a bound, which then served as an expiry time. With `MarkerExpiry`, the three affected properties lack none.
+One history revives a value ([BK-13](bugs/BK-13.md)). `LegacyImportTest` keeps states that 0.3.0 encoded.
+
+## Results
+
+`OriginModelTest` runs the model on the real classes, with codecs and with retries in another cluster. It passes 6,000 histories, and 2,000 with three losses each.
+Seed 1,772 of the latter failed first: a cluster lost a marker, accepted a restart, and restored the marker, which an outage had prolonged. `RollbackRule` now moves that marker.
+
+## Costs
+
+- A restored writer without a TTL keeps its foreign marker, so its later writes take the general merge. In 0.3.0 the import entry had that effect.
+- Ranges of other clusters and of earlier loss epochs stay until their bounds, which without a TTL is for ever.
+- A value that is in two origins is stored twice until it is replaced. That happens after a repeat of a restore by an earlier release, and with a cluster's own backup of format 1.
+- No command shows a value that another origin hides.
