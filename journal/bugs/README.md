@@ -115,10 +115,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | fixed |
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | open |
-| [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
+| [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
-| [ME-4](ME-4.md) | Cloned directories form a second replica set | partly fixed |
+| [ME-4](ME-4.md) | Cloned directories form a second replica set | fixed, with a documented limit |
 | [ME-5](ME-5.md) | A paused original counts beside a clone at its address | fixed |
 | [ME-6](ME-6.md) | A leader crash during a rebalance makes keys unreadable | fixed |
 | [ME-7](ME-7.md) | One restart of an empty node hides DATA_LOSS | fixed |
@@ -127,27 +127,27 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-10](ME-10.md) | Repeating node replace bans the healthy node | fixed |
 | [ME-11](ME-11.md) | node replace of a node with a stalled disk never finishes | fixed |
 | [ME-12](ME-12.md) | Intact nodes exit if two seeds belong to another cluster | fixed |
-| [ME-13](ME-13.md) | Catch-up's wait can end before writes in flight do | partly fixed |
+| [ME-13](ME-13.md) | Catch-up's wait can end before writes in flight do | fixed |
 | [ME-14](ME-14.md) | A displaced original refuses every write while /readyz passes | fixed |
 | [ME-15](ME-15.md) | DATA_LOSS, READS_FAILING and HANDOFF_FAILING can be false | fixed |
-| [ME-16](ME-16.md) | A leaving node counts as a third host | partly fixed |
+| [ME-16](ME-16.md) | A leaving node counts as a third host | fixed |
 | [ME-17](ME-17.md) | A read fails if its replies lack the lag of their stamps | fixed |
 | [ME-18](ME-18.md) | A replaced node takes its name back from its successor | fixed |
 | [ME-19](ME-19.md) | With one node down, a slow transfer target fails quorum reads | fixed |
 | [ME-20](ME-20.md) | A read without a quorum waits 1.5 s for a lease | fixed |
-| [ME-21](ME-21.md) | An added node revives deleted values on an old directory | fixed |
+| [ME-21](ME-21.md) | An added node revives deleted values on an old directory | superseded |
 | [ME-25](ME-25.md) | A repeated `node replace --with` never finished once the old node had died | fixed |
 | [ME-26](ME-26.md) | An old directory never catches up if its keys have large metadata | fixed |
 | [ME-27](ME-27.md) | A copy displaces the last copy of a write while a member that is no peer is silent | fixed |
 | [ME-28](ME-28.md) | A moved partition forgets its data loss | fixed |
-| [ME-29](ME-29.md) | Two rollbacks that a peer reveals late raise no DATA_LOSS | partly fixed |
+| [ME-29](ME-29.md) | Two rollbacks that a peer reveals late raise no DATA_LOSS | fixed, with a documented limit |
 | [ME-30](ME-30.md) | A zone outage concentrates the metadata voters for ever | fixed |
 | [ME-31](ME-31.md) | Two full replicas that missed many writes serve no quorum read after a reboot | partly fixed |
 | [ME-32](ME-32.md) | A removed voter at an unrecorded address cannot be appointed | fixed |
 | [ME-33](ME-33.md) | A replica that stays one step behind a peer repeats its backfill for ever | fixed |
 | [ME-34](ME-34.md) | A candidate with a failed disk blocks all voter changes | fixed |
 | [ME-35](ME-35.md) | A large read's second round accepts the reply of an unrecorded process | fixed |
-| [ME-36](ME-36.md) | A wrong clock at an earlier reboot makes a later rollback raise a false DATA_LOSS | open |
+| [ME-36](ME-36.md) | A wrong clock at an earlier reboot makes a later rollback raise a false DATA_LOSS | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |

@@ -183,13 +183,13 @@ public final class Replica {
    */
   public long getQuorumEpoch(int partitionIndex) {
     return isCaughtUp.test(partitionIndex)
-        ? getReplyEpoch(partitionIndex)
+        ? getCopyEpoch(partitionIndex)
         : ReplicaProtocol.NO_EPOCH;
   }
 
   /** As {@link #getQuorumEpoch}, for counting as a durable copy, which needs no catch-up. */
   long getCopyEpoch(int partitionIndex) {
-    return hasAddressConflict() ? ReplicaProtocol.NO_EPOCH : getReplyEpoch(partitionIndex);
+    return isUnrecorded() ? ReplicaProtocol.NO_EPOCH : getReplyEpoch(partitionIndex);
   }
 
   /** Is at least the watermark of every replica, unless this copy has been reset. */
@@ -219,7 +219,7 @@ public final class Replica {
     boolean isUnchecked =
         coordinator.equals(context.selfId())
             && !context.stamps().tryAcceptOwnStamp(version.timestampMs());
-    if (isUnchecked || hasAddressConflict() || (!isOwner && !isEligibleFallback())) {
+    if (isUnchecked || isUnrecorded() || (!isOwner && !isEligibleFallback())) {
       sendWriteReply(
           coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED, CopyEffect.NONE);
       return;
@@ -368,13 +368,18 @@ public final class Replica {
 
   /** Returns whether this node stores a write as a fallback. */
   public boolean acceptsHint(boolean isSpare) {
-    return isEligibleFallback() && !hasAddressConflict() && !(isSpare && isDiskSpaceLow());
+    return isEligibleFallback() && !isUnrecorded() && !(isSpare && isDiskSpaceLow());
   }
 
-  /** No member knows of such a disk, so none would notice that it has been discarded. */
-  private boolean hasAddressConflict() {
+  /**
+   * No member would notice that a disk at an unrecorded address has been discarded. A disk on an
+   * unrecorded host could be counted beside another of that host.
+   */
+  private boolean isUnrecorded() {
     ClusterView view = topology.getView();
-    return view != null && view.hasAddressConflict(context.self());
+    return view != null
+        && (view.hasAddressConflict(context.self())
+            || view.getMemberList().getHosts().hasHostConflict(context.self()));
   }
 
   private boolean isEligibleFallback() {

@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes have distinct addresses, and the first two run on one machine. */
 class HostIdentityTest {
@@ -60,7 +59,6 @@ class HostIdentityTest {
   }
 
   @Test
-  @ExpectedToFail("ME-37: a node counts under its former host until the ring records the new one")
   void nodeOnAnotherMembersMachineIsNoSecondCopyBeforeThatIsRecorded() {
     cluster.getHosts().subList(2, 5).forEach(SimulatedHost::crash);
 
