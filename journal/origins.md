@@ -56,6 +56,16 @@ One history revives a value ([BK-13](bugs/BK-13.md)). `LegacyImportTest` keeps s
 `OriginModelTest` runs the model on the real classes, with codecs and with retries in another cluster. It passes 6,000 histories, and 2,000 with three losses each.
 Seed 1,772 of the latter failed first: a cluster lost a marker, accepted a restart, and restored the marker, which an outage had prolonged. `RollbackRule` now moves that marker.
 
+A loop over 50,000 keys built, encoded, decoded, merged and hashed a writer's write with a TTL. The table has the thread's CPU time for each write, in the best of six rounds of three JVMs on JDK 17.
+The host was heavily loaded, so compare only within a row.
+
+| Encoding of the marker's expiry time | 0.3.0, ns | New, ns |
+|---|---|---|
+| The decoder reads ahead to the version | 1,219, 1,359, 1,279 | 1,293, 1,658, 1,400 |
+| A state of one write has its own form (kept) | 1,290, 1,328, 1,348 | 1,076, 969, 999 |
+
+That form also shortens the index row from 53 to 49 bytes.
+
 ## Costs
 
 - A restored writer without a TTL keeps its foreign marker, so its later writes take the general merge. In 0.3.0 the import entry had that effect.

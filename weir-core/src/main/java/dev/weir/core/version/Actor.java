@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -39,7 +40,7 @@ public record Actor(boolean isWriter, byte[] id, ClusterOrigin origin)
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Actor actor && hasSameId(actor) && origin.equals(actor.origin);
+    return other instanceof Actor actor && hasSameId(actor) && Objects.equals(origin, actor.origin);
   }
 
   @Override

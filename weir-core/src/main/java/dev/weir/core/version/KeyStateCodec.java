@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import org.jspecify.annotations.Nullable;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import io.netty.buffer.ByteBuf;
@@ -14,7 +15,8 @@ import java.util.function.IntConsumer;
  * time in brackets is a signed difference. The decoder also reads {@link Format1}.
  *
  * <pre>
- * state    = 0x00, 0x02, vector, version count, version...
+ * state    = 0x00, 0x02, (vector, version count, version...  |  single)
+ * single   = 0x02, 0x20, id length, id, marker without expiry, version without indexes
  * vector   = 2 * actor count + has floors, [floors], coverage...
  * floors   = generated floor, writer floor, bound  |  0, 0, floor count, floor...
  * floor    = origin, generated floor, writer floor, bound, [local bound, wall time]
@@ -54,8 +56,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
   /** Each marker has its expiry time. */
   private static final int EXPIRY_FLAG = 0x04;
 
-  /** The state has one marker and one version, with the same expiry time. It costs no byte. */
-  private static final int SHARED_EXPIRY_FLAG = 0x10;
+  /** Starts a state of one marker and its version. No vector starts with these bytes. */
+  private static final short SINGLE_WRITE_TAG = 0x0220;
 
   private static final Version.Kind[] KINDS = Version.Kind.values();
 
@@ -65,7 +67,14 @@ public enum KeyStateCodec implements Codec<KeyState> {
   @Override
   public void encode(KeyState state, ByteBuf output) {
     output.writeShort(HEADER);
-    encodeVector(state.vector(), hasSharedExpiry(state), output);
+    Marker marker = findSingleMarker(state);
+    if (marker != null) {
+      Wire.writeBytes(output.writeShort(SINGLE_WRITE_TAG), marker.dot().actor().id());
+      encodeMarker(marker, WRITER_FLAG, output);
+      encodeTimesAndPayload(state.versions().get(0), marker.timestampMs(), output);
+      return;
+    }
+    encodeVector(state.vector(), output);
     Wire.writeVarLong(output, state.versions().size());
     if (state.versions().size() > 1) {
       // A large buffer grows in steps of 4 MiB, each of which copies it.
@@ -76,13 +85,16 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
   }
 
-  private static boolean hasSharedExpiry(KeyState state) {
-    return state.versions().size() == 1
-        && state.vector().coverages.size() == 1
-        && state.vector().coverages.get(0) instanceof WriterCoverage writer
+  /** Returns the only entry of {@code state}, if its only version has the same expiry time. */
+  private static @Nullable Marker findSingleMarker(KeyState state) {
+    VersionVector vector = state.vector();
+    return state.versions().size() == 1 && vector.coverages.size() == 1 && vector.floors.isEmpty()
+        && vector.coverages.get(0) instanceof WriterCoverage writer
         && writer.markers.size() == 1
+        && writer.actor().origin().isLocal()
         && writer.markers.get(0).expiresAtMs() != Marker.NO_EXPIRY_TIME
-        && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs();
+        && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs()
+        ? writer.markers.get(0) : null;
   }
 
   private boolean carriesValue(Version version) {
@@ -101,6 +113,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
     } else {
       Wire.writeVarLong(output, dot.sequence());
     }
+    encodeTimesAndPayload(version, baseMs, output);
+  }
+
+  private void encodeTimesAndPayload(Version version, long baseMs, ByteBuf output) {
     writeDifference(output, version.timestampMs() - baseMs);
     writeDifference(output, version.horizonMs() - version.timestampMs());
     writeDifference(output, version.writtenAtMs() - version.timestampMs());
@@ -135,7 +151,12 @@ public enum KeyStateCodec implements Codec<KeyState> {
     if (Format1.isFormatOf(input)) {
       return Format1.decodeState(this, input, entryCounter);
     }
-    VersionVector vector = decodeUnprunedVector(input.skipBytes(Short.BYTES), entryCounter);
+    input.skipBytes(Short.BYTES);
+    if (input.getShort(input.readerIndex()) == SINGLE_WRITE_TAG) {
+      entryCounter.accept(2);
+      return decodeSingleWrite(input.skipBytes(Short.BYTES));
+    }
+    VersionVector vector = decodeUnprunedVector(input, entryCounter);
     int versionCount = Wire.readCount(input);
     entryCounter.accept(versionCount);
     if (versionCount == 1) {
@@ -151,6 +172,16 @@ public enum KeyStateCodec implements Codec<KeyState> {
     return createState(vector, versions);
   }
 
+  private KeyState decodeSingleWrite(ByteBuf input) {
+    Dot dot = decodeDot(new Actor(true, Wire.readBytes(input)), input);
+    long timestampMs = readNonNegative(input);
+    long boundMs = readOptionalTime(input);
+    Version version = decodeTimesAndPayload(dot, timestampMs, input);
+    requireValid(version.horizonMs() <= boundMs, "uncovered dot");
+    var marker = new Marker(dot, timestampMs, boundMs, boundMs, version.expiresAtMs());
+    return new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of(version));
+  }
+
   /** A version names its marker by index, and 0.2.0 could store a marker that another outlasts. */
   private static KeyState createState(VersionVector encodedVector, List<Version> versions) {
     VersionVector vector = encodedVector.pruneMarkers();
@@ -162,16 +193,19 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private Version decodeVersion(VersionVector vector, ByteBuf input) {
     Coverage coverage = vector.coverages.get(Wire.readVarInt(input));
-    Dot dot;
-    long timestampMs;
+    Version version;
     if (coverage instanceof WriterCoverage writer) {
       Marker marker = writer.markers.get(Wire.readVarInt(input));
-      dot = marker.dot();
-      timestampMs = marker.timestampMs() + readDifference(input);
+      version = decodeTimesAndPayload(marker.dot(), marker.timestampMs(), input);
     } else {
-      dot = new Dot(coverage.actor(), Wire.readVarLong(input), 0);
-      timestampMs = readDifference(input);
+      version = decodeTimesAndPayload(new Dot(coverage.actor(), Wire.readVarLong(input), 0), 0, input);
     }
+    requireValid(coverage.covers(version), "uncovered dot");
+    return version;
+  }
+
+  private Version decodeTimesAndPayload(Dot dot, long baseMs, ByteBuf input) {
+    long timestampMs = baseMs + readDifference(input);
     long horizonMs = timestampMs + readDifference(input);
     long writtenAtMs = timestampMs + readDifference(input);
     long ttlMs = readOptionalTime(input);
@@ -180,8 +214,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     int ordinal = kindByte & ~HAS_TIMELINE_TAG;
     requireValid(ordinal < KINDS.length, "unknown kind");
     int timelineTag = kindByte == ordinal ? 0 : input.readInt();
-    Version version =
-        decodePayload(
+    return decodePayload(
             new Version(
                 dot,
                 timestampMs,
@@ -194,8 +227,6 @@ public enum KeyStateCodec implements Codec<KeyState> {
                 0,
                 timelineTag),
             input);
-    requireValid(coverage.covers(version), "uncovered dot");
-    return version;
   }
 
   Version decodePayload(Version version, ByteBuf input) {
@@ -216,17 +247,13 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   static void encodeVector(VersionVector vector, ByteBuf output) {
-    encodeVector(vector, /* hasSharedExpiry= */ false, output);
-  }
-
-  private static void encodeVector(VersionVector vector, boolean hasSharedExpiry, ByteBuf output) {
-    Floors floors = vector.floors;
+        Floors floors = vector.floors;
     Wire.writeVarLong(output, 2L * vector.coverages.size() + (floors.isEmpty() ? 0 : 1));
     if (!floors.isEmpty()) {
       encodeFloors(floors, output);
     }
     for (int i = 0; i < vector.coverages.size(); i++) {
-      encodeCoverage(vector.coverages.get(i), hasSharedExpiry, output);
+      encodeCoverage(vector.coverages.get(i), output);
     }
   }
 
@@ -249,11 +276,11 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
   }
 
-  private static void encodeCoverage(Coverage coverage, boolean hasSharedExpiry, ByteBuf output) {
+  private static void encodeCoverage(Coverage coverage,  ByteBuf output) {
     ClusterOrigin origin = coverage.actor().origin();
     int flags = origin.isLocal() ? 0 : ORIGIN_FLAG;
     if (coverage instanceof WriterCoverage writer) {
-      flags |= WRITER_FLAG | (hasSharedExpiry ? SHARED_EXPIRY_FLAG : getExpiryFlag(writer));
+      flags |= WRITER_FLAG | getExpiryFlag(writer);
     }
     Wire.writeBytes(output.writeByte(flags), coverage.actor().id());
     if (!origin.isLocal()) {
@@ -361,7 +388,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
     int flags = input.readUnsignedByte();
     requireValid(
-        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | SHARED_EXPIRY_FLAG)) == 0, "flags");
+        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG )) == 0, "flags");
     var actor =
         new Actor(
             (flags & WRITER_FLAG) != 0,
@@ -397,33 +424,20 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   private static Marker decodeMarker(Actor actor, int flags, ByteBuf input) {
-    var dot = new Dot(actor, readNonNegative(input), readNonNegative(input), input.readLong());
+    Dot dot = decodeDot(actor, input);
     long timestampMs = readNonNegative(input);
     long boundMs = readOptionalTime(input);
     long localBoundMs = readLocalBound(actor, boundMs, input);
-    long expiresAtMs = Marker.NO_EXPIRY_TIME;
-    if ((flags & SHARED_EXPIRY_FLAG) != 0) {
-      expiresAtMs = peekExpiryTime(timestampMs, input);
-    } else if ((flags & EXPIRY_FLAG) != 0) {
-      expiresAtMs = Wire.readVarLong(input);
-    }
-    return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs);
+    long expiresAtMs = (flags & EXPIRY_FLAG) == 0 ? Marker.NO_EXPIRY_TIME : Wire.readVarLong(input);
+ return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs);
   }
 
   private static long readLocalBound(Actor actor, long boundMs, ByteBuf input) {
     return actor.origin().isForeign() ? readOptionalTime(input) : boundMs;
   }
 
-  /** Returns the expiry time of the only version, which follows, without consuming it. */
-  private static long peekExpiryTime(long markerTimestampMs, ByteBuf input) {
-    int startIndex = input.readerIndex();
-    requireValid(input.readByte() == 1 && input.readShort() == 0, "shared expiry time");
-    long timestampMs = markerTimestampMs + readDifference(input);
-    readDifference(input); // The horizon.
-    long writtenAtMs = timestampMs + readDifference(input);
-    long ttlMs = readOptionalTime(input);
-    input.readerIndex(startIndex);
-    return ttlMs == Version.NEVER_EXPIRES ? ttlMs : writtenAtMs + ttlMs;
+  private static Dot decodeDot(Actor actor, ByteBuf input) {
+    return new Dot(actor, readNonNegative(input), readNonNegative(input), input.readLong());
   }
 
   static long[] decodeLimits(ByteBuf input, IntConsumer entryCounter) {

@@ -40,6 +40,20 @@ class KeyStateCodecTest {
         .isEqualTo(located.versions());
   }
 
+  @Test
+  void markerKeepsItsExpiryTimeAtNoCostInBytesAndWithTheSameHash() {
+    var dot = new Dot(new Actor(true, new byte[] {'w'}), 7, 1);
+    Version version = Version.ofValue(dot, 1_000, 5_000, new byte[3]).withStamp(900, 800);
+    KeyState undated = KeyState.ofWrite(version, 9_000, VersionVector.EMPTY);
+    KeyState dated = KeyState.ofDatedWrite(version, 9_000, VersionVector.EMPTY);
+    KeyState deleted = dated.retainVersions(it -> false);
+
+    assertThat(roundTrip(KeyStateCodec.WITH_VALUES, dated)).isEqualTo(dated).isNotEqualTo(undated);
+    assertThat(roundTrip(KeyStateCodec.WITH_VALUES, deleted)).isEqualTo(deleted);
+    assertThat(KeyStateCodec.WITH_VALUES.toBytes(dated)).hasSizeLessThan(KeyStateCodec.WITH_VALUES.toBytes(undated).length);
+    assertThat(dated.vector().getHash()).isEqualTo(undated.vector().getHash());
+  }
+
   @Property(seed = "2", tries = 5_000)
   void damagedEncodingIsRefusedOrDecodesToAValidState(@ForAll long seed) {
     var random = new Random(seed);
