@@ -87,17 +87,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
-| [BK-4](BK-4.md) | Restoring a 0.1.0 backup destroys newer writes | partly fixed |
+| [BK-4](BK-4.md) | Restoring a 0.1.0 backup destroys newer writes | fixed, with a documented limit |
 | [BK-5](BK-5.md) | A repeated restore destroys or revives values | fixed |
 | [BK-6](BK-6.md) | A restore drops floors, so a backup's deletes have no effect | fixed |
 | [BK-7](BK-7.md) | A restore revives a value below the writer floor | fixed |
 | [BK-8](BK-8.md) | Restored values are served after their expiry, and fast clocks end live ones | fixed |
-| [BK-9](BK-9.md) | A restore undoes an earlier delete, and shortens how long a delete is remembered | partly fixed |
+| [BK-9](BK-9.md) | A restore undoes an earlier delete, and shortens how long a delete is remembered | fixed, with a documented limit |
 | [BK-10](BK-10.md) | A node with an unfinished refill exits at every start after the upgrade | fixed |
 | [BK-11](BK-11.md) | One bad restore page stops all replicas | fixed |
 | [BK-12](BK-12.md) | Smaller defects of the commands | fixed |
 | [BK-13](BK-13.md) | A floor of the target covers a restored value that it never saw | partly fixed |
-| [BK-14](BK-14.md) | A sequence that restarted between two restored backups can be lost | partly fixed |
+| [BK-14](BK-14.md) | A sequence that restarted between two restored backups can be lost | fixed |
 | [BK-15](BK-15.md) | One hand-built restore page exhausts the heap | fixed |
 | [BK-16](BK-16.md) | A replica that is down during a restore never gets a restored delete | fixed |
 | [BK-17](BK-17.md) | A standby drops the last writes of a degraded primary | fixed |
@@ -107,14 +107,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-23](BK-23.md) | A failback keeps a sequence that a deleted TTL write had replaced | fixed |
 | [BK-24](BK-24.md) | A restore of a key over 2 MiB revives replaced values | fixed |
 | [BK-25](BK-25.md) | A floor does not pass through a third cluster | fixed |
-| [BK-26](BK-26.md) | A restore revives the lower sequence of a writer that moved between clusters | partly fixed |
-| [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | partly fixed |
+| [BK-26](BK-26.md) | A restore revives the lower sequence of a writer that moved between clusters | fixed, with a documented limit |
+| [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | fixed, with a documented limit |
 | [BK-28](BK-28.md) | A restore fails on an expired version whose marker a higher sequence outlasts | fixed |
-| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | partly fixed |
+| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | fixed, with a documented limit |
 | [BK-30](BK-30.md) | `repair verify` fails after the upgrade from 0.1.0 | fixed |
 | [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | fixed |
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
-| [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | open |
+| [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |

@@ -1,10 +1,10 @@
 package dev.weir.core.version;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Objects;
 
 /**
  * A source of dots for one key: a client's writer id, or a random id that a coordinator generated

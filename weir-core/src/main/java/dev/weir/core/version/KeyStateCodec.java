@@ -1,6 +1,5 @@
 package dev.weir.core.version;
 
-import org.jspecify.annotations.Nullable;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import io.netty.buffer.ByteBuf;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary forms of a {@link KeyState}. All integers are varints, except 8-byte digests. Each
@@ -88,13 +88,16 @@ public enum KeyStateCodec implements Codec<KeyState> {
   /** Returns the only entry of {@code state}, if its only version has the same expiry time. */
   private static @Nullable Marker findSingleMarker(KeyState state) {
     VersionVector vector = state.vector();
-    return state.versions().size() == 1 && vector.coverages.size() == 1 && vector.floors.isEmpty()
-        && vector.coverages.get(0) instanceof WriterCoverage writer
-        && writer.markers.size() == 1
-        && writer.actor().origin().isLocal()
-        && writer.markers.get(0).expiresAtMs() != Marker.NO_EXPIRY_TIME
-        && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs()
-        ? writer.markers.get(0) : null;
+    return state.versions().size() == 1
+            && vector.coverages.size() == 1
+            && vector.floors.isEmpty()
+            && vector.coverages.get(0) instanceof WriterCoverage writer
+            && writer.markers.size() == 1
+            && writer.actor().origin().isLocal()
+            && writer.markers.get(0).expiresAtMs() != Marker.NO_EXPIRY_TIME
+            && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs()
+        ? writer.markers.get(0)
+        : null;
   }
 
   private boolean carriesValue(Version version) {
@@ -198,7 +201,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
       Marker marker = writer.markers.get(Wire.readVarInt(input));
       version = decodeTimesAndPayload(marker.dot(), marker.timestampMs(), input);
     } else {
-      version = decodeTimesAndPayload(new Dot(coverage.actor(), Wire.readVarLong(input), 0), 0, input);
+      version =
+          decodeTimesAndPayload(new Dot(coverage.actor(), Wire.readVarLong(input), 0), 0, input);
     }
     requireValid(coverage.covers(version), "uncovered dot");
     return version;
@@ -215,18 +219,18 @@ public enum KeyStateCodec implements Codec<KeyState> {
     requireValid(ordinal < KINDS.length, "unknown kind");
     int timelineTag = kindByte == ordinal ? 0 : input.readInt();
     return decodePayload(
-            new Version(
-                dot,
-                timestampMs,
-                horizonMs,
-                writtenAtMs,
-                expiresAtMs,
-                KINDS[ordinal],
-                0,
-                null,
-                0,
-                timelineTag),
-            input);
+        new Version(
+            dot,
+            timestampMs,
+            horizonMs,
+            writtenAtMs,
+            expiresAtMs,
+            KINDS[ordinal],
+            0,
+            null,
+            0,
+            timelineTag),
+        input);
   }
 
   Version decodePayload(Version version, ByteBuf input) {
@@ -247,7 +251,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   static void encodeVector(VersionVector vector, ByteBuf output) {
-        Floors floors = vector.floors;
+    Floors floors = vector.floors;
     Wire.writeVarLong(output, 2L * vector.coverages.size() + (floors.isEmpty() ? 0 : 1));
     if (!floors.isEmpty()) {
       encodeFloors(floors, output);
@@ -276,7 +280,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
   }
 
-  private static void encodeCoverage(Coverage coverage,  ByteBuf output) {
+  private static void encodeCoverage(Coverage coverage, ByteBuf output) {
     ClusterOrigin origin = coverage.actor().origin();
     int flags = origin.isLocal() ? 0 : ORIGIN_FLAG;
     if (coverage instanceof WriterCoverage writer) {
@@ -387,8 +391,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
     int flags = input.readUnsignedByte();
-    requireValid(
-        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG )) == 0, "flags");
+    requireValid((flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG)) == 0, "flags");
     var actor =
         new Actor(
             (flags & WRITER_FLAG) != 0,
@@ -429,7 +432,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long boundMs = readOptionalTime(input);
     long localBoundMs = readLocalBound(actor, boundMs, input);
     long expiresAtMs = (flags & EXPIRY_FLAG) == 0 ? Marker.NO_EXPIRY_TIME : Wire.readVarLong(input);
- return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs);
+    return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs);
   }
 
   private static long readLocalBound(Actor actor, long boundMs, ByteBuf input) {

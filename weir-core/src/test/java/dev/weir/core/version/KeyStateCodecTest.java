@@ -50,7 +50,8 @@ class KeyStateCodecTest {
 
     assertThat(roundTrip(KeyStateCodec.WITH_VALUES, dated)).isEqualTo(dated).isNotEqualTo(undated);
     assertThat(roundTrip(KeyStateCodec.WITH_VALUES, deleted)).isEqualTo(deleted);
-    assertThat(KeyStateCodec.WITH_VALUES.toBytes(dated)).hasSizeLessThan(KeyStateCodec.WITH_VALUES.toBytes(undated).length);
+    assertThat(KeyStateCodec.WITH_VALUES.toBytes(dated))
+        .hasSizeLessThan(KeyStateCodec.WITH_VALUES.toBytes(undated).length);
     assertThat(dated.vector().getHash()).isEqualTo(undated.vector().getHash());
   }
 
