@@ -161,6 +161,12 @@ class Cluster:
         partitions = self.operator_node.send_request("GET", "/v1/ring")["partitions"]
         return sum(node.name in partition["replicas"] for partition in partitions) / len(partitions)
 
+    def list_replication_peers(self, node):
+        """Returns the members that share a partition with node, and node itself."""
+        partitions = self.operator_node.send_request("GET", "/v1/ring")["partitions"]
+        names = {name for each in partitions if node.name in each["replicas"] for name in each["replicas"]}
+        return [member for member in self.members if member.name in names]
+
     def close(self):
         for node in self.nodes:
             node.kill()

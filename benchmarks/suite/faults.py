@@ -112,7 +112,8 @@ def run_triple_fault(cluster, load, host_fault, first_phase, last_phase):
         "hung_transfers": sum(transfer["hung"] for transfer in transfers),
         **{counter: repair.get_increase(counter) for counter in REPAIR_COUNTERS},
     }
-    peers = [node for node in cluster.members if node not in (divergent_node, faulty_node)]
+    # Only these monitor the faulty node.
+    peers = [node for node in cluster.list_replication_peers(faulty_node) if node not in (divergent_node, faulty_node)]
     return evidence, get_cool_down_delay_ms(peers, faulty_node, start_time)
 
 

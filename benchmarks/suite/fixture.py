@@ -9,6 +9,7 @@ from . import host
 from .cluster import Cluster
 from .load import CLIENTS, Load, Phase, parse_latency
 from .processes import BenchmarkError, allocate_cpus, log_progress, repeat_in_background
+from .threads import ThreadMonitor
 
 FLEET_RATE_PER_NODE = 10_000 / 3
 SMALL_RATE_FACTOR = 0.03
@@ -19,6 +20,7 @@ REPORT_INTERVAL_SECONDS = 10
 # A node refuses values below 2 GiB plus its index, which would change the figures.
 MIN_FREE_DISK_BYTES = 4 << 30
 STEAL_SAMPLE_SECONDS = 0.5
+THREAD_SAMPLE_SECONDS = 1
 SAFETY_PROMISES = (1, 2)
 # The write rate is exactly that of new reports.
 PLAIN_WRITE_ARGUMENTS = ["--duplicate-share", 0, "--reorder-share", 0, "--shared-share", 0]
@@ -37,7 +39,7 @@ class Fixture(ExitStack):
         # Each is a wrong answer, or a reason why the figures are invalid.
         self.failures = []
         self.fleet_rate = self.scale_rate(options.nodes * FLEET_RATE_PER_NODE)
-        self.cluster = self.load = self.report = self.steal = self.directory = None
+        self.cluster = self.load = self.report = self.steal = self.threads = self.directory = None
 
     def scale_rate(self, write_rate):
         return max(1, round(write_rate * self.options.rate_factor * (SMALL_RATE_FACTOR if self.options.small else 1)))
@@ -69,6 +71,8 @@ class Fixture(ExitStack):
         self.cluster = Cluster(options, self.directory, node_cpus, zone_count, settings)
         self.callback(self.cluster.close)
         self.cluster.start()
+        self.threads = ThreadMonitor(self.cluster.nodes)
+        self.enter_context(repeat_in_background(THREAD_SAMPLE_SECONDS, self.threads.take_sample))
         self.figures["aot_cache"] = int(self.cluster.operator_node.has_aot_cache())
         self.load = Load(options, self.directory / "output", generator_cpus, self.check_health)
         self.callback(self.load.close)
@@ -139,6 +143,10 @@ class Fixture(ExitStack):
             f"{name}_max_send_lag_ms": phase["client"]["max_send_lag_ms"],
             f"{name}_client_sent_bytes": phase["client"]["traffic"]["sent_bytes"] / write_count,
             f"{name}_client_cpu_us": 1e6 * phase["client"]["cpu_seconds"] / write_count,
+            **{
+                f"{name}_{group}_cpu_us": 1e6 * cpu_seconds / write_count
+                for group, cpu_seconds in self.threads.get_cpu_seconds(*self.load.intervals[name]).items()
+            },
             f"{name}_server_cpu_us": 1e6 * phase["server"]["cpu_seconds"] / write_count,
         }
 

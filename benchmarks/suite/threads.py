@@ -1,0 +1,50 @@
+"""The nodes' CPU time by thread group, from the kernel's accounting."""
+
+import re
+import time
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+
+# A thread belongs to the first group whose pattern matches its name.
+GROUP_PATTERNS = {
+    "loop": r".*-loop",
+    "log": r"weir-log",
+    "scan": r"weir-scan",
+    "storage": r"weir-|rocksdb",
+    "compiler": r"C[12] Compiler",
+    "gc": r"GC Thread|G1 |VM Thread",
+    "other": r"",
+}
+
+
+class ThreadMonitor:
+    def __init__(self, nodes):
+        self.nodes = nodes
+        # By thread id: its group and its CPU time in ns. A thread that has ended keeps its last value.
+        self.threads = {}
+        self.samples = []
+
+    def take_sample(self):
+        for process in filter(None, (node.process for node in self.nodes)):
+            with suppress(OSError):
+                for directory in Path(f"/proc/{process.pid}/task").iterdir():
+                    self.read_thread(directory)
+        totals = Counter()
+        for group, cpu_nanos in self.threads.values():
+            totals[group] += cpu_nanos
+        self.samples.append((time.time(), totals))
+
+    def read_thread(self, directory):
+        with suppress(OSError):
+            name = (directory / "comm").read_text()
+            group = next(group for group, pattern in GROUP_PATTERNS.items() if re.match(pattern, name))
+            self.threads[directory.name] = (group, int((directory / "schedstat").read_text().split()[0]))
+
+    def get_cpu_seconds(self, start_time, end_time):
+        """Returns the CPU time of each group, scaled from the two samples nearest to these times."""
+        (first_time, first), (last_time, last) = (
+            min(self.samples, key=lambda sample: abs(sample[0] - each)) for each in (start_time, end_time)
+        )
+        scale = (end_time - start_time) / (last_time - first_time) if last_time > first_time else 0
+        return {group: scale * (last[group] - first[group]) / 1e9 for group in GROUP_PATTERNS}
