@@ -73,6 +73,26 @@ class CoolDownTest {
   }
 
   @Test
+  void failingPeerReplacesARecoveringOneAtTheCap() {
+    SimulatedHost recoveringHost = cluster.getHost(2);
+    // Each recurrence doubles the time until its return.
+    for (int stallCount = 0; stallCount < 4; stallCount++) {
+      runLoad(1_500);
+      recoveringHost.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+      runLoad(500);
+      recoveringHost.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    }
+
+    faultyHost.getDisk().setSyncLatency(Duration.ofMillis(40));
+    runLoad(500);
+
+    assertThat(getFaultyHostState()).isEqualTo(PeerState.COOLING);
+    assertThat(observer.getNode().getHealth().getState(recoveringHost.getId()))
+        .isEqualTo(PeerState.PROBING);
+    assertAllWritesAcknowledged();
+  }
+
+  @Test
   void clusterThatIsSlowEverywhereCoolsNoOne() {
     runLoad(1_000);
     cluster.getHosts().forEach(host -> host.getDisk().setSyncLatency(Duration.ofMillis(30)));

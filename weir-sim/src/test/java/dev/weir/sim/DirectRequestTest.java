@@ -222,6 +222,18 @@ class DirectRequestTest {
     assertThat(first.getNode().getHealth().getState(third.getId())).isEqualTo(PeerState.COOLING);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {60, 70, 80, 90})
+  void slowDiskIsCooledWithin500MsAlthoughProbesOutlastTheirInterval(int syncLatencyMs) {
+    runLoad(1_000);
+    third.getDisk().setSyncLatency(Duration.ofMillis(syncLatencyMs));
+
+    runLoad(500);
+
+    assertThat(List.of(first, second))
+        .allMatch(host -> !host.getNode().getHealth().isUsable(third.getId()));
+  }
+
   private void runLoad(int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 5) {
       client.write(replicas, createRequest(cluster.getSimulator().getNanos()), new Response<>());

@@ -50,6 +50,10 @@ public final class Peer {
   long lastHeardNanos;
   long lastUsedNanos;
   @Nullable Heartbeat lastHeartbeat;
+
+  /** Whether the last evaluation found a {@link CoolDownReason}. */
+  boolean isFailing;
+
   boolean isProbePending;
   long probeStartNanos;
 
@@ -174,8 +178,11 @@ public final class Peer {
     lastSampleNanos = nowNanos;
   }
 
-  /** Ends a measurement interval. Returns false, and changes nothing, if it has no samples. */
-  boolean closeInterval(long slowLimitNanos) {
+  /**
+   * Ends a measurement interval, and returns whether it has samples. Without any, {@code
+   * probeAgeNanos} is a lower bound of its latency.
+   */
+  boolean closeInterval(long slowLimitNanos, long probeAgeNanos) {
     boolean hasSamples = intervalSampleCount > 0;
     if (hasSamples) {
       meanLatencyNanos = intervalSumNanos / intervalSampleCount;
@@ -184,8 +191,15 @@ public final class Peer {
       latencyNanos = intervalMinLatencyNanos;
       intervalMinLatencyNanos = NO_SAMPLE;
       slowIntervalCount = latencyNanos > slowLimitNanos ? slowIntervalCount + 1 : 0;
+    } else if (probeAgeNanos > slowLimitNanos) {
+      slowIntervalCount++;
     }
     return hasSamples;
+  }
+
+  /** Returns the age of the pending probe, or 0. */
+  long getProbeAgeNanos(long nowNanos) {
+    return isProbePending ? nowNanos - probeStartNanos : 0;
   }
 
   /** Returns the lowest durable-write latency of the last interval with samples, or 0. */
@@ -241,6 +255,10 @@ public final class Peer {
       changeState(PeerState.HEALTHY, nowNanos);
       reason = null;
     }
+  }
+
+  void endCoolDownEarly(long nowNanos) {
+    changeState(PeerState.PROBING, nowNanos);
   }
 
   private void changeState(PeerState newState, long nowNanos) {

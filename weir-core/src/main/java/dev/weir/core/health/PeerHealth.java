@@ -289,7 +289,8 @@ public final class PeerHealth {
         hasDirectWrites ? MILLISECONDS.toNanos(INTERVAL_MS / 2) : IDLE_PROBE_NANOS;
     hasDirectWrites = false;
     for (Peer peer : List.copyOf(peers.values())) {
-      if (peer.closeInterval(getSlowLatencyNanos()) && peer.getId().equals(context.selfId())) {
+      long probeAgeNanos = wasPaused ? 0 : peer.getProbeAgeNanos(nowNanos);
+      if (peer.closeInterval(getSlowLatencyNanos(), probeAgeNanos) && peer.getId().equals(context.selfId())) {
         compareWithFastestPeer(peer);
       }
       if (!wasPaused) {
@@ -298,7 +299,7 @@ public final class PeerHealth {
       peer.abandonRequests(REQUEST_TIMEOUT_NANOS, nowNanos);
       boolean needsSample =
           !peer.isUsable()
-              || (peer.isSuspect() && nowNanos - peer.lastSampleNanos > minSlowNanos)
+              || peer.isSuspect()
               || (isProbed(peer)
                   && (!peer.hasSample() || nowNanos - peer.lastSampleNanos > maxSampleAgeNanos));
       if (needsSample && !peer.isProbePending) {
@@ -332,6 +333,7 @@ public final class PeerHealth {
 
   private void evaluatePeer(Peer peer, long nowNanos) {
     CoolDownReason reason = findCoolDownReason(peer, nowNanos);
+    peer.isFailing = reason != null;
     if (reason == null) {
       PeerState previousState = peer.getState();
       peer.advanceRecovery(nowNanos);
@@ -340,7 +342,7 @@ public final class PeerHealth {
       }
     } else if (!reason.isCapped()
         || !peer.isUsable()
-        || (isEnabled && countCooledPeers() < Math.max(1, peers.size() / 3))) {
+        || (isEnabled && tryAdmitCoolDown(nowNanos))) {
       coolDown(peer, reason, nowNanos);
     }
   }
@@ -349,7 +351,7 @@ public final class PeerHealth {
     long waitNanos =
         Math.max(
             peer.getWindow().getOldestAgeNanos(nowNanos),
-            peer.isProbePending ? nowNanos - peer.probeStartNanos : 0);
+            peer.getProbeAgeNanos(nowNanos));
     boolean expectsMessage =
         Math.max(waitNanos, peer.getReadWindow().getOldestAgeNanos(nowNanos)) > SILENCE_NANOS / 2
             || isMonitored(peer)
@@ -418,10 +420,22 @@ public final class PeerHealth {
     return latencies.length == 0 ? 0 : latencies[latencies.length / 2];
   }
 
-  private long countCooledPeers() {
-    return peers.values().stream()
+  /** At the cap, a failing peer replaces one that only awaits its return. */
+  private boolean tryAdmitCoolDown(long nowNanos) {
+    List<Peer> cooledPeers = peers.values().stream()
         .filter(peer -> !peer.isUsable() && Objects.requireNonNull(peer.getReason()).isCapped())
-        .count();
+        .toList();
+    if (cooledPeers.size() < Math.max(1, peers.size() / 3)) {
+      return true;
+    }
+    for (Peer peer : cooledPeers) {
+      if (!peer.isFailing) {
+        peer.endCoolDownEarly(nowNanos);
+        LOG.info("node {} is {}", peer.getId(), peer.getState());
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code peer} sends heartbeats to this node. */
