@@ -1,5 +1,7 @@
 package dev.weir.core.repair.sync;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -43,7 +45,7 @@ public final class PartitionStates {
   private final Store store;
   private final Topology topology;
   private final BlobWriter<Saved> blob;
-  private final Map<Integer, Long> completeTimesMs = new TreeMap<>();
+  private final Int2LongMap completeTimesMs = new Int2LongOpenHashMap();
 
   /** By partition: the number of the latest unfinished request for a {@link Backfill}. */
   private final Map<Integer, Long> backfillRequests = new TreeMap<>();
@@ -182,7 +184,7 @@ public final class PartitionStates {
   }
 
   private Saved createSaved() {
-    return new Saved(store.getDurablePosition(), completeTimesMs, backfillRequests.keySet());
+    return new Saved(store.getDurablePosition(), new TreeMap<>(completeTimesMs), backfillRequests.keySet());
   }
 
   private void applyView() {
@@ -216,7 +218,7 @@ public final class PartitionStates {
   }
 
   private void clearTimes(int partitionIndex) {
-    if (completeTimesMs.remove(partitionIndex) != null) {
+    if (completeTimesMs.remove(partitionIndex) != 0) {
       blob.requestWrite();
     }
     if (store.getWatermarkMs(partitionIndex) != 0) {
