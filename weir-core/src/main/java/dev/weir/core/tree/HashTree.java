@@ -180,6 +180,13 @@ public final class HashTree {
     return buckets.findDifferences(remoteBuckets);
   }
 
+  /** Returns whether both trees hold the same terms now, whatever their histories. */
+  public boolean hasEqualTerms(HashTree other) {
+    return Arrays.equals(leaves, other.leaves)
+        && findDifferences(other.listBuckets(0, 0)).isEmpty()
+        && other.findDifferences(listBuckets(0, 0)).isEmpty();
+  }
+
   public OverwriteLog getOverwriteLog() {
     return overwriteLog;
   }

@@ -80,8 +80,11 @@ final class MemoryPartition {
   }
 
   void rebuildTree() {
-    tree = new HashTree();
-    states.forEach((key, state) -> tree.updateKey(key, KeyState.EMPTY, state));
+    var rebuiltTree = new HashTree();
+    states.forEach((key, state) -> rebuiltTree.updateKey(key, KeyState.EMPTY, state));
+    if (!tree.hasEqualTerms(rebuiltTree)) {
+      tree = rebuiltTree;
+    }
   }
 
   /** The cursor is the last key examined. A short page examines one key. */

@@ -1,5 +1,9 @@
 package dev.weir.sim.repair;
 
+import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.Key;
+import dev.weir.core.store.KeyEntry;
+import java.util.List;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static dev.weir.sim.repair.RepairFixture.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -153,6 +157,40 @@ class OperatorRepairTest {
     aged.runSeconds(1);
 
     assertThat(aged.getValues(aged.third, "old")).hasSize(isFull ? 1 : 0);
+  }
+
+  @Test
+  void fullRepairKeepsACorrectTreeAndIgnoresItsHistory() {
+    fixture.storeKeys("{vehicle}:", 10, first, second, third);
+    int partitionIndex = fixture.getPartitionIndex("{vehicle}:5");
+    Key key = Key.of("{vehicle}:5");
+    var entry = new KeyEntry(key, third.getStore().getState(partitionIndex, key));
+    fixture.cluster.callNode(
+        third, node -> third.getStore().removeIfUnchanged(partitionIndex, List.of(entry)));
+    HashTree tree = getTree(third, partitionIndex);
+
+    runRepair(third, /* isFull= */ true);
+
+    assertThat(getStatus(third).keysRepaired()).isEqualTo(1);
+    assertThat(getTree(third, partitionIndex)).isSameAs(tree);
+  }
+
+  @Test
+  void fullRepairReplacesATreeWithTheTermsOfAMissingKey() {
+    fixture.storeKeys("key", 1, first, second);
+    int partitionIndex = fixture.getPartitionIndex("key0");
+    Key key = Key.of("key0");
+    getTree(third, partitionIndex)
+        .updateKey(key, KeyState.EMPTY, first.getStore().getState(partitionIndex, key));
+
+    runRepair(third, /* isFull= */ true);
+
+    assertThat(fixture.getValues(third, "key0")).containsExactly("writer:1");
+  }
+
+  private HashTree getTree(SimulatedHost host, int partitionIndex) {
+    return fixture.cluster.callNode(
+        host, node -> host.getStore().readTree(partitionIndex, tree -> tree));
   }
 
   private VerifyResult verifyHost(SimulatedHost host) {

@@ -149,7 +149,7 @@ public final class PartitionSummary {
   }
 
   public void replaceTree(HashTree rebuiltTree) {
-    tree = rebuiltTree;
+    tree = tree.hasEqualTerms(rebuiltTree) ? tree : rebuiltTree;
     checkpointedEndMs = Math.max(checkpointedEndMs, tree.getEndTimeMs());
     isDirty = true;
   }

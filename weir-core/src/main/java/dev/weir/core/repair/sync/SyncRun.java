@@ -213,10 +213,12 @@ final class SyncRun {
 
   /**
    * Equal additions prove that this node once held each state of the source's bucket. It still
-   * holds it or a successor, unless it has lost or handed off data of the partition.
+   * holds it or a successor, unless it has lost or handed off data of the partition. A full repair
+   * relies on no such history.
    */
   private List<BucketDifference> dropOverwriteDifferences(List<BucketDifference> differences) {
     return context.partitions().mayHaveDroppedKeys(partitionIndex)
+            || session.options.scope() == SyncGoal.Scope.LEAVES
         ? differences
         : differences.stream().filter(difference -> !difference.hasEqualAdditions()).toList();
   }
