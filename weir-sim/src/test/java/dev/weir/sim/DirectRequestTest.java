@@ -1,5 +1,7 @@
 package dev.weir.sim;
 
+import java.util.HashSet;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectRequestTest {
   private static final String KEY = "vehicle";
+  private static final int CHECK_RESTART_MESSAGE_ID = 12;
 
   private final SimulatedCluster cluster = SimulatedCluster.builder().build();
   private final DirectClient client = new DirectClient(cluster.getSimulator(), () -> 200_000);
@@ -232,6 +235,37 @@ class DirectRequestTest {
 
     assertThat(List.of(first, second))
         .allMatch(host -> !host.getNode().getHealth().isUsable(third.getId()));
+  }
+
+  @Test
+  void transferTargetStoresAForwardedWriteWithoutARestartCheck() {
+    SimulatedHost target = cluster.addHost();
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.callNode(first, node -> node.getOperations().hangTransfers(null, Integer.MAX_VALUE));
+    cluster.callNode(first, node -> node.getOperations().addNodes(List.of(target.getId()), false));
+    cluster.runFor(Duration.ofSeconds(3));
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> "key" + index)
+            .filter(each -> cluster.getPlacement(each).isTransferTarget(target.getId()))
+            .findFirst()
+            .orElseThrow();
+    var messageIds = new HashSet<Integer>();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> {
+              messageIds.add(id);
+              return true;
+            });
+    pollClocks();
+
+    var request = new WriteRequest(Key.of(key), "v".getBytes(UTF_8), "w".getBytes(UTF_8), 1, null, 0);
+    client.write(cluster.getReplicas(key), request, new Response<>());
+    cluster.runFor(Duration.ofMillis(50));
+
+    assertThat(cluster.getDurableValues(target, key)).containsExactly("v");
+    assertThat(messageIds).doesNotContain(CHECK_RESTART_MESSAGE_ID);
   }
 
   private void runLoad(int durationMs) {

@@ -104,9 +104,11 @@ final class DirectWrite extends Operation<Long> {
       }
     }
     Peer peer = findAvailablePeer(owner);
+    // A target would otherwise ask the replicas about a write that this one has already stored.
+    boolean isSpare = placement.isTransferTarget(owner);
     return peer != null
         && isSelected(peer)
-        && sendDelta(peer, delta, /* isSpare= */ false, nowNanos).isPending();
+        && sendDelta(peer, delta, isSpare, nowNanos).isPending();
   }
 
   private void handleResult(ApplyResult result) {
