@@ -558,11 +558,21 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public long getDiskBytes() {
+    return diskSpace.getUsedBytes();
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return Math.max(0, diskSpace.getFreeBytes());
+  }
+
+  @Override
   public StoreStatus getStatus() {
     return new StoreStatus(
         index.getKeyCount(),
-        diskSpace.getUsedBytes(),
-        Math.max(0, diskSpace.getFreeBytes()),
+        getDiskBytes(),
+        getFreeDiskBytes(),
         resources.logWriter.getSyncCount(),
         dataLoss.getCorruptionCount(),
         TimeUnit.NANOSECONDS.toMillis(resources.logWriter.getOldestPendingNanos()),

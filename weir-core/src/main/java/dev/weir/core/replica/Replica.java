@@ -25,7 +25,6 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.Store;
-import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -578,7 +577,6 @@ public final class Replica {
 
   /** Spare copies leave the last quarter of the disk to the hints that a write depends on. */
   private boolean isDiskSpaceLow() {
-    StoreStatus status = context.store().getStatus();
-    return status.freeDiskBytes() < status.diskBytes() / 3;
+    return context.store().getFreeDiskBytes() < context.store().getDiskBytes() / 3;
   }
 }

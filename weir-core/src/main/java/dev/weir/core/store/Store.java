@@ -270,6 +270,16 @@ public interface Store {
   /** Returns a snapshot. It is cheap enough to call every few milliseconds. */
   StoreStatus getStatus();
 
+  /** As {@link StoreStatus#diskBytes}, but cheap enough for the write path. */
+  default long getDiskBytes() {
+    return getStatus().diskBytes();
+  }
+
+  /** As {@link StoreStatus#freeDiskBytes}, but cheap enough for the write path. */
+  default long getFreeDiskBytes() {
+    return getStatus().freeDiskBytes();
+  }
+
   /**
    * {@code isCatchingUp} tells whether this node is a replica of a partition and does not count for
    * its reads yet. Repairs of such a partition may use more of a full disk than client writes.
