@@ -146,6 +146,10 @@ final class EntryFetcher {
     if (local.isEmpty()) {
       return !collectState(target, entry.state()).isEmpty();
     }
+    // Most keys of a differing bucket are equal, and the merge is idempotent.
+    if (local.equals(entry.state())) {
+      return false;
+    }
     KeyState merged = local.merge(entry.state());
     return !merged.equals(local)
         && !collectState(target, merged).equals(collectState(target, local));
