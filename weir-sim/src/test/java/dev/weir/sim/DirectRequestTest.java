@@ -1,7 +1,5 @@
 package dev.weir.sim;
 
-import java.util.HashSet;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,8 +18,10 @@ import dev.weir.protocol.direct.Recipients;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -260,7 +260,8 @@ class DirectRequestTest {
             });
     pollClocks();
 
-    var request = new WriteRequest(Key.of(key), "v".getBytes(UTF_8), "w".getBytes(UTF_8), 1, null, 0);
+    var request =
+        new WriteRequest(Key.of(key), "v".getBytes(UTF_8), "w".getBytes(UTF_8), 1, null, 0);
     client.write(cluster.getReplicas(key), request, new Response<>());
     cluster.runFor(Duration.ofMillis(50));
 

@@ -290,7 +290,8 @@ public final class PeerHealth {
     hasDirectWrites = false;
     for (Peer peer : List.copyOf(peers.values())) {
       long probeAgeNanos = wasPaused ? 0 : peer.getProbeAgeNanos(nowNanos);
-      if (peer.closeInterval(getSlowLatencyNanos(), probeAgeNanos) && peer.getId().equals(context.selfId())) {
+      if (peer.closeInterval(getSlowLatencyNanos(), probeAgeNanos)
+          && peer.getId().equals(context.selfId())) {
         compareWithFastestPeer(peer);
       }
       if (!wasPaused) {
@@ -349,9 +350,7 @@ public final class PeerHealth {
 
   private @Nullable CoolDownReason findCoolDownReason(Peer peer, long nowNanos) {
     long waitNanos =
-        Math.max(
-            peer.getWindow().getOldestAgeNanos(nowNanos),
-            peer.getProbeAgeNanos(nowNanos));
+        Math.max(peer.getWindow().getOldestAgeNanos(nowNanos), peer.getProbeAgeNanos(nowNanos));
     boolean expectsMessage =
         Math.max(waitNanos, peer.getReadWindow().getOldestAgeNanos(nowNanos)) > SILENCE_NANOS / 2
             || isMonitored(peer)
@@ -422,9 +421,10 @@ public final class PeerHealth {
 
   /** At the cap, a failing peer replaces one that only awaits its return. */
   private boolean tryAdmitCoolDown(long nowNanos) {
-    List<Peer> cooledPeers = peers.values().stream()
-        .filter(peer -> !peer.isUsable() && Objects.requireNonNull(peer.getReason()).isCapped())
-        .toList();
+    List<Peer> cooledPeers =
+        peers.values().stream()
+            .filter(peer -> !peer.isUsable() && Objects.requireNonNull(peer.getReason()).isCapped())
+            .toList();
     if (cooledPeers.size() < Math.max(1, peers.size() / 3)) {
       return true;
     }

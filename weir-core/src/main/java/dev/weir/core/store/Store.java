@@ -202,7 +202,8 @@ public interface Store {
 
   /**
    * Advances a rebuild of the partition's tree from the stored data by up to about {@code keyLimit}
-   * keys, starting one if none is running. The last step replaces the tree in service only if their terms differ, so that peers keep their cursors.
+   * keys, starting one if none is running. The last step replaces the tree in service only if their
+   * terms differ, so that peers keep their cursors.
    *
    * @return whether the rebuild finished
    */

@@ -9,8 +9,9 @@ import dev.weir.core.codec.Wire;
  *
  * @param hash the sum of the terms of the versions held now
  * @param addedHash the sum of all terms that entered the bucket. An overwrite in flight changes
- *     {@code hash} of an old bucket on one replica first, but never this. A rebuild that corrects the tree resets it to
- *     {@code hash}, and so does a restart after the partition has dropped versions.
+ *     {@code hash} of an old bucket on one replica first, but never this. A rebuild that corrects
+ *     the tree resets it to {@code hash}, and so does a restart after the partition has dropped
+ *     versions.
  * @param changeSequence the tree's change sequence when a term last entered the bucket
  */
 public record BucketDigest(

@@ -72,6 +72,11 @@ public record ReadTime(
   }
 
   public boolean hasLiveVersion(KeyState state) {
-    return state.versions().stream().anyMatch(this::isLive);
+    for (int i = 0; i < state.versions().size(); i++) {
+      if (isLive(state.versions().get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

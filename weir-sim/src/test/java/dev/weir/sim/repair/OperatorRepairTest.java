@@ -1,19 +1,19 @@
 package dev.weir.sim.repair;
 
-import dev.weir.core.tree.HashTree;
-import dev.weir.core.version.Key;
-import dev.weir.core.store.KeyEntry;
-import java.util.List;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static dev.weir.sim.repair.RepairFixture.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.repair.VerifyResult;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,7 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -11,6 +9,8 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Store;
 import dev.weir.core.tree.HashTree;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -184,7 +184,8 @@ public final class PartitionStates {
   }
 
   private Saved createSaved() {
-    return new Saved(store.getDurablePosition(), new TreeMap<>(completeTimesMs), backfillRequests.keySet());
+    return new Saved(
+        store.getDurablePosition(), new TreeMap<>(completeTimesMs), backfillRequests.keySet());
   }
 
   private void applyView() {
