@@ -56,6 +56,9 @@ One history revives a value ([BK-13](bugs/BK-13.md)). `LegacyImportTest` keeps s
 `OriginModelTest` runs the model on the real classes, with codecs and with retries in another cluster. It passes 6,000 histories, and 2,000 with three losses each.
 Seed 1,772 of the latter failed first: a cluster lost a marker, accepted a restart, and restored the marker, which an outage had prolonged. `RollbackRule` now moves that marker.
 
+An independent tester (a model) found two regressions that the model could not, because its retries are immediate. A retry after the value's expiry revived a deleted value in the standby, and an earlier one extended the TTL.
+Another origin's marker now refuses writes for its grace period too, and the first copy of a write hides its retry.
+
 A loop over 50,000 keys built, encoded, decoded, merged and hashed a writer's write with a TTL. The table has the thread's CPU time for each write, in the best of six rounds of three JVMs on JDK 17.
 The host was heavily loaded, so compare only within a row.
 

@@ -120,15 +120,20 @@ public final class WriteRule {
     Dot coveringDot =
         state.findVersion(version.dot()) == null ? state.vector().findCoveringDot(version) : null;
     return coveringDot == null
-        ? findCrossOriginRefusal(state, version)
+        ? findCrossOriginRefusal(state, state, version)
         : createRefusal(state, version, coveringDot);
   }
 
   /** An earlier attempt has an earlier wall time, so the same marker hides it. */
-  private static @Nullable ApplyResult findCrossOriginRefusal(KeyState state, Version version) {
-    Marker marker = CrossOriginRule.findHidingMarker(state, version);
+  private static @Nullable ApplyResult findCrossOriginRefusal(
+      KeyState current, KeyState joined, Version version) {
+    Marker marker = CrossOriginRule.findHidingMarker(joined, version);
     if (marker == null) {
-      return null;
+      Marker remembered = CrossOriginRule.findRememberedMarker(current, version);
+      return remembered == null
+          ? null
+          : ApplyResult.ofSuperseded(
+              remembered.dot().epoch(), remembered.dot().sequence(), SupersededTerm.ENDING);
     }
     boolean isPermanent = marker.boundMs() == Bounds.PERMANENT;
     return ApplyResult.ofSuperseded(
@@ -174,7 +179,7 @@ public final class WriteRule {
     // it.
     KeyState base = write.vector().hasWriterFloor() ? current.collect(watermarkMs) : current;
     KeyState joined = base.merge(write);
-    ApplyResult crossOriginRefusal = findCrossOriginRefusal(joined, version);
+    ApplyResult crossOriginRefusal = findCrossOriginRefusal(current, joined, version);
     if (crossOriginRefusal != null) {
       return new Decision(crossOriginRefusal, current, null);
     }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,9 @@ public final class CrossOriginRule {
   /** Returns whether another origin of {@code state} has replaced {@code version}. */
   public static boolean isHidden(KeyState state, Version version) {
     return version.dot().actor().isWriter()
-        ? findHidingMarker(state, version) != null || isEndedVersion(state, version)
+        ? findHidingMarker(state, version) != null
+            || isEndedVersion(state, version)
+            || isRetryOfHeldCopy(state, version)
         : isReplacedCopy(state, version);
   }
 
@@ -44,13 +47,73 @@ public final class CrossOriginRule {
     for (Marker marker : listOtherMarkers(state, version.dot())) {
       if ((hiding == null || marker.dot().comparePosition(hiding.dot()) > 0)
           && follows(state, marker, version)) {
-        long endMs = isEnded(state, marker) ? marker.timestampMs() : expiry.getExpiryTimeMs(marker);
+        long graceMs =
+            marker.dot().comparePosition(version.dot()) == 0
+                ? getGraceMs(state, marker, version)
+                : 0;
+        long endMs =
+            isEnded(state, marker)
+                ? marker.timestampMs()
+                : expiry.getExpiryTimeMs(marker) + graceMs;
         if (version.writtenAtMs() <= endMs || isMarkerOfCopy(state, marker, version)) {
           hiding = marker;
         }
       }
     }
     return hiding;
+  }
+
+  /**
+   * Returns a marker of another origin that is within its grace period, in which {@code write} may
+   * be a delayed request. It only refuses writes, and none of a writer that has restarted already.
+   */
+  public static @Nullable Marker findRememberedMarker(KeyState state, Version write) {
+    Actor actor = write.dot().actor();
+    if (state.vector().hasOnlyActor(actor)) {
+      return null;
+    }
+    long latestWriteMs = 0;
+    for (Version held : state.versions()) {
+      if (held.dot().actor().hasSameId(actor)) {
+        latestWriteMs = Math.max(latestWriteMs, held.writtenAtMs());
+      }
+    }
+    var expiry = new MarkerExpiry(state);
+    for (Marker marker : listOtherMarkers(state, write.dot())) {
+      long expiresAtMs = expiry.getExpiryTimeMs(marker);
+      if (follows(state, marker, write)
+          && !getOrigin(marker).isFormat1()
+          && latestWriteMs <= expiresAtMs
+          && write.writtenAtMs() - getGraceMs(state, marker, write) <= expiresAtMs) {
+        return marker;
+      }
+    }
+    return null;
+  }
+
+  /** A marker without its version counts as having the TTL of {@code version}. */
+  private static long getGraceMs(KeyState state, Marker marker, Version version) {
+    long ttlMs = Objects.requireNonNullElse(state.findVersion(marker.dot()), version).getTtlMs();
+    return marker.expiresAtMs() == Marker.NO_EXPIRY_TIME || marker.boundMs() == Bounds.PERMANENT
+        ? 0
+        : Math.max(0, Math.max(0, marker.boundMs() - marker.timestampMs()) - ttlMs);
+  }
+
+  /** A retry extends no TTL. The same write after the first one's bound is a new write. */
+  private static boolean isRetryOfHeldCopy(KeyState state, Version version) {
+    for (Coverage other : state.vector().listOtherOrigins(version.dot().actor())) {
+      Dot dot = version.dot().withOrigin(other.actor().origin());
+      Version copy = state.findVersion(dot);
+      Marker marker = state.vector().findMarker(dot);
+      if (copy != null
+          && marker != null
+          && copy.getTtlMs() >= version.getTtlMs()
+          && copy.expiresAtMs() < version.expiresAtMs()
+          && version.writtenAtMs() <= copy.expiresAtMs() + getGraceMs(state, marker, version)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

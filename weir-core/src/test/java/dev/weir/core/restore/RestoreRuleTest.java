@@ -8,7 +8,9 @@ import dev.weir.core.backup.RestorePage;
 import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.migration.Format1Replay;
 import dev.weir.core.migration.PinnedLosses;
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
@@ -380,6 +382,54 @@ class RestoreRuleTest {
     KeyState state = restoreState(expired, createWrite(createValue(WRITER, 1, START_MS, NEVER)));
 
     assertThat(listLiveDots(state.collect(FAR_FUTURE_MS))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 6000, true", "1, 6000, true", "2, 3600000, false", "1, 3600000, false"})
+  void deletedWriteOfAnotherClusterRefusesRetriesForItsGracePeriod(
+      long sequence, long sinceExpiryMs, boolean isRefused) {
+    KeyState deleted = deleteValues(createWrite(createValue(WRITER, 2, NOW_MS - 6_000, NOW_MS)));
+    long retryMs = NOW_MS + sinceExpiryMs;
+    KeyState retry = createWrite(createValue(WRITER, sequence, retryMs, retryMs + 6_000));
+
+    ApplyResult result =
+        WriteRule.decideWrite(restoreState(KeyState.EMPTY, deleted), retry, Origin.CLIENT, 0)
+            .result();
+
+    assertThat(result.status())
+        .isEqualTo(isRefused ? ApplyResult.Status.SUPERSEDED : ApplyResult.Status.DURABLE);
+  }
+
+  @Test
+  void restoredDeleteHidesRetryThatFollowedTheExpiry() {
+    KeyState deleted =
+        deleteValues(createWrite(createValue(WRITER, 1, NOW_MS - 9_000, NOW_MS - 3_000)));
+    KeyState retry = createWrite(createValue(WRITER, 1, NOW_MS, NOW_MS + 6_000));
+
+    assertThat(listLiveDots(restoreState(retry, deleted))).isEmpty();
+  }
+
+  @Test
+  void writerThatRestartedBeforeTheRestoreContinuesWithinTheGracePeriod() {
+    KeyState ended = createWrite(createValue(WRITER, 100, NOW_MS - 9_000, NOW_MS - 3_000));
+    KeyState state = restoreState(createWrite(createValue(WRITER, 1, NOW_MS - 1, NEVER)), ended);
+    Version next = createValue(WRITER, 2, NOW_MS, NEVER);
+
+    assertThat(
+            listLiveDots(WriteRule.decideWrite(state, createWrite(next), Origin.CLIENT, 0).state()))
+        .containsExactly(next.dot());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16000, 40000, 0", "16000, 41000, 1", "3600000, 40000, 1"})
+  void retryInAnotherClusterExtendsNoTtl(long delayMs, long retryTtlMs, int expectedValueCount) {
+    long retryMs = NOW_MS - 30_000;
+    KeyState first =
+        createWrite(createValue(WRITER, 1, retryMs - delayMs, retryMs - delayMs + 40_000));
+    KeyState retry = createWrite(createValue(WRITER, 1, retryMs, retryMs + retryTtlMs));
+
+    assertThat(listLiveDots(restoreState(first, retry))).hasSize(expectedValueCount);
+    assertThat(listLiveDots(restoreState(retry, first))).hasSize(expectedValueCount);
   }
 
   @Test
