@@ -47,5 +47,10 @@
       <artifactId>commons-rng-sampling</artifactId>
       <version>1.6</version>
     </dependency>
+    <dependency>
+      <groupId>dev.weir</groupId>
+      <artifactId>weir-storage</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,19 +4,27 @@ import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.StoreException;
 import dev.weir.storage.index.CheckpointWriter;
 import dev.weir.storage.index.CheckpointWriter.Checkpoint;
+import dev.weir.storage.index.FlushedRuns;
 import dev.weir.storage.index.Generation;
 import dev.weir.storage.index.Manifest;
 import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.index.RunCandidates;
 import dev.weir.storage.io.Pacer;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.CommitWriter;
+import dev.weir.storage.log.PageReader;
 import dev.weir.storage.log.ReplayPosition;
 import dev.weir.storage.log.SegmentTable.Segment;
+import dev.weir.storage.run.StoredRun;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +53,19 @@ final class Checkpointer {
    */
   private static final int FILTER_BYTES_PER_CACHE_BYTE = 2;
 
+  /** A flush needs its values in memory. It can borrow half of the value cache. */
+  private static final double FLUSH_FRACTION_OF_CACHE = 0.375;
+
+  private static final long MIN_FLUSH_BYTES = 8 << 20;
+
+  /** A flush loads the values that are not cached into at most this fraction of the heap. */
+  private static final int FLUSH_HEAP_DIVISOR = 16;
+
+  /** If merges are this far behind in a partition, more runs would make its reads too slow. */
+  private static final int MAX_UNMERGED_RUN_COUNT = 96;
+
+  final MergePlanner mergePlanner;
+  private final long maxFlushBytes;
   private final StoreResources resources;
   private final KeyIndex index;
   private final CommitLog log;
@@ -83,6 +104,13 @@ final class Checkpointer {
     this.log = log;
     this.diskSpace = diskSpace;
     this.clientWrites = clientWrites;
+    mergePlanner = new MergePlanner(resources);
+    maxFlushBytes =
+        Math.max(
+            MIN_FLUSH_BYTES,
+            (long)
+                (FLUSH_FRACTION_OF_CACHE
+                    * (resources.settings.get(StorageSettings.VALUE_CACHE_MIB) << 20)));
     maxLogBytes = resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10;
     // Fewer, larger files spare a filling node most index compactions (journal/bulk-fill.md).
     maxRepairedBytes = (resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20) / 4;
@@ -105,7 +133,9 @@ final class Checkpointer {
   double getBacklog() {
     double repairedBytes = (double) index.cache.getRepairedBytes();
     return Math.max(
-        (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes,
+        Math.max(
+            (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes,
+            (double) index.cache.getRunCandidates().getByteCount() / maxFlushBytes),
         (index.cache.getActiveBytes() - repairedBytes) / maxCacheBytes
             + repairedBytes / maxRepairedBytes);
   }
@@ -231,12 +261,16 @@ final class Checkpointer {
             /* hasExpiryMarkers= */ true,
             index.withheldMarkers.copyEncodedStates());
 
-    writeUntilDurable(new Checkpoint(generation, partitions, manifest))
+    flushRuns(
+            new Checkpoint(
+                generation, partitions, manifest, resources.runs.takeChanges(), new FlushedRuns()))
+        .thenCompose(checkpoint -> writeUntilDurable(checkpoint).thenApply(unused -> checkpoint))
         .thenCompose(
-            unused -> {
+            checkpoint -> {
               error = null;
-              durableManifest = manifest;
-              index.cache.markFrozenDurable();
+              durableManifest = checkpoint.manifest();
+              index.finishCheckpoint(checkpoint);
+              mergePlanner.recordCheckpoint(checkpoint.flushed());
               rebuildFilters(filterBytes)
                   .exceptionally(
                       failure -> {
@@ -245,11 +279,11 @@ final class Checkpointer {
                       });
               // Some may have expired, and been removed, during the checkpoint.
               return diskSpace.removeSegments(
-                  freeSegments.stream()
+                  Stream.concat(freeSegments.stream(), listFlushedSegments().stream())
                       .filter(segment -> resources.segments.hasSegment(segment.id()))
                       .toList());
             })
-        .thenCompose(unused -> diskSpace.deleteExpiryMarkers(manifest.segments()))
+        .thenCompose(unused -> diskSpace.deleteExpiryMarkers(durableManifest.segments()))
         .whenComplete(
             (unused, failure) -> {
               if (failure != null) {
@@ -260,6 +294,56 @@ final class Checkpointer {
               startIfLarge();
             });
     return completion;
+  }
+
+  /** Returns {@code checkpoint} with as much of its new history in runs as is possible now. */
+  private CompletableFuture<Checkpoint> flushRuns(Checkpoint checkpoint) {
+    RunCandidates candidates = checkpoint.generation().runCandidates;
+    if (candidates.selectWindows().isEmpty()
+        || diskSpace.getQuotaBytes(SpaceUse.BACKGROUND_VALUE) < candidates.getByteCount()
+        || Arrays.stream(candidates.listPartitionIndexes()).anyMatch(this::hasMergeBacklog)) {
+      return CompletableFuture.completedFuture(checkpoint);
+    }
+    diskSpace.chargeBytes(candidates.getByteCount());
+    var pages =
+        new PageReader(
+            resources.files,
+            resources.format,
+            resources.pages.getPageBytes(),
+            resources.pages.borrowPages(candidates.getPageAddresses()),
+            Runtime.getRuntime().maxMemory() / FLUSH_HEAP_DIVISOR);
+    var flush =
+        new RunFlush(
+            resources, checkpoint, pages, createPacer(ROWS_PER_SLICE), expiryTime.wallMs());
+    return CompletableFuture.allOf(
+            awaitCommits(resources.logWriter), awaitCommits(resources.valueWriter))
+        .thenCompose(unused -> resources.checkpointThread.call(flush::flushRuns))
+        .handle(
+            (flushed, failure) -> {
+              resources.pages.returnPages();
+              return failure == null ? flushed : checkpoint;
+            });
+  }
+
+  private boolean hasMergeBacklog(int partitionIndex) {
+    List<StoredRun> runs = resources.runs.listActiveRuns(partitionIndex);
+    return runs.size() >= MAX_UNMERGED_RUN_COUNT
+        && runs.stream()
+                .filter(stored -> mergePlanner.awaitsValueMerge(stored, expiryTime.wallMs()))
+                .count()
+            >= MAX_UNMERGED_RUN_COUNT;
+  }
+
+  /** Returns the segments that the last checkpoint lists as empty, and that still are. */
+  private List<Segment> listFlushedSegments() {
+    Set<Integer> emptyIds =
+        durableManifest.segments().stream()
+            .filter(segment -> segment.liveBytes() == 0)
+            .map(Segment::id)
+            .collect(Collectors.toSet());
+    return listFreeSegments(durableManifest.replayStart()).stream()
+        .filter(segment -> emptyIds.contains(segment.id()))
+        .toList();
   }
 
   private CompletableFuture<Void> writeUntilDurable(Checkpoint checkpoint) {

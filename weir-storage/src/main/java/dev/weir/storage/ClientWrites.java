@@ -179,7 +179,7 @@ final class ClientWrites {
     resources.lookupThread.execute(
         () -> {
           try {
-            List<KeyState> states = resources.database.readStates(keys);
+            List<KeyState> states = resources.storedStates.readStates(keys);
             resources.mailbox.postWithoutWakeup(() -> mergeBatch(keys, states, generation));
             if (resources.logWriter.isSynced(sequence)) {
               resources.mailbox.wakeOwner();
@@ -208,7 +208,9 @@ final class ClientWrites {
 
   private void mergeBatch(List<PartitionKey> keys, List<KeyState> states, long generation) {
     for (int i = 0; i < keys.size(); i++) {
-      if (i == states.size() || !index.cache.isReadCurrent(generation)) {
+      if (i == states.size()
+          || !index.cache.isReadCurrent(generation)
+          || resources.runs.isStale(states.get(i))) {
         lookUpKeys(keys.subList(i, keys.size()));
         break;
       }

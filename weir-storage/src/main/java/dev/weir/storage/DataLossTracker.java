@@ -4,7 +4,9 @@ import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
-import dev.weir.storage.log.Addresses;
+import dev.weir.storage.run.LostEntriesException;
+import dev.weir.storage.run.RunTable;
+import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +27,7 @@ final class DataLossTracker {
   private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final KeyIndex index;
+  private final RunTable runs;
   private final List<IntConsumer> listeners = new ArrayList<>();
 
   /** Segments that may hold more corrupt values, which only a sweep of the index can find. */
@@ -34,7 +38,8 @@ final class DataLossTracker {
   private boolean hasUnrepairedLoss;
   private ExpiryTime expiryTime = ExpiryTime.NONE;
 
-  DataLossTracker(KeyIndex index) {
+  DataLossTracker(KeyIndex index, RunTable runs) {
+    this.runs = runs;
     this.index = index;
   }
 
@@ -58,7 +63,7 @@ final class DataLossTracker {
    * key's other versions stay.
    */
   void dropVersion(PartitionKey key, KeyState current, Version corrupt) {
-    int segmentId = Addresses.getSegmentId(corrupt.location());
+    int segmentId = runs.getSegmentId(corrupt);
     if (damagedSegmentIds.add(segmentId)) {
       LOG.error(
           "dropped a corrupt value for repair: partitionIndex={}, segmentId={}",
@@ -78,8 +83,38 @@ final class DataLossTracker {
     if (!remaining.merge(lost).equals(current)) {
       index.withheldMarkers.withholdMarkers(key, current);
     }
-    index.getOrCreateSummary(key.partitionIndex()).setWatermarkMs(0);
-    listeners.forEach(listener -> listener.accept(key.partitionIndex()));
+    reportLoss(key.partitionIndex());
+  }
+
+  private void reportLoss(int partitionIndex) {
+    index.getOrCreateSummary(partitionIndex).setWatermarkMs(0);
+    listeners.forEach(listener -> listener.accept(partitionIndex));
+  }
+
+  /** A run that no longer exists has lost nothing: the store has removed its segments. */
+  void dropEntries(LostEntriesException loss) {
+    StoredRun stored = runs.findRun(loss.runId);
+    if (stored != null) {
+      damagedSegmentIds.add(loss.segmentId);
+      dropEntries(stored, IntStream.range(loss.firstIndex, loss.endIndex));
+    }
+  }
+
+  /** Forgets the keys of those entries that are live, so that repair fetches them again. */
+  void dropEntries(StoredRun stored, IntStream entryIndexes) {
+    int lostCount = entryIndexes.map(entryIndex -> runs.markDead(stored, entryIndex) ? 1 : 0).sum();
+    if (lostCount > 0) {
+      int partitionIndex = stored.scope.partitionIndex();
+      LOG.error(
+          "dropped the keys of a corrupt block for repair: partitionIndex={}, keyCount={}",
+          partitionIndex,
+          lostCount);
+      index.subtractKeys(partitionIndex, lostCount);
+      index.getOrCreateSummary(partitionIndex).markTreeStale();
+      index.getOrCreateSummary(partitionIndex).recordDroppedVersions();
+      recordLoss();
+      reportLoss(partitionIndex);
+    }
   }
 
   /** Returns whether there was a loss since the last call. */

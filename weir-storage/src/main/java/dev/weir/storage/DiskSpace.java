@@ -58,6 +58,7 @@ final class DiskSpace {
   private long unitBytes;
 
   private long runningCompactionBytes;
+  private long unwrittenMergeBytes;
   private long extraDeletionBytes;
   private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
   private boolean isPrewriting;
@@ -240,7 +241,13 @@ final class DiskSpace {
   }
 
   private long getUnwrittenBytes() {
-    return log.getUnsyncedBytes() + index.valueLog.getUnsyncedBytes();
+    return log.getUnsyncedBytes() + index.valueLog.getUnsyncedBytes() + unwrittenMergeBytes;
+  }
+
+  /** Keeps room for the rest of a merge. The next measurement takes it from the reserve file. */
+  void setUnwrittenMergeBytes(long byteCount) {
+    chargeBytes(Math.max(0, byteCount - unwrittenMergeBytes));
+    unwrittenMergeBytes = byteCount;
   }
 
   private long getSyncedLogBytes() {

@@ -5,6 +5,11 @@ import dev.weir.core.version.Version;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentFiles;
+import dev.weir.storage.run.BlockSource;
+import dev.weir.storage.run.LostEntriesException;
+import dev.weir.storage.run.Run;
+import dev.weir.storage.run.RunLocations;
+import dev.weir.storage.run.RunValueReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +17,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The read of one value's frame. The event loop owns it, except while a reader thread runs it. */
@@ -31,6 +37,9 @@ final class FrameRead {
   byte[] frame = NO_FRAME;
 
   boolean retainsFrame;
+
+  /** The run that holds the value in place of a frame. {@link #frame} is then the value itself. */
+  @Nullable Run sortedRun;
 
   /** The length of the prefix of {@link #frame} that comes from disk. */
   int missingBytes;
@@ -58,6 +67,23 @@ final class FrameRead {
     }
     if (!retainsFrame) {
       frame = NO_FRAME;
+    }
+  }
+
+  /** Reads values from their sorted runs. An unreadable one stays null. Blocks. */
+  static void readRunValues(List<FrameRead> reads, BlockSource blocks) throws IOException {
+    var values = new RunValueReader(blocks);
+    for (FrameRead read : reads) {
+      int entryIndex = RunLocations.getEntryIndex(read.getAddress());
+      try {
+        read.value =
+            values.readValue(Objects.requireNonNull(read.sortedRun).findValue(entryIndex, blocks));
+      } catch (LostEntriesException e) {
+        read.value = null;
+      }
+      if (read.retainsFrame && read.value != null) {
+        read.frame = read.value;
+      }
     }
   }
 

@@ -10,15 +10,18 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.storage.index.CheckpointWriter.Checkpoint;
+import dev.weir.storage.index.FlushedRuns;
 import dev.weir.storage.index.Generation;
 import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.Manifest;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.index.RunCandidates;
 import dev.weir.storage.index.StateCache;
 import dev.weir.storage.io.IoExecutor;
-import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.ValueLog;
+import dev.weir.storage.run.RunLocations;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -45,8 +48,9 @@ final class KeyIndex {
 
   /** A tree under reconstruction. It covers the keys outside {@code remaining}. */
   static final class TreeRebuild {
-    final HashTree tree = new HashTree();
+    HashTree tree = new HashTree();
     KeyRange remaining = KeyRange.ALL;
+    long lastStepNanos = System.nanoTime();
 
     /** How many keys of the database the last step covered. */
     int lastStoredKeyCount = Integer.MAX_VALUE / 2;
@@ -87,6 +91,7 @@ final class KeyIndex {
             resources.valueWriter,
             nextValueSegmentId);
     summaries = new Int2ObjectOpenHashMap<>(Manifest.loadSummaries(resources.database));
+    resources.storedStates.loadRuns(0, Character.MAX_VALUE).forEach(resources.runs::addDurableRun);
     for (int partitionIndex : summaries.keySet()) {
       long storedKeyCount = summaries.get(partitionIndex).getKeyCount();
       keyCount += storedKeyCount;
@@ -133,9 +138,51 @@ final class KeyIndex {
     return keyCount;
   }
 
+  /** Counts the keys outside runs. */
+  long getRowCount() {
+    return keyCount - resources.runs.getLiveCount();
+  }
+
+  /** Accounts for keys of runs that no longer exist, and restarts a rebuild of their tree. */
+  void subtractKeys(int partitionIndex, long removedCount) {
+    getOrCreateSummary(partitionIndex).subtractKeys(removedCount);
+    keyCount -= removedCount;
+    TreeRebuild rebuild = rebuilds.get(partitionIndex);
+    if (rebuild != null) {
+      rebuild.tree = new HashTree();
+      rebuild.remaining = KeyRange.ofHashes(0, -1); // A new object, which voids a running step.
+    }
+  }
+
+  /** Makes the stored states those of {@code checkpoint}, which is durable. */
+  void finishCheckpoint(Checkpoint checkpoint) {
+    Generation generation = checkpoint.generation();
+    FlushedRuns flushed = checkpoint.flushed();
+    var deaths = new ArrayList<Runnable>();
+    for (FlushedRuns.FlushedRun run :
+        generation.replacedReferences.isEmpty()
+            ? List.<FlushedRuns.FlushedRun>of()
+            : flushed.runs) {
+      for (int i = 0; i < run.references().size(); i++) {
+        if (generation.replacedReferences.contains(run.references().getInt(i))) {
+          KeyEntry entry = generation.readEntry(run.references().getInt(i));
+          int frameBytes =
+              RecordFormat.getValueFrameBytes(entry.key(), entry.state().versions().get(0));
+          flushed.removeKey(run.stored().scope.partitionIndex(), entry.state(), frameBytes);
+          int entryIndex = i;
+          deaths.add(() -> resources.runs.markDead(run.stored(), entryIndex));
+        }
+      }
+    }
+    flushed.applyToStore(resources.segments, resources.runs, summaries);
+    deaths.forEach(Runnable::run);
+    cache.markFrozenDurable();
+  }
+
   /** Returns the disk space that makes the present state durable, or somewhat more. */
   long estimateCheckpointBytes() {
     return cache.getDirtyRowBytes()
+        + resources.runs.getChangedBytes()
         + estimateSummaryBytes()
         + KeyFilters.estimateImageBytes(keyCount);
   }
@@ -190,9 +237,12 @@ final class KeyIndex {
     return Objects.requireNonNullElse(getCachedState(key), storedState);
   }
 
-  /** Caches a state that was just loaded, unless the key is cached or the cache is full. */
+  /**
+   * Caches a state that was just loaded, unless the key is cached or in a run, or the cache is
+   * full.
+   */
   void cacheLoadedState(PartitionKey key, KeyState state) {
-    if (!cache.isFull() && getCachedState(key) == null) {
+    if (!cache.isFull() && getCachedState(key) == null && !resources.runs.isLiveEntry(state)) {
       cache.putState(key.partitionIndex(), key.key(), state, 0);
     }
   }
@@ -231,7 +281,7 @@ final class KeyIndex {
       IntList indexes = missingIndexes.subList(first, end);
       lookups.add(
           readers
-              .call(() -> resources.database.readStates(part))
+              .call(() -> resources.storedStates.readStates(part))
               .thenAccept(
                   stored -> {
                     for (int i = 0; i < stored.size(); i++) {
@@ -255,6 +305,9 @@ final class KeyIndex {
                   cache.prefetchEntries(keys, i);
                 }
                 states.set(i, getCurrentState(keys.get(i), states.get(i)));
+                if (resources.runs.isStale(states.get(i))) {
+                  return loadStates(keys, readers);
+                }
               }
               return CompletableFuture.completedFuture(MetadataLimit.selectPrefix(states));
             });
@@ -322,7 +375,13 @@ final class KeyIndex {
     }
     for (int i = 0; i < oldState.versions().size(); i++) {
       Version version = oldState.versions().get(i);
-      if (version.location() != 0 && findVersionAt(stored, version.location()) == null) {
+      boolean isRetained = findVersionAt(stored, version.location()) != null;
+      if (RunLocations.isInRun(version)) {
+        if (resources.runs.releaseEntry(version.location(), isRetained)) {
+          getOrCreateSummary(partitionIndex).addDueKey(oldState);
+          flags |= Generation.FROM_RUN | Generation.NEW_VERSION;
+        }
+      } else if (version.location() != 0 && !isRetained) {
         resources.segments.removeValue(
             version.location(), RecordFormat.getValueFrameBytes(key, version));
       }
@@ -336,6 +395,17 @@ final class KeyIndex {
     TreeRebuild rebuild = rebuilds.get(partitionIndex);
     if (rebuild != null && !rebuild.remaining.contains(key)) {
       rebuild.tree.updateKey(key, oldState, stored);
+    }
+    if (oldState.isEmpty() && RunCandidates.isEligible(key, stored)) {
+      Version version = stored.versions().get(0);
+      cache
+          .getRunCandidates()
+          .addKey(
+              partitionIndex,
+              version,
+              RecordFormat.getValueFrameBytes(key, version),
+              resources.pages.getPageBytes());
+      flags |= Generation.RUN_CANDIDATE;
     }
     cache.putState(partitionIndex, key, stored, flags);
   }
@@ -375,9 +445,7 @@ final class KeyIndex {
   /** Takes {@code loaded}, a version of the current {@code state}, out of its segment. */
   void relocateValue(PartitionKey owner, KeyState state, Version loaded, ExpiryTime expiryTime) {
     Version moved =
-        expiryTime.hasExpired(loaded, this::getStoredUptimeMs)
-            ? loaded.toExpired()
-            : moveValue(owner, loaded);
+        isFreedOrExpired(loaded, expiryTime) ? loaded.toExpired() : moveValue(owner, loaded);
     replaceState(
         owner,
         state,
@@ -385,7 +453,11 @@ final class KeyIndex {
   }
 
   long getStoredUptimeMs(Version version) {
-    return resources.segments.getStoredUptimeMs(version);
+    return resources.segments.getStoredUptimeMs(resources.runs.getSegmentId(version));
+  }
+
+  boolean isFreedOrExpired(Version version, ExpiryTime expiryTime) {
+    return isFreed(version) || expiryTime.hasExpired(version, this::getStoredUptimeMs);
   }
 
   static @Nullable Version findVersionAt(KeyState state, long location) {
@@ -415,8 +487,10 @@ final class KeyIndex {
   }
 
   private boolean isFreed(Version version) {
-    return version.expiresAtMs() != Version.NEVER_EXPIRES
-        && version.location() != 0
-        && !resources.segments.hasSegment(Addresses.getSegmentId(version.location()));
+    if (version.expiresAtMs() == Version.NEVER_EXPIRES) {
+      return false;
+    }
+    int segmentId = resources.runs.getSegmentId(version);
+    return segmentId != 0 && !resources.segments.hasSegment(segmentId);
   }
 }

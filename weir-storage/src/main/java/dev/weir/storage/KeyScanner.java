@@ -11,9 +11,10 @@ import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
-import dev.weir.storage.index.StoredPageReader;
+import dev.weir.storage.index.StoredStates;
 import dev.weir.storage.index.TimeTags;
 import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.run.StoredRun;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,10 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a partition's keys in key order or by write time. Event loop only. */
@@ -40,6 +43,15 @@ final class KeyScanner {
 
   /** A row key follows, and then the index in that row of the first key to list. */
   private static final byte LISTED_KEYS_WITHIN_ROW = 3;
+
+  /** A key follows, or nothing at the start of the phase. */
+  private static final byte RUN_KEYS = 4;
+
+  /** The second pass over the dirty keys. A key follows. */
+  private static final byte KEYS_FROM_RUNS = 5;
+
+  /** As {@link #KEYS_FROM_RUNS}, at its start. */
+  private static final byte FIRST_KEYS_FROM_RUNS = 6;
 
   private record RowPosition(byte[] rowKey, int keyIndex) {
     static RowPosition fromCursor(byte[] cursor) {
@@ -55,8 +67,6 @@ final class KeyScanner {
           ByteBuffer.allocate(rowKey.length + Integer.BYTES).put(rowKey).putInt(keyIndex).array());
     }
   }
-
-  private record StoredStates(NavigableMap<Key, KeyState> states, @Nullable Key lastKey) {}
 
   private static final class ListedKeys {
     final Map<Key, RowPosition> positions = new LinkedHashMap<>();
@@ -78,33 +88,51 @@ final class KeyScanner {
 
   /** Returns the first page of {@code range}, current in the task that completes the future. */
   CompletableFuture<KeyPage> readPage(
-      int partitionIndex, KeyRange range, PageLimit limit, IoExecutor readers) {
+      int partitionIndex,
+      KeyRange range,
+      PageLimit limit,
+      Set<StoredRun> skippedRuns,
+      IoExecutor readers) {
     long generation = index.cache.getDurableGeneration();
     return readers
-        .call(
-            () -> {
-              var states = new TreeMap<Key, KeyState>(range.getScanOrder());
-              return new StoredStates(
-                  states,
-                  new StoredPageReader(resources.database, partitionIndex)
-                      .copyStates(range, limit, states::put));
-            })
+        .call(() -> resources.storedStates.readPage(partitionIndex, range, limit, skippedRuns))
         .thenCompose(
             stored ->
                 index.cache.getDurableGeneration() == generation
                     ? CompletableFuture.completedFuture(
                         addDirtyStates(partitionIndex, range, TimeTags.ALL, limit, stored))
-                    : readPage(partitionIndex, range, limit, readers));
+                    : readPage(partitionIndex, range, limit, skippedRuns, readers));
+  }
+
+  /**
+   * Returns the runs that no range read needs. Their values are gone, and every replica holds their
+   * writes, so none holds a value that only their markers would hide.
+   */
+  Set<StoredRun> listExpiredRuns(int partitionIndex) {
+    long watermarkMs = index.getWatermarkMs(partitionIndex);
+    return resources.runs.listActiveRuns(partitionIndex).stream()
+        .filter(
+            stored ->
+                stored.scope.maxStampMs() < watermarkMs && resources.runs.hasFreedAllValues(stored))
+        .collect(Collectors.toSet());
   }
 
   /** Reads a page of up to {@code keyLimit} keys as background work. */
   CompletableFuture<KeyPage> readPage(int partitionIndex, KeyRange range, int keyLimit) {
     return readPage(
-        partitionIndex, range, PageLimit.ofKeyCount(keyLimit), resources.backgroundReaders);
+        partitionIndex,
+        range,
+        PageLimit.ofKeyCount(keyLimit),
+        Set.of(),
+        resources.backgroundReaders);
   }
 
   private KeyPage addDirtyStates(
-      int partitionIndex, KeyRange range, TimeTags tags, PageLimit limit, StoredStates stored) {
+      int partitionIndex,
+      KeyRange range,
+      TimeTags tags,
+      PageLimit limit,
+      StoredStates.Page stored) {
     NavigableMap<Key, KeyState> states = stored.states();
     Key cutKey =
         index.cache.copyDirtyStates(
@@ -117,7 +145,7 @@ final class KeyScanner {
     return ByteBuffer.allocate(1 + position.length).put(phase).put(position).array();
   }
 
-  /** Returns the keys that follow a cursor of the phase ALL_KEYS or DIRTY_KEYS. */
+  /** Returns the keys that follow a cursor of a phase in key order. */
   private static KeyRange decodeRemainingRange(byte @Nullable [] cursor) {
     return KeyRange.ALL.startAfter(
         cursor == null ? null : new Key(Arrays.copyOfRange(cursor, 1, cursor.length)));
@@ -160,8 +188,8 @@ final class KeyScanner {
   }
 
   /**
-   * Lists the dirty keys first and the write-time rows second, so that a key which a checkpoint
-   * moves from one to the other is not missed.
+   * Lists the dirty keys, the runs, the dirty keys again if any has left a run, and the write-time
+   * rows. A key moves only in that direction, so none is missed.
    */
   CompletableFuture<ScanPage> scanByTime(
       int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
@@ -190,26 +218,50 @@ final class KeyScanner {
     byte[] firstRowKey = Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, Rows.getBucket(fromMs));
     boolean mayHaveRows = fromMs < summary.getCheckpointedEndMs();
     var start = new RowPosition(firstRowKey, 0);
+    byte phase = cursor == null ? DIRTY_KEYS : cursor[0];
     if (cursor != null && (cursor[0] == LISTED_KEYS || cursor[0] == LISTED_KEYS_WITHIN_ROW)) {
       if (cursor.length <= firstRowKey.length + (cursor[0] == LISTED_KEYS ? 0 : Integer.BYTES)) {
         throw createCursorError(cursor);
       }
       start = RowPosition.fromCursor(cursor);
-    } else if (index.cache.mayHaveDirtyTimestamps(partitionIndex, fromMs, toMs)) {
+    } else if (phase != RUN_KEYS
+        && index.cache.mayHaveDirtyTimestamps(partitionIndex, fromMs, toMs)) {
       KeyPage page =
           addDirtyStates(
               partitionIndex,
-              decodeRemainingRange(cursor),
+              decodeRemainingRange(phase == FIRST_KEYS_FROM_RUNS ? null : cursor),
               TimeTags.ofRange(fromMs, toMs),
               PageLimit.ofKeyCount(limit),
-              new StoredStates(new TreeMap<>(), null));
-      byte[] nextCursor =
-          page.lastKey() != null
-              ? encodeCursor(DIRTY_KEYS, page.lastKey().getBytes())
-              : mayHaveRows ? encodeCursor(LISTED_KEYS, firstRowKey) : null;
+              new StoredStates.Page(new TreeMap<>(), null));
+      byte[] nextCursor;
+      if (page.lastKey() != null) {
+        nextCursor =
+            encodeCursor(
+                phase == DIRTY_KEYS ? DIRTY_KEYS : KEYS_FROM_RUNS, page.lastKey().getBytes());
+      } else if (phase == DIRTY_KEYS && mayHaveRunKeys(partitionIndex, fromMs, toMs)) {
+        nextCursor = new byte[] {RUN_KEYS};
+      } else {
+        nextCursor = mayHaveRows ? encodeCursor(LISTED_KEYS, firstRowKey) : null;
+      }
       List<KeyEntry> entries =
           page.entries().stream().map(entry -> refreshEntry(partitionIndex, entry)).toList();
       return CompletableFuture.completedFuture(toScanPage(entries, filter, nextCursor));
+    } else if (phase == RUN_KEYS
+        || (phase == DIRTY_KEYS && mayHaveRunKeys(partitionIndex, fromMs, toMs))) {
+      // No run holds the empty key.
+      boolean isStarted = cursor != null && phase == RUN_KEYS && cursor.length > 1;
+      return readRunPage(
+              partitionIndex, decodeRemainingRange(isStarted ? cursor : null), fromMs, toMs, limit)
+          .thenApply(
+              page -> {
+                byte[] nextCursor = encodeCursor(LISTED_KEYS, firstRowKey);
+                if (page.lastKey() != null) {
+                  nextCursor = encodeCursor(RUN_KEYS, page.lastKey().getBytes());
+                } else if (index.cache.hasDirtyKeyFromRun(partitionIndex)) {
+                  nextCursor = new byte[] {FIRST_KEYS_FROM_RUNS};
+                }
+                return toScanPage(page.entries(), filter, nextCursor);
+              });
     } else if (!mayHaveRows) {
       return CompletableFuture.completedFuture(new ScanPage(List.of(), null));
     }
@@ -218,6 +270,39 @@ final class KeyScanner {
             Rows.decodePosition(start.rowKey()), Rows.getBucket(toMs - 1), MAX_BUCKETS_PER_PAGE);
     boolean followsCutPage = cursor != null && cursor[0] == LISTED_KEYS_WITHIN_ROW;
     return scanListedKeys(partitionIndex, start, followsCutPage, buckets, limit, filter);
+  }
+
+  private boolean mayHaveRunKeys(int partitionIndex, long fromMs, long toMs) {
+    return index.cache.hasDirtyKeyFromRun(partitionIndex)
+        || resources.runs.listActiveRuns(partitionIndex).stream()
+            .anyMatch(stored -> stored.scope.overlapsStamps(fromMs, toMs));
+  }
+
+  private CompletableFuture<KeyPage> readRunPage(
+      int partitionIndex, KeyRange range, long fromMs, long toMs, int limit) {
+    return resources
+        .backgroundReaders
+        .call(
+            () ->
+                resources.storedStates.readRunPageByTime(
+                    partitionIndex, range, fromMs, toMs, limit))
+        .thenCompose(
+            page -> {
+              var entries = new ArrayList<KeyEntry>(page.states().size());
+              for (Map.Entry<Key, KeyState> stored : page.states().entrySet()) {
+                var entry = new KeyEntry(stored.getKey(), stored.getValue());
+                if (!resources.runs.isLiveEntry(entry.state())) {
+                  KeyState current =
+                      index.getCachedState(new PartitionKey(partitionIndex, entry.key()));
+                  if (current == null) {
+                    return readRunPage(partitionIndex, range, fromMs, toMs, limit);
+                  }
+                  entry = new KeyEntry(entry.key(), current);
+                }
+                entries.add(entry);
+              }
+              return CompletableFuture.completedFuture(new KeyPage(entries, page.lastKey()));
+            });
   }
 
   /** A frozen generation lists a key whose later state is outside the scanned time range. */

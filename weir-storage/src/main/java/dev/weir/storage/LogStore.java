@@ -79,6 +79,8 @@ public final class LogStore implements Store, AutoCloseable {
   final Checkpointer checkpointer;
   final TombstoneCollector collector;
   private final SegmentCleaner cleaner;
+  private final RunMerger merger;
+  private final RunCollector runCollector;
   private final SegmentFileCheck fileCheck;
   private final Maintenance maintenance;
   private final LogPosition recoveredPosition;
@@ -131,6 +133,9 @@ public final class LogStore implements Store, AutoCloseable {
     collector = new TombstoneCollector(resources, index, checkpointer::getExpiryTime);
     cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
     fileCheck = new SegmentFileCheck(resources, dataLoss);
+    merger = new RunMerger(resources, checkpointer.mergePlanner, checkpointer, diskSpace, dataLoss);
+    runCollector = new RunCollector(resources, index, dataLoss);
+    var relocator = new ValueRelocator(resources, index, reader, checkpointer, diskSpace, dataLoss);
     maintenance =
         new Maintenance(
             resources.filters,
@@ -140,7 +145,10 @@ public final class LogStore implements Store, AutoCloseable {
             dataLoss,
             cleaner,
             collector,
-            new Scrubber(resources, recovery, scanner, reader, checkpointer, diskSpace, log));
+            new Scrubber(resources, recovery, scanner, relocator, checkpointer, diskSpace, log),
+            merger,
+            runCollector,
+            relocator);
   }
 
   /**
@@ -207,13 +215,17 @@ public final class LogStore implements Store, AutoCloseable {
     compactor.startIfDue();
     maintenance.refreshBacklog();
     diskSpace.adjustDeletionFloor(
-        !diskSpace.isLow() || checkpointer.isRunning() || cleaner.canFreeSegment());
+        !diskSpace.isLow()
+            || checkpointer.isRunning()
+            || merger.isFreeingSpace()
+            || cleaner.canFreeSegment());
   }
 
   private void runTick() {
     if (!isClosed) {
       diskSpace.refreshUsage();
       checkpointer.removeExpiredSegments();
+      runCollector.requestSearch();
       fileCheck.startCheck(checkpointer.getDurableManifest().segments());
       startReclamation();
       resources.loop.scheduleMillis(
@@ -440,11 +452,14 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> treeReader) {
     return runQuery(
-        () -> {
-          PartitionSummary summary = index.summaries.get(partitionIndex);
-          return CompletableFuture.completedFuture(
-              treeReader.apply(summary == null ? new HashTree() : summary.getTree()));
-        });
+        () ->
+            treeRebuilder
+                .awaitExactTree(partitionIndex)
+                .thenApply(
+                    unused -> {
+                      PartitionSummary summary = index.summaries.get(partitionIndex);
+                      return treeReader.apply(summary == null ? new HashTree() : summary.getTree());
+                    }));
   }
 
   @Override
@@ -515,6 +530,7 @@ public final class LogStore implements Store, AutoCloseable {
     resources.segments.markStoredBefore(time);
     checkpointer.setExpiryTime(time);
     dataLoss.setExpiryTime(time);
+    runCollector.requestSearch();
   }
 
   @Override

@@ -20,6 +20,7 @@ final class Maintenance {
   private final DeltaWriter writer;
   private final DataLossTracker dataLoss;
   private final SegmentCleaner cleaner;
+  private final RunMerger merger;
   private final TombstoneCollector collector;
   private final List<LongFunction<CompletableFuture<Long>>> jobs;
   private int nextJobIndex;
@@ -35,7 +36,11 @@ final class Maintenance {
       DataLossTracker dataLoss,
       SegmentCleaner cleaner,
       TombstoneCollector collector,
-      Scrubber scrubber) {
+      Scrubber scrubber,
+      RunMerger merger,
+      RunCollector runCollector,
+      ValueRelocator relocator) {
+    this.merger = merger;
     this.filters = filters;
     this.writer = writer;
     this.dataLoss = dataLoss;
@@ -51,6 +56,9 @@ final class Maintenance {
                 diskSpace.hasQuota(SpaceUse.DELETION)
                     ? collector.runStep(maxBytes)
                     : CompletableFuture.completedFuture(0L),
+            merger::runStep,
+            runCollector::runStep,
+            relocator::runUnpinStep,
             checkpointer::runFilterStep,
             scrubber::runSweepStep,
             scrubber::runScrubStep);
@@ -86,6 +94,7 @@ final class Maintenance {
   double getBacklog() {
     double backlog = Math.max(cleaner.getPressure() - 1, collectionBacklog);
     backlog = Math.max(backlog, needsFilterRebuild ? FILTER_BACKLOG : 0);
+    backlog = Math.max(backlog, merger.getBacklog());
     boolean hasWork = backlog > 0 || !dataLoss.damagedSegmentIds.isEmpty();
     return hasWork ? Math.min(1, Math.max(PENDING_BACKLOG, backlog)) : 0;
   }

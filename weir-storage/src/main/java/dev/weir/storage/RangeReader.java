@@ -8,17 +8,21 @@ import dev.weir.core.store.ValueBudget.Reservation;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.run.StoredRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a page of a key range with its values, on threads of its own. Event loop only. */
 record RangeReader(KeyScanner scanner, ValueReader values, IoExecutor readers) {
   CompletableFuture<KeyPage> readRange(
       int partitionIndex, KeyRange range, PageLimit limit, Reservation reservation) {
+    Set<StoredRun> skippedRuns =
+        range.tagKey() == null ? Set.of() : scanner.listExpiredRuns(partitionIndex);
     return scanner
-        .readPage(partitionIndex, range, limit, readers)
+        .readPage(partitionIndex, range, limit, skippedRuns, readers)
         .thenCompose(page -> loadValues(partitionIndex, page, limit, reservation))
         .thenCompose(
             loaded ->

@@ -22,6 +22,7 @@ import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentReader;
 import dev.weir.storage.log.SegmentTable;
 import dev.weir.storage.log.SegmentTable.Segment;
+import dev.weir.storage.run.LostEntriesException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -88,12 +89,16 @@ final class Recovery {
     for (int segmentId : resources.files.getInitialSegmentIds()) {
       if (Addresses.isLogSegment(segmentId)) {
         lastLogSegmentId = Math.max(lastLogSegmentId, segmentId);
+      } else if (Addresses.isRunSegment(segmentId)) {
+        resources.runs.skipSegmentId(segmentId);
       } else {
         nextValueSegmentId = Math.max(nextValueSegmentId, segmentId + Addresses.ID_STEP);
       }
     }
     index = new KeyIndex(resources, manifest, nextValueSegmentId);
-    dataLoss = new DataLossTracker(index);
+    manifest.segments().forEach(segment -> resources.runs.skipSegmentId(segment.id()));
+    dataLoss = new DataLossTracker(index, resources.runs);
+    resources.lossListener = dataLoss::dropEntries;
   }
 
   void recoverState() throws IOException {
@@ -384,7 +389,12 @@ final class Recovery {
 
   private KeyState loadState(PartitionKey key) throws IOException {
     KeyState cached = index.getKnownState(key);
-    return cached != null ? cached : resources.database.readStates(List.of(key)).get(0);
+    try {
+      return cached != null ? cached : resources.storedStates.readStates(List.of(key)).get(0);
+    } catch (LostEntriesException e) {
+      dataLoss.dropEntries(e);
+      return loadState(key);
+    }
   }
 
   private void replayDelta(LoggedDelta logged, KeyState current) {

@@ -1,17 +1,16 @@
 package dev.weir.storage;
 
-import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
-import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.SegmentTable.Segment;
+import dev.weir.storage.run.RunLocations;
+import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -24,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +51,7 @@ final class Scrubber {
   private final StoreResources resources;
   private final KeyIndex index;
   private final KeyScanner scanner;
-  private final ValueReader reader;
+  private final ValueRelocator relocator;
   private final Checkpointer checkpointer;
   private final DiskSpace diskSpace;
   private final CommitLog log;
@@ -74,7 +72,7 @@ final class Scrubber {
       StoreResources resources,
       Recovery recovery,
       KeyScanner scanner,
-      ValueReader reader,
+      ValueRelocator relocator,
       Checkpointer checkpointer,
       DiskSpace diskSpace,
       CommitLog log) {
@@ -84,7 +82,7 @@ final class Scrubber {
     this.index = recovery.index;
     this.dataLoss = recovery.dataLoss;
     this.scanner = scanner;
-    this.reader = reader;
+    this.relocator = relocator;
     this.checkpointer = checkpointer;
     this.scan = new SegmentScan(resources);
     this.position = ScrubPosition.readFile(resources.directory);
@@ -147,7 +145,14 @@ final class Scrubber {
     return selectedIds;
   }
 
+  /** {@link RunMerger} moves the live entries of a damaged run. */
   private boolean isSwept(Version version) {
+    if (RunLocations.isInRun(version)) {
+      StoredRun stored = resources.runs.findRun(RunLocations.getRunId(version.location()));
+      return stored != null
+          && resources.runs.isPinned(version)
+          && stored.usesSegment(sweepSegmentIds::contains);
+    }
     return sweepSegmentIds.contains(Addresses.getSegmentId(version.location()));
   }
 
@@ -166,49 +171,14 @@ final class Scrubber {
     long stepBytes = frameBytes;
     List<ListedValue> batch = listedValues.subList(0, locations.size());
     List<PartitionKey> keys = batch.stream().map(ListedValue::key).distinct().toList();
-    UnaryOperator<List<KeyState>> selector =
-        states ->
-            states.stream()
-                .map(
-                    state ->
-                        state.retainVersions(version -> locations.contains(version.location())))
-                .toList();
-    return resources
-        .valueBudget
-        .runWithReservation(
-            ValueBudget.Use.BACKGROUND_LOAD,
-            reservation ->
-                reader
-                    .readStates(keys, selector, ValueReader.Purpose.SCRUB, reservation)
-                    .thenCompose(
-                        loaded ->
-                            index
-                                .visitStates(
-                                    keys.subList(0, loaded.size()),
-                                    (i, state) -> relocateSwept(keys.get(i), state, loaded.get(i)))
-                                .thenApply(unused -> Set.copyOf(keys.subList(0, loaded.size())))))
+    return relocator
+        .relocateValues(keys, version -> locations.contains(version.location()))
+        .thenApply(Set::copyOf)
         .thenApply(
             movedKeys -> {
               batch.removeIf(listed -> movedKeys.contains(listed.key()));
               return stepBytes;
             });
-  }
-
-  private void relocateSwept(PartitionKey key, KeyState state, KeyState loaded) {
-    ExpiryTime expiryTime = checkpointer.getExpiryTime();
-    for (Version version : index.markFreedValues(state).versions()) {
-      if (!isSwept(version)) {
-        continue;
-      }
-      Version copy = KeyIndex.findVersionAt(loaded, version.location());
-      if (expiryTime.hasExpired(version, index::getStoredUptimeMs)) {
-        index.relocateValue(key, index.getCurrentState(key, state), version, expiryTime);
-      } else if (copy != null && copy.value() != null && diskSpace.hasQuota(SpaceUse.DELETION)) {
-        diskSpace.chargeBytes(RecordFormat.getValueFrameBytes(key.key(), version));
-        index.relocateValue(
-            key, index.getCurrentState(key, state), version.withValue(copy.value()), expiryTime);
-      }
-    }
   }
 
   /** Verifies the next slice if one is due; returns 0 otherwise. */

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.runtime.Settings;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.SegmentScan.StoredValue;
@@ -55,8 +56,11 @@ final class SegmentCleaner {
     this.diskSpace = diskSpace;
     this.dataLoss = dataLoss;
     this.scan = new SegmentScan(resources);
-    this.allowedGarbageBytes =
-        ALLOWED_CHECKPOINT_COUNT * (resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10);
+    this.allowedGarbageBytes = getAllowedGarbageBytes(resources.settings);
+  }
+
+  static long getAllowedGarbageBytes(Settings settings) {
+    return ALLOWED_CHECKPOINT_COUNT * (settings.get(StorageSettings.CHECKPOINT_KIB) << 10);
   }
 
   /** Returns the garbage as a multiple of what is allowed, as of the last selection. */
@@ -68,7 +72,8 @@ final class SegmentCleaner {
   int selectVictim() {
     List<Segment> segments =
         resources.segments.listReclaimable(checkpointer.getDurableManifest().replayStart()).stream()
-            .filter(segment -> !checkpointer.isFree(segment))
+            .filter(
+                segment -> !Addresses.isRunSegment(segment.id()) && !checkpointer.isFree(segment))
             .filter(segment -> !dataLoss.damagedSegmentIds.contains(segment.id()))
             .filter(segment -> !failedSegmentIds.contains(segment.id()))
             .toList();

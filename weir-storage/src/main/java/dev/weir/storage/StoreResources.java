@@ -9,6 +9,7 @@ import dev.weir.core.store.ValueBudget;
 import dev.weir.storage.index.IndexDatabase;
 import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.StateEncoder;
+import dev.weir.storage.index.StoredStates;
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DiskReadQueue;
 import dev.weir.storage.io.DurableFiles;
@@ -21,6 +22,11 @@ import dev.weir.storage.log.PageCache;
 import dev.weir.storage.log.SegmentFiles;
 import dev.weir.storage.log.SegmentFiles.ChannelOpener;
 import dev.weir.storage.log.SegmentTable;
+import dev.weir.storage.run.BlockCache;
+import dev.weir.storage.run.BlockCodec;
+import dev.weir.storage.run.LostEntriesException;
+import dev.weir.storage.run.RunReader;
+import dev.weir.storage.run.RunTable;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,8 +88,15 @@ final class StoreResources implements AutoCloseable {
 
   final IoExecutor checkpointThread;
   final IoExecutor compactionThread;
+  final IoExecutor mergeThread;
   final IoExecutor fileThread;
   final IndexDatabase database;
+  final RunTable runs;
+  final StoredStates storedStates;
+
+  /** Receives the corruption that reader threads find in runs. Event loop only. */
+  Consumer<LostEntriesException> lossListener = loss -> {};
+
   final KeyFilters filters;
   private final List<IoExecutor> executors = new ArrayList<>();
 
@@ -135,13 +148,27 @@ final class StoreResources implements AutoCloseable {
     repairReaders = createBackgroundExecutor("repair", 12);
     checkpointThread = createExecutor("checkpoint", 1);
     compactionThread = createExecutor("compaction", 1);
+    mergeThread = createBackgroundExecutor("merge", 1);
+    BlockCodec.loadNativeLibrary();
     fileThread = createExecutor("files", 2);
     database =
         new IndexDatabase(
             directory.resolve("index"),
             settings.get(StorageSettings.BLOCK_CACHE_MIB) << 20,
             files.getReadErrors());
-    filters = new KeyFilters(database, mailbox, settings.get(StorageSettings.KEY_FILTER_MIB) << 20);
+    runs = new RunTable(segments);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long keyBlockBytes =
+        Math.min((settings.get(StorageSettings.BLOCK_CACHE_MIB) << 20) / 4, heapBytes / 32);
+    var runReader =
+        new RunReader(
+            runs,
+            new BlockCache(files, format, keyBlockBytes),
+            () -> heapBytes / 10 / Math.max(1, runs.getPartitionCount()),
+            loss -> mailbox.post(() -> lossListener.accept(loss)));
+    storedStates = new StoredStates(database, runReader);
+    filters =
+        new KeyFilters(storedStates, mailbox, settings.get(StorageSettings.KEY_FILTER_MIB) << 20);
   }
 
   private IoExecutor createExecutor(String name, int threadCount) {

@@ -88,12 +88,12 @@ final class TombstoneCollector {
   double getBacklog() {
     return partitionIndex == NO_PARTITION
         ? 0
-        : Math.min(MAX_BACKLOG, (countDueKeys() + 1.0) / (index.getKeyCount() + SMALL_KEY_COUNT));
+        : Math.min(MAX_BACKLOG, (countDueKeys() + 1.0) / (index.getRowCount() + SMALL_KEY_COUNT));
   }
 
   /** Returns the partition with the highest fraction of due keys among those worth a scan. */
   private int selectPartition() {
-    boolean isDense = countDueKeys() * KEYS_PER_DUE_KEY >= index.getKeyCount();
+    boolean isDense = countDueKeys() * KEYS_PER_DUE_KEY >= index.getRowCount();
     int selectedIndex = NO_PARTITION;
     double maxFraction = 0;
     for (int candidateIndex : index.listPartitionIndexes()) {
@@ -104,7 +104,7 @@ final class TombstoneCollector {
               - Math.max(summary.getFirstDueTimeMs(), scannedWatermarksMs.get(candidateIndex));
       if (fraction > maxFraction
           && summary.getCollectionWatermarkMs() != scannedWatermarksMs.get(candidateIndex)
-          && (isDense || lagMs >= index.getKeyCount() / SPARSE_ROWS_PER_MS)) {
+          && (isDense || lagMs >= index.getRowCount() / SPARSE_ROWS_PER_MS)) {
         maxFraction = fraction;
         selectedIndex = candidateIndex;
       }

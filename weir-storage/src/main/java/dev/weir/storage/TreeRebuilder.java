@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.Store;
@@ -8,12 +9,16 @@ import dev.weir.core.tree.HashTree.KeyTerms;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.KeyIndex.TreeRebuild;
-import dev.weir.storage.index.StoredPageReader;
+import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.index.StoredStates;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +31,14 @@ final class TreeRebuilder {
   /** A dirty key counts as this many stored keys, because the event loop hashes it. */
   private static final int DIRTY_KEY_COST = 4;
 
+  private static final int STALE_TREE_KEY_LIMIT = 2048;
+
   /** {@code lastKey} is null if the page ends with its range. */
   private record StoredTerms(List<Key> keys, List<KeyTerms> terms, @Nullable Key lastKey) {}
 
   private final StoreResources resources;
   private final KeyIndex index;
+  private final Map<Integer, CompletableFuture<Void>> staleTreeRebuilds = new HashMap<>();
 
   TreeRebuilder(StoreResources resources, KeyIndex index) {
     this.resources = resources;
@@ -42,6 +50,7 @@ final class TreeRebuilder {
   CompletableFuture<Boolean> runStep(int partitionIndex, int keyLimit) {
     TreeRebuild rebuild =
         index.rebuilds.computeIfAbsent(partitionIndex, unused -> new TreeRebuild());
+    rebuild.lastStepNanos = System.nanoTime();
     KeyRange range = rebuild.remaining;
     long generation = index.cache.getDurableGeneration();
     int dirtyKeyLimit = Math.max(1, keyLimit / DIRTY_KEY_COST);
@@ -63,21 +72,37 @@ final class TreeRebuilder {
             });
   }
 
+  /** Completes in a task in which the partition's tree has no terms of lost keys. */
+  CompletableFuture<Void> awaitExactTree(int partitionIndex) {
+    PartitionSummary summary = index.summaries.get(partitionIndex);
+    if (summary == null || !summary.isTreeStale()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> rebuild = staleTreeRebuilds.get(partitionIndex);
+    if (rebuild == null || rebuild.isDone()) {
+      rebuild =
+          Futures.repeatUntilDone(
+              resources.loop, () -> runStep(partitionIndex, STALE_TREE_KEY_LIMIT));
+      staleTreeRebuilds.put(partitionIndex, rebuild);
+    }
+    return rebuild.thenCompose(unused -> awaitExactTree(partitionIndex));
+  }
+
   /** Blocks. */
   private StoredTerms hashStoredStates(int partitionIndex, KeyRange range, int keyLimit)
       throws IOException {
     var keys = new ArrayList<Key>();
     var terms = new ArrayList<KeyTerms>();
-    Key lastKey =
-        new StoredPageReader(resources.database, partitionIndex)
-            .copyStates(
-                range,
-                PageLimit.ofKeyCount(keyLimit),
-                (key, state) -> {
-                  keys.add(key);
-                  terms.add(HashTree.computeTerms(key, state));
-                });
-    return new StoredTerms(keys, terms, lastKey);
+    StoredStates.Page page =
+        resources.storedStates.readPage(
+            partitionIndex, range, PageLimit.ofKeyCount(keyLimit), Set.of());
+    page.states()
+        .forEach(
+            (key, state) -> {
+              keys.add(key);
+              terms.add(HashTree.computeTerms(key, state));
+            });
+    return new StoredTerms(keys, terms, page.lastKey());
   }
 
   /** Returns whether the rebuild has finished. */

@@ -10,6 +10,8 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.run.RunLocations;
+import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -228,12 +230,15 @@ final class ValueReader {
   private CompletableFuture<Optional<List<KeyState>>> readMissingBytes(
       List<PartitionKey> keys, List<KeyState> states, List<FrameRead> reads, Purpose purpose) {
     var diskReads = new ArrayList<FrameRead>();
+    var runReads = new ArrayList<FrameRead>();
     for (FrameRead read : reads) {
-      if (read.missingBytes > 0) {
+      if (read.sortedRun != null) {
+        runReads.add(read);
+      } else if (read.missingBytes > 0) {
         diskReads.add(read);
       }
     }
-    if (diskReads.isEmpty()) {
+    if (diskReads.isEmpty() && runReads.isEmpty()) {
       return attachValues(keys, states, reads);
     }
     diskReads.sort(Comparator.comparingLong(FrameRead::getAddress));
@@ -246,7 +251,28 @@ final class ValueReader {
           getValueReaders(purpose)
               .run(() -> FrameRead.readFrames(part, resources.files, resources.format)));
     }
+    for (List<FrameRead> part : splitRunReads(runReads, framesPerTask)) {
+      tasks.add(
+          getValueReaders(purpose)
+              .run(() -> FrameRead.readRunValues(part, resources.storedStates.runs().getBlocks())));
+    }
     return Futures.awaitAll(tasks).thenCompose(unused -> attachValues(keys, states, reads));
+  }
+
+  /** Keeps the values of a run in one segment together, so that each block is read once. */
+  private static List<List<FrameRead>> splitRunReads(List<FrameRead> reads, int minCount) {
+    reads.sort(Comparator.comparingLong(FrameRead::getAddress));
+    var parts = new ArrayList<List<FrameRead>>();
+    for (int first = 0, end = 1; end <= reads.size(); end++) {
+      if (end == reads.size()
+          || (end - first >= minCount
+              && !RunLocations.isSameShare(
+                  reads.get(end - 1).getAddress(), reads.get(end).getAddress()))) {
+        parts.add(reads.subList(first, end));
+        first = end;
+      }
+    }
+    return parts;
   }
 
   private IoExecutor getReaders(Purpose purpose) {
@@ -269,6 +295,13 @@ final class ValueReader {
   private void readCachedBytes(FrameRead read, boolean retainsFrame) {
     read.retainsFrame = retainsFrame;
     byte[] hotFrame = retainsFrame ? hotFrames.findFrame(read.getAddress()) : null;
+    if (RunLocations.isInRun(read.version)) {
+      StoredRun stored = resources.runs.findRun(RunLocations.getRunId(read.getAddress()));
+      read.value = hotFrame;
+      read.sortedRun = hotFrame != null || stored == null ? null : stored.run;
+      read.missingBytes = read.sortedRun == null ? 0 : read.version.valueLength();
+      return;
+    }
     if (hotFrame != null) {
       read.frame = hotFrame;
     } else {

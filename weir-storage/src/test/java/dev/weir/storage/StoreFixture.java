@@ -19,6 +19,7 @@ import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -201,11 +202,23 @@ final class StoreFixture implements AutoCloseable {
     assertThat(loop.call(() -> store.readTree(partitionIndex, HashTree::copyLeaves)))
         .isEqualTo(expected.getTree().copyLeaves());
     PartitionSummary summary = loop.get(() -> store.index.getOrCreateSummary(partitionIndex));
-    expected.setWatermarkMs(loop.get(summary::getCollectionWatermarkMs));
-    expected.setDurableWatermarkMs(expected.getWatermarkMs());
-    assertThat(loop.get(summary::countDueKeys)).isEqualTo(expected.countDueKeys());
-    assertThat(loop.get(summary::getFirstDueTimeMs)).isEqualTo(expected.getFirstDueTimeMs());
+    var expectedRows = new PartitionSummary();
+    states.forEach(
+        (key, state) ->
+            expectedRows.addDueKey(isInRun(partitionIndex, key) ? KeyState.EMPTY : state));
+    expectedRows.setWatermarkMs(loop.get(summary::getCollectionWatermarkMs));
+    expectedRows.setDurableWatermarkMs(expectedRows.getWatermarkMs());
+    assertThat(loop.get(summary::countDueKeys)).isEqualTo(expectedRows.countDueKeys());
+    assertThat(loop.get(summary::getFirstDueTimeMs)).isEqualTo(expectedRows.getFirstDueTimeMs());
     assertThat(loop.get(() -> store.getKeyCount(partitionIndex))).isEqualTo(states.size());
+  }
+
+  private boolean isInRun(int partitionIndex, Key key) {
+    try {
+      return !store.resources.storedStates.runs().findState(partitionIndex, key).isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Counts the keys in a range of numbers that need a lookup, once the filters are loaded. */

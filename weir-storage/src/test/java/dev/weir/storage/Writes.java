@@ -7,6 +7,7 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** Builds client writes whose values follow from their dots, so that any copy can be verified. */
@@ -15,6 +16,9 @@ public final class Writes {
 
   /** Exceeds the grace period with its rounding, for a TTL of up to 10 minutes. */
   static final long RETENTION_MS = 12 * 60_000;
+
+  /** The values of writers with this prefix are compressible. */
+  static final String VEHICLE_PREFIX = "vehicle/";
 
   private Writes() {}
 
@@ -26,6 +30,9 @@ public final class Writes {
   static byte[] createValue(Dot dot, int length) {
     byte[] value = new byte[length];
     new SplittableRandom(dot.digest()).nextBytes(value);
+    if (new String(dot.actor().id(), UTF_8).startsWith(VEHICLE_PREFIX)) {
+      Arrays.fill(value, length / 4, length, (byte) ' ');
+    }
     return value;
   }
 

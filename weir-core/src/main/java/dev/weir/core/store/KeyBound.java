@@ -5,9 +5,15 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.Limits;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /** A position in {@link Key} order, just below the key with this order hash and these bytes. */
 public record KeyBound(long orderHash, byte[] bytes) {
+  public static final Comparator<KeyBound> ORDER =
+      (left, right) ->
+          left.orderHash == right.orderHash
+              ? Arrays.compareUnsigned(left.bytes, right.bytes)
+              : Long.compareUnsigned(left.orderHash, right.orderHash);
   static final Codec<KeyBound> CODEC =
       Codec.of(
           (bound, output) -> Wire.writeBytes(output.writeLong(bound.orderHash), bound.bytes),
@@ -33,9 +39,7 @@ public record KeyBound(long orderHash, byte[] bytes) {
     return !below(key).isBelow(this);
   }
 
-  boolean isBelow(KeyBound other) {
-    return orderHash == other.orderHash
-        ? Arrays.compareUnsigned(bytes, other.bytes) < 0
-        : Long.compareUnsigned(orderHash, other.orderHash) < 0;
+  public boolean isBelow(KeyBound other) {
+    return ORDER.compare(this, other) < 0;
   }
 }

@@ -76,7 +76,7 @@ public final class HashTree {
     for (int i = 0; i < oldVersions.size(); i++) {
       long term = computeTerm(key, oldVersions.get(i), stateHash);
       leaves[leafIndex] -= term;
-      buckets.removeTerm(oldVersions.get(i).timestampMs(), term);
+      buckets.removeTerms(oldVersions.get(i).timestampMs(), term, 1);
     }
     leaves[leafIndex] += computeMarkerTerm(key, newState) - computeMarkerTerm(key, oldState);
     if (!oldVersions.isEmpty() && !newVersions.isEmpty()) {
@@ -104,6 +104,21 @@ public final class HashTree {
     leaves[terms.leafIndex()] += terms.leafTerm();
     for (int i = 0; i < terms.bucketTerms().length; i += 2) {
       buckets.addTerm(terms.bucketTerms()[i], terms.bucketTerms()[i + 1], changeSequence);
+    }
+  }
+
+  public TermSum createTermSum() {
+    return new TermSum(listBuckets(Long.MIN_VALUE, 0));
+  }
+
+  /** Removes the keys of {@code sum}, which this tree has created. */
+  public void removeTerms(TermSum sum) {
+    changeSequence++;
+    Arrays.setAll(leaves, index -> leaves[index] - sum.leaves[index]);
+    for (int i = 0; i < sum.bucketStartsMs.length; i++) {
+      if (sum.versionCounts[i] > 0) {
+        buckets.removeTerms(sum.bucketStartsMs[i], sum.bucketHashes[i], sum.versionCounts[i]);
+      }
     }
   }
 

@@ -43,10 +43,11 @@ final class TimeBuckets {
     }
   }
 
-  void removeTerm(long timestampMs, long term) {
+  void removeTerms(long timestampMs, long termSum, long versionCount) {
     int offset = findOrInsertBucket(timestampMs) * FIELD_COUNT;
-    fields[offset + HASH] -= term;
-    if (--fields[offset + VERSION_COUNT] == 0) {
+    fields[offset + HASH] -= termSum;
+    fields[offset + VERSION_COUNT] -= versionCount;
+    if (fields[offset + VERSION_COUNT] == 0) {
       bucketCount--;
       System.arraycopy(
           fields, offset + FIELD_COUNT, fields, offset, bucketCount * FIELD_COUNT - offset);

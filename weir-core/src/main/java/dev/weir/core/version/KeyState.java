@@ -216,6 +216,14 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return StateCollector.getCollectionTimeMs(this);
   }
 
+  /** Returns whether this is one write with a finite bound, of which collection leaves nothing. */
+  public boolean isCollectedWhole() {
+    return versions.size() == 1
+        && vector.floors.isEmpty()
+        && vector.countEntries() == 1
+        && getCollectionTimeMs() != Bounds.PERMANENT;
+  }
+
   /** Returns this state with the other versions marked as replaced. */
   public KeyState retainVersions(Predicate<Version> filter) {
     return new KeyState(vector, versions.stream().filter(filter).toList());

@@ -5,6 +5,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionSummary.Snapshot;
+import dev.weir.storage.run.RunTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -28,7 +29,12 @@ public final class CheckpointWriter {
   private static final byte[] EMPTY_STATE = KeyStateCodec.WITH_LOCATIONS.toBytes(KeyState.EMPTY);
 
   /** The content of a checkpoint. {@code partitions} includes each one with a dirty entry. */
-  public record Checkpoint(Generation generation, List<Snapshot> partitions, Manifest manifest) {}
+  public record Checkpoint(
+      Generation generation,
+      List<Snapshot> partitions,
+      Manifest manifest,
+      List<RunTable.Change> runChanges,
+      FlushedRuns flushed) {}
 
   private final IndexDatabase database;
   private final KeyFilters filters;
@@ -106,6 +112,16 @@ public final class CheckpointWriter {
   }
 
   private void writeRows(SstFileWriter writer) throws RocksDBException {
+    var runRows = new RowBatch();
+    for (RunTable.Change change : checkpoint.runChanges()) {
+      byte[] rowKey = Rows.encodePrefix(Rows.RUN, change.partitionIndex(), change.runId());
+      if (change.row() == null) {
+        runRows.delete(rowKey);
+      } else {
+        runRows.put(rowKey, change.row());
+      }
+    }
+    runRows.writeRows(writer, pacer);
     for (Snapshot partition : checkpoint.partitions()) {
       writeStates(partition, writer);
       byte[] summaryKey = Rows.encodePrefix(Rows.PARTITION, partition.partitionIndex());
@@ -122,11 +138,12 @@ public final class CheckpointWriter {
   private void writeStates(Snapshot partition, SstFileWriter writer) throws RocksDBException {
     int partitionIndex = partition.partitionIndex();
     var writeTimes = new KeyLists(partitionIndex);
-    var hashes = new LongArrayList();
+    var hashes = new LongArrayList(checkpoint.flushed().getKeyHashes(partitionIndex));
     checkpoint
         .generation()
         .visitSorted(
             partitionIndex,
+            flags -> (flags & Generation.FLUSHED) == 0,
             entry -> {
               pacer.run();
               byte[] key = Rows.encodeStateKey(partitionIndex, entry.key());

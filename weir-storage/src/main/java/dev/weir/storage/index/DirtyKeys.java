@@ -58,9 +58,9 @@ final class DirtyKeys {
     }
   }
 
-  /** Returns all items, sorted by their hash prefix. */
-  long[] listItems() {
-    long[] sorted = items.toLongArray();
+  /** Returns the items whose references {@code filter} accepts, sorted by their hash prefix. */
+  long[] listItems(IntPredicate filter) {
+    long[] sorted = items.longStream().filter(item -> filter.test((int) item)).toArray();
     Arrays.sort(sorted);
     return sorted;
   }

@@ -8,8 +8,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 
 /**
- * Counts a partition's keys by due time: the watermark from which a key has something to collect,
- * rounded up. The rounding follows the TTL, so one TTL needs at most 64 entries however long it is.
+ * Counts a partition's keys outside runs by due time: the watermark from which a key has something
+ * to collect, rounded up. The rounding follows the TTL, so one TTL needs at most 64 entries however
+ * long it is.
  */
 final class DueCounts {
   private static final long NEVER_DUE = Long.MAX_VALUE;
@@ -53,6 +54,15 @@ final class DueCounts {
     }
     if (newTimeMs != NEVER_DUE) {
       countsByDueTimeMs.addTo(newTimeMs, 1);
+    }
+  }
+
+  void subtractCounts(DueCounts other) {
+    for (Long2LongMap.Entry entry : other.countsByDueTimeMs.long2LongEntrySet()) {
+      if (countsByDueTimeMs.addTo(entry.getLongKey(), -entry.getLongValue())
+          == entry.getLongValue()) {
+        countsByDueTimeMs.remove(entry.getLongKey());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
@@ -7,10 +8,13 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,15 @@ public final class Generation {
   /** Repair added the entry's key, so a replay needs no lookup for it. */
   public static final int NEW_REPAIRED_KEY = 4;
 
+  /** The entry's key is new and has no index row, so the checkpoint may write it to a run. */
+  public static final int RUN_CANDIDATE = 8;
+
+  /** The entry's key has left a run. */
+  public static final int FROM_RUN = 16;
+
+  /** A run has the entry's state. It is void once its generation is durable. */
+  static final int FLUSHED = 32;
+
   private static final int PREFETCH_COUNT = 32;
 
   private static final Comparator<Entry> KEY_ORDER = Comparator.comparing(Entry::key);
@@ -39,16 +52,22 @@ public final class Generation {
    *
    * @param bucketStartMs the time bucket of its only version, or {@link TimeTags#UNKNOWN_TIME}
    */
-  record Entry(Key key, byte[] state, int flags, long bucketStartMs) {}
+  public record Entry(Key key, byte[] state, int flags, long bucketStartMs, int reference) {}
 
   private final class DirtyList {
     final DirtyKeys keys =
         new DirtyKeys(reference -> getChunk(reference).readKey(Chunk.getOffset(reference)));
     long minTimestampMs = Long.MAX_VALUE;
     long maxTimestampMs = Long.MIN_VALUE;
+    boolean hasKeyFromRun;
   }
 
   public final long number;
+  public final RunCandidates runCandidates = new RunCandidates();
+
+  /** The candidates that have changed since this generation was frozen. Event loop only. */
+  public final IntSet replacedReferences = new IntOpenHashSet();
+
   final List<Chunk> chunks = new ArrayList<>();
   long byteCount;
 
@@ -73,6 +92,7 @@ public final class Generation {
     DirtyList list = dirtyLists.computeIfAbsent(partitionIndex, unused -> new DirtyList());
     int oldFlags = chunk.getFlags(offset);
     chunk.setFlags(offset, oldFlags | flags);
+    list.hasKeyFromRun |= (flags & FROM_RUN) != 0;
     chunk.setTimeTag(offset, TimeTags.computeTag(state));
     if (oldFlags == 0) {
       rowBytes += chunk.getEntryBytes(offset) + key.getBytes().length + ROW_OVERHEAD_BYTES;
@@ -89,6 +109,24 @@ public final class Generation {
   boolean mayHaveTimestamps(int partitionIndex, long fromMs, long toMs) {
     DirtyList list = dirtyLists.get(partitionIndex);
     return list != null && list.minTimestampMs < toMs && list.maxTimestampMs >= fromMs;
+  }
+
+  boolean hasKeyFromRun(int partitionIndex) {
+    DirtyList list = dirtyLists.get(partitionIndex);
+    return list != null && list.hasKeyFromRun;
+  }
+
+  /** The event loop tests this flag only after the checkpoint, and changes no frozen flags. */
+  void markFlushed(int reference) {
+    Chunk chunk = getChunk(reference);
+    chunk.setFlags(
+        Chunk.getOffset(reference), chunk.getFlags(Chunk.getOffset(reference)) | FLUSHED);
+  }
+
+  public KeyEntry readEntry(int reference) {
+    Chunk chunk = getChunk(reference);
+    int offset = Chunk.getOffset(reference);
+    return new KeyEntry(chunk.readKey(offset), Rows.decodeState(chunk.readState(offset)));
   }
 
   private Chunk getChunk(int reference) {
@@ -128,7 +166,8 @@ public final class Generation {
               chunk.readKey(offset),
               chunk.readState(offset),
               chunk.getFlags(offset),
-              tags.findBucketStartMs(chunk.getTimeTag(offset))));
+              tags.findBucketStartMs(chunk.getTimeTag(offset)),
+              (int) item));
     }
   }
 
@@ -142,17 +181,20 @@ public final class Generation {
   }
 
   /** Receives entries; may do I/O. */
-  interface EntryVisitor<E extends Exception> {
+  public interface EntryVisitor<E extends Exception> {
     void visit(Entry entry) throws E;
   }
 
-  /** Visits the partition's dirty entries in key order. */
-  <E extends Exception> void visitSorted(int partitionIndex, EntryVisitor<E> visitor) throws E {
+  /** Visits the partition's dirty entries whose flags {@code flagFilter} accepts, in key order. */
+  public <E extends Exception> void visitSorted(
+      int partitionIndex, IntPredicate flagFilter, EntryVisitor<E> visitor) throws E {
     DirtyList list = dirtyLists.get(partitionIndex);
     if (list == null) {
       return;
     }
-    long[] items = list.keys.listItems();
+    long[] items =
+        list.keys.listItems(
+            reference -> flagFilter.test(getChunk(reference).getFlags(Chunk.getOffset(reference))));
     TimeTags tags = TimeTags.ofRange(list.minTimestampMs, list.maxTimestampMs + 1);
     var ties = new ArrayList<Entry>();
     for (int i = 0; i < items.length; i++) {

@@ -1,6 +1,11 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.store.KeyRange;
 import dev.weir.storage.io.Mailbox;
+import dev.weir.storage.run.LostEntriesException;
+import dev.weir.storage.run.RunCursor;
+import dev.weir.storage.run.RunScan;
+import dev.weir.storage.run.StoredRun;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +22,9 @@ import org.rocksdb.SstFileWriter;
  * checkpoints store, and that a scan rebuilds when it fills up. The keys of a partition without a
  * filter are looked up.
  *
- * <p>Invariant: a filter holds every key of its partition in the database, because a checkpoint
- * adds its keys before the cache may evict them. Only the checkpoint thread changes filters, and
- * only the event loop probes them and sets their expected sizes.
+ * <p>Invariant: a filter holds every key of its partition in the database and in runs, because a
+ * checkpoint adds its keys before the cache may evict them. Only the checkpoint thread changes
+ * filters, and only the event loop probes them and sets their expected sizes.
  */
 public final class KeyFilters implements AutoCloseable {
   /** Within the budget, a partition grows almost fivefold between rebuilds. */
@@ -64,6 +69,7 @@ public final class KeyFilters implements AutoCloseable {
   private record Rebuild(int partitionIndex, Partition partition, KeyFilter filter) {}
 
   private final IndexDatabase database;
+  private final StoredStates storedStates;
   private final Mailbox mailbox;
   private final long budgetBytes;
 
@@ -76,8 +82,12 @@ public final class KeyFilters implements AutoCloseable {
   private @Nullable Rebuild rebuild;
   private byte[] nextRowKey = {};
 
-  public KeyFilters(IndexDatabase database, Mailbox mailbox, long budgetBytes) {
-    this.database = database;
+  /** What the rebuild has yet to scan of the runs, which it does first. */
+  private @Nullable KeyRange remainingRunKeys;
+
+  public KeyFilters(StoredStates storedStates, Mailbox mailbox, long budgetBytes) {
+    this.storedStates = storedStates;
+    this.database = storedStates.database();
     this.mailbox = mailbox;
     this.budgetBytes = budgetBytes;
   }
@@ -161,7 +171,11 @@ public final class KeyFilters implements AutoCloseable {
     if (partition.filter == null || expectedKeyCount > 2 * partition.keyCount) {
       partition.expectedKeyCount = expectedKeyCount;
       partition.needsRebuild = true;
-      scanKeys(startRebuild(partitionIndex, partition), Long.MAX_VALUE, pacer);
+      try {
+        scanKeys(startRebuild(partitionIndex, partition), Long.MAX_VALUE, pacer);
+      } catch (LostEntriesException e) {
+        storedStates.runs().reportLoss(e); // The rebuild continues once that is in a checkpoint.
+      }
     }
   }
 
@@ -242,13 +256,43 @@ public final class KeyFilters implements AutoCloseable {
       if (current == null) {
         break;
       }
-      keyCount += scanKeys(current, maxKeyCount - keyCount, pacer);
+      try {
+        keyCount += scanKeys(current, maxKeyCount - keyCount, pacer);
+      } catch (LostEntriesException e) {
+        storedStates.runs().reportLoss(e);
+        throw e;
+      }
     }
     return keyCount;
   }
 
+  /** Reads the runs as the last checkpoint has them, which is how a restart would find them. */
+  private long scanRunKeys(Rebuild current, KeyRange range, long maxKeyCount, Runnable pacer)
+      throws IOException {
+    List<StoredRun> runs =
+        storedStates.loadRuns(current.partitionIndex(), current.partitionIndex() + 1);
+    runs.removeIf(StoredRun::isRetired);
+    RunScan scan = storedStates.runs().openSequentialScan(runs, range);
+    long keyCount = 0;
+    for (RunCursor entry; (entry = scan.nextEntry()) != null; ) {
+      current.filter().addHash(entry.getKey().getHash());
+      pacer.run();
+      if (++keyCount == maxKeyCount) {
+        remainingRunKeys = range.startAfter(entry.getKey());
+        return keyCount;
+      }
+    }
+    remainingRunKeys = null;
+    return keyCount;
+  }
+
   private long scanKeys(Rebuild current, long maxKeyCount, Runnable pacer) throws IOException {
-    long[] keyCount = {0};
+    long[] keyCount = {
+      remainingRunKeys == null ? 0 : scanRunKeys(current, remainingRunKeys, maxKeyCount, pacer)
+    };
+    if (keyCount[0] == maxKeyCount) {
+      return maxKeyCount;
+    }
     database.scanLazily(
         nextRowKey,
         Rows.encodePrefix(Rows.STATE, current.partitionIndex() + 1),
@@ -292,6 +336,7 @@ public final class KeyFilters implements AutoCloseable {
     KeyFilter filter = createFilter(partition, old == null ? 0 : old.getByteCount());
     rebuild = new Rebuild(partitionIndex, partition, filter);
     nextRowKey = Rows.encodePrefix(Rows.STATE, partitionIndex);
+    remainingRunKeys = KeyRange.ALL;
     return rebuild;
   }
 

@@ -64,6 +64,19 @@ public record Manifest(
     }
   }
 
+  Manifest withSegments(List<Segment> newSegments) {
+    return new Manifest(
+        generation,
+        replayStart,
+        snapshotAddress,
+        unmergedAddresses,
+        nextValueSegmentId,
+        hasDataLoss,
+        newSegments,
+        hasExpiryMarkers,
+        withheldStates);
+  }
+
   void encode(ByteBuf output) {
     output.writeLong(generation).writeLong(replayStart.address()).writeLong(replayStart.sequence());
     LONGS_CODEC.encode(unmergedAddresses, output.writeLong(snapshotAddress));

@@ -49,7 +49,8 @@ public final class PartitionSummary {
       LongList bucketFields,
       LongList deletedBuckets,
       LongList rewrittenBuckets,
-      DueCounts dueCounts) {
+      DueCounts dueCounts,
+      boolean isTreeStale) {
 
     void encode(ByteBuf output) {
       Wire.writeVarLong(output, keyCount);
@@ -59,6 +60,7 @@ public final class PartitionSummary {
       bucketFields.forEach(field -> Wire.writeVarLong(output, field));
       dueCounts.encode(output);
       HashTree.CODEC.encode(tree, output);
+      output.writeBoolean(isTreeStale);
     }
   }
 
@@ -71,6 +73,7 @@ public final class PartitionSummary {
   private long firstListedBucket;
   private long checkpointedEndMs;
   private boolean hasDroppedVersions;
+  private boolean isTreeStale;
   private boolean isDirty;
 
   static PartitionSummary decode(ByteBuf input) {
@@ -87,6 +90,7 @@ public final class PartitionSummary {
     }
     summary.dueCounts = DueCounts.decode(input);
     summary.tree = HashTree.CODEC.decode(input);
+    summary.isTreeStale = input.isReadable() && input.readBoolean(); // Format 3 lacks it.
     summary.checkpointedEndMs = summary.tree.getEndTimeMs();
     return summary;
   }
@@ -150,8 +154,35 @@ public final class PartitionSummary {
 
   public void replaceTree(HashTree rebuiltTree) {
     tree = tree.hasEqualTerms(rebuiltTree) ? tree : rebuiltTree;
+    isTreeStale = false;
     checkpointedEndMs = Math.max(checkpointedEndMs, tree.getEndTimeMs());
     isDirty = true;
+  }
+
+  /** Records that the tree has the terms of lost keys, which only a rebuild can remove. */
+  public void markTreeStale() {
+    isTreeStale = true;
+    isDirty = true;
+  }
+
+  public boolean isTreeStale() {
+    return isTreeStale;
+  }
+
+  /** Accounts for keys of runs that no longer exist. */
+  public void subtractKeys(long removedCount) {
+    keyCount -= removedCount;
+    isDirty = true;
+  }
+
+  /** Accounts for keys that have moved to runs. */
+  void subtractDueCounts(DueCounts counts) {
+    dueCounts.subtractCounts(counts);
+  }
+
+  /** Accounts for a key that leaves its run with {@code state}. */
+  public void addDueKey(KeyState state) {
+    dueCounts.updateKey(KeyState.EMPTY, state);
   }
 
   public long getKeyCount() {
@@ -250,6 +281,7 @@ public final class PartitionSummary {
         fields,
         deleted,
         rewritten,
-        dueCounts.copy());
+        dueCounts.copy(),
+        isTreeStale);
   }
 }

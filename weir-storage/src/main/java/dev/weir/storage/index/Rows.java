@@ -16,6 +16,7 @@ import java.util.List;
  * The rows of the index database. Integers in row keys are big-endian.
  *
  * <pre>
+ * 0 partition:u16 runId:i64                            {@link dev.weir.storage.run.StoredRun}
  * 1 partition:u16 orderHash:u64 key                    the key's state, with value locations
  * 2 partition:u16 bucket:i64 generation:i64 number:i32 keys with a version stamped in the bucket
  * 3 partition:u16                                      {@link PartitionSummary}
@@ -25,6 +26,7 @@ import java.util.List;
  * </pre>
  */
 public final class Rows {
+  static final byte RUN = 0;
   public static final byte STATE = 1;
   public static final byte WRITE_TIME = 2;
   static final byte PARTITION = 3;

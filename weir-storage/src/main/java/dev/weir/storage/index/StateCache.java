@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * generation, or appends one there. A checkpoint freezes that generation; once it is durable, its
  * chunks are clean and are evicted in FIFO order. A removed key is cached as the empty state.
  *
- * <p>Invariant: a key without an entry has its current state in the database. Event loop only.
+ * <p>Invariant: a key without an entry has its current state in {@link StoredStates}. Event loop
+ * only.
  */
 public final class StateCache {
   public static final int PREFETCH_COUNT = 16;
@@ -102,7 +103,12 @@ public final class StateCache {
     if (reference == SlotTable.NO_REFERENCE) {
       return null;
     }
-    getChunk(reference).copyState(Chunk.getOffset(reference), encodedState.clear());
+    Chunk chunk = getChunk(reference);
+    if (chunk.generationNumber <= durableGeneration
+        && (chunk.getFlags(Chunk.getOffset(reference)) & Generation.FLUSHED) != 0) {
+      return null;
+    }
+    chunk.copyState(Chunk.getOffset(reference), encodedState.clear());
     return KeyStateCodec.WITH_LOCATIONS.decode(encodedState);
   }
 
@@ -118,10 +124,19 @@ public final class StateCache {
     Chunk chunk = reference == SlotTable.NO_REFERENCE ? null : getChunk(reference);
     int offset = Chunk.getOffset(reference);
     boolean isActive = chunk != null && chunk.generationNumber == active.number;
+    int oldFlags =
+        chunk == null || chunk.generationNumber <= durableGeneration ? 0 : chunk.getFlags(offset);
+    if (isActive && oldFlags != 0) {
+      flags &= ~Generation.RUN_CANDIDATE; // The entry may have to replace an index row.
+    } else if ((oldFlags & Generation.RUN_CANDIDATE) != 0) {
+      int chunkIndex = Objects.requireNonNull(chunk).indexInGeneration;
+      Objects.requireNonNull(frozen).replacedReferences.add(Chunk.toReference(chunkIndex, offset));
+      flags |= Generation.NEW_VERSION; // A flushed version gets no write-time row.
+    }
     if (chunk == null || !isActive || !chunk.canHoldState(offset, stateBytes)) {
       if (chunk != null) {
         if (isActive) {
-          flags |= chunk.getFlags(offset);
+          flags |= oldFlags;
           chunk.setFlags(offset, 0);
         }
         table.removeReference(computeSlotHash(key), reference);
@@ -176,7 +191,7 @@ public final class StateCache {
   private void evictOldestChunk() {
     Chunk chunk = cleanChunks.iterator().next();
     cleanChunks.remove(chunk);
-    evictedGeneration = chunk.generationNumber;
+    evictedGeneration = Math.max(evictedGeneration, chunk.generationNumber);
     for (int offset = 0; offset < chunk.usedBytes; offset += chunk.getEntryBytes(offset)) {
       table.removeReference(chunk.getSlotHash(offset), Chunk.toReference(chunk.id, offset));
     }
@@ -214,6 +229,9 @@ public final class StateCache {
     Generation generation = Objects.requireNonNull(frozen);
     frozen = null;
     durableGeneration = generation.number;
+    if (generation.runCandidates.getByteCount() > 0) {
+      evictedGeneration = generation.number;
+    }
     for (Chunk chunk : generation.chunks) {
       if (chunk.liveCount == 0) {
         freeChunk(chunk);
@@ -238,6 +256,15 @@ public final class StateCache {
   /** Returns about the size of the rows that checkpoints have yet to make durable. */
   public long getDirtyRowBytes() {
     return active.rowBytes + (frozen == null ? 0 : frozen.rowBytes);
+  }
+
+  public RunCandidates getRunCandidates() {
+    return active.runCandidates;
+  }
+
+  public boolean hasDirtyKeyFromRun(int partitionIndex) {
+    return getDirtyGenerations().stream()
+        .anyMatch(generation -> generation.hasKeyFromRun(partitionIndex));
   }
 
   public long getActiveBytes() {

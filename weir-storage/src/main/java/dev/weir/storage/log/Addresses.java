@@ -11,6 +11,9 @@ public final class Addresses {
   /** Distance between consecutive segment ids of one kind. */
   public static final int ID_STEP = 2;
 
+  /** Odd ids from this one on belong to the segments of runs. */
+  public static final int MIN_RUN_SEGMENT_ID = 1_000_000_001;
+
   private Addresses() {}
 
   public static long of(int segmentId, int offset) {
@@ -27,6 +30,10 @@ public final class Addresses {
 
   public static boolean isLogSegment(int segmentId) {
     return segmentId % ID_STEP == 0;
+  }
+
+  public static boolean isRunSegment(int segmentId) {
+    return segmentId >= MIN_RUN_SEGMENT_ID && !isLogSegment(segmentId);
   }
 
   public static int alignDown(int offset) {

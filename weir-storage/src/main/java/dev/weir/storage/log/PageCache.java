@@ -1,6 +1,8 @@
 package dev.weir.storage.log;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class PageCache {
   private final long maxPageCount;
   private final Long2ObjectOpenHashMap<Page> pagesByAddress = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Page> unpinnedPages = new ArrayDeque<>();
+  private final ArrayDeque<Page> borrowedPages = new ArrayDeque<>();
 
   /**
    * Creates an empty cache.
@@ -37,7 +40,7 @@ public final class PageCache {
     this.maxPageCount = capacityBytes / pageBytes;
   }
 
-  int getPageBytes() {
+  public int getPageBytes() {
     return pageBytes;
   }
 
@@ -53,6 +56,33 @@ public final class PageCache {
     page.pinCount = 1;
     pagesByAddress.put(address, page);
     return page;
+  }
+
+  /**
+   * Pins the cached pages among {@code addresses}, up to half of the capacity, until {@link
+   * #returnPages}. Another thread may read the bytes that they hold now.
+   */
+  public Long2ObjectMap<ByteBuffer> borrowPages(LongSet addresses) {
+    var buffers = new Long2ObjectOpenHashMap<ByteBuffer>();
+    for (long address : addresses) {
+      Page page = pagesByAddress.get(address);
+      if (page != null && borrowedPages.size() < maxPageCount / 2) {
+        page.pinCount++;
+        borrowedPages.add(page);
+        buffers.put(address, page.buffer.duplicate());
+      }
+    }
+    unpinnedPages.removeIf(page -> page.pinCount > 0);
+    return buffers;
+  }
+
+  /** Makes the borrowed pages the first to be reused. */
+  public void returnPages() {
+    for (Page page; (page = borrowedPages.poll()) != null; ) {
+      if (--page.pinCount == 0) {
+        unpinnedPages.addFirst(page);
+      }
+    }
   }
 
   void unpinPage(Page page) {

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentFiles implements AutoCloseable {
   private static final String EXPIRY_MARKER_EXTENSION = "expired";
   private static final Pattern SEGMENT_NAME =
-      Pattern.compile("([0-9]{10})\\.(log|values|" + EXPIRY_MARKER_EXTENSION + ")");
+      Pattern.compile("([0-9]{10})\\.(log|values|runs|" + EXPIRY_MARKER_EXTENSION + ")");
   private static final int SEGMENT_ID_DIGIT_COUNT = 10;
   private static final String SPARE_SUFFIX = ".spare";
   private static final int PREWRITE_BYTES = 1 << 20;
@@ -157,6 +157,9 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   Path getPath(int segmentId) {
+    if (Addresses.isRunSegment(segmentId)) {
+      return getPath(segmentId, "runs");
+    }
     return getPath(segmentId, Addresses.isLogSegment(segmentId) ? "log" : "values");
   }
 
@@ -338,17 +341,26 @@ public final class SegmentFiles implements AutoCloseable {
 
   /** Reads {@code length} bytes at any address into the start of {@code target}. */
   public void readBytes(long address, byte[] target, int length) throws IOException {
+    readBytes(address, target, length, length);
+  }
+
+  /** Reads {@code maxBytes}, or at least {@code minBytes} at the file's end. Returns the count. */
+  public int readBytes(long address, byte[] target, int minBytes, int maxBytes) throws IOException {
     ByteBuffer pooled = readBuffers.poll();
     ByteBuffer buffer = pooled != null ? pooled : allocateAligned(READ_BUFFER_BYTES);
     try {
-      for (int copied = 0; copied < length; ) {
+      int copied = 0;
+      while (copied < minBytes) {
         int skipped = Addresses.getOffset(address + copied) % Addresses.BLOCK_BYTES;
-        int count = Math.min(length - copied, READ_BUFFER_BYTES - skipped);
+        int count = Math.min(maxBytes - copied, READ_BUFFER_BYTES - skipped);
         buffer.clear().limit(Addresses.alignUp(skipped + count));
-        readBlocks(address + copied - skipped, buffer, skipped + count);
+        readBlocks(
+            address + copied - skipped, buffer, skipped + Math.min(count, minBytes - copied));
+        count = Math.min(count, buffer.limit() - skipped);
         buffer.get(skipped, target, copied, count);
         copied += count;
       }
+      return copied;
     } finally {
       readBuffers.add(buffer);
     }

@@ -128,19 +128,29 @@ public final class SegmentTable {
     }
   }
 
-  /** Returns the {@link ExpiryRange#storedUptimeMs} of the segment that holds {@code version}. */
-  public long getStoredUptimeMs(Version version) {
-    Usage usage =
-        version.location() == 0 ? null : usages.get(Addresses.getSegmentId(version.location()));
+  /** Returns the {@link ExpiryRange#storedUptimeMs} of a segment. */
+  public long getStoredUptimeMs(int segmentId) {
+    Usage usage = usages.get(segmentId);
     return usage == null ? ExpiryRange.NO_UPTIME : usage.expiry.storedUptimeMs();
+  }
+
+  /** Counts bytes whose frames are not tracked. It ignores a removed segment. */
+  public void addLiveBytes(int segmentId, long byteCount) {
+    Usage usage = usages.get(segmentId);
+    if (usage != null && (usage.liveBytes += byteCount) < 0) {
+      throw new IllegalStateException("negative live bytes: segmentId=" + segmentId);
+    }
+  }
+
+  /** Returns {@link ExpiryRange#EMPTY} for a removed segment. */
+  public ExpiryRange getExpiry(int segmentId) {
+    Usage usage = usages.get(segmentId);
+    return usage == null ? ExpiryRange.EMPTY : usage.expiry;
   }
 
   public void removeValue(long address, int frameBytes) {
     Usage usage = usages.get(Addresses.getSegmentId(address));
-    if (usage != null && (usage.liveBytes -= frameBytes) < 0) {
-      throw new IllegalStateException(
-          "negative live bytes: segmentId=" + Addresses.getSegmentId(address));
-    }
+    addLiveBytes(Addresses.getSegmentId(address), -frameBytes);
     if (usage != null && usage.liveFrames != null) {
       usage.liveFrames.removeFrame(Addresses.getOffset(address));
     }

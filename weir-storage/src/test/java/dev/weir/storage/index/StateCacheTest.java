@@ -42,6 +42,7 @@ class StateCacheTest {
         var keys = new ArrayList<Key>();
         frozen.visitSorted(
             0,
+            flags -> true,
             entry -> {
               keys.add(entry.key());
               KeyState stored = Rows.decodeState(entry.state());

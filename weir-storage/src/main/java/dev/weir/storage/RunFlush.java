@@ -1,0 +1,153 @@
+package dev.weir.storage;
+
+import dev.weir.core.store.ExpiryRange;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.storage.index.CheckpointWriter.Checkpoint;
+import dev.weir.storage.index.FlushedRuns;
+import dev.weir.storage.index.Generation;
+import dev.weir.storage.index.Rows;
+import dev.weir.storage.index.RunCandidates;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.PageReader;
+import dev.weir.storage.log.SegmentTable.Segment;
+import dev.weir.storage.run.RunOutput;
+import dev.weir.storage.run.RunScope;
+import dev.weir.storage.run.RunWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the new history of a checkpoint to runs. A key that it cannot take gets an index row like
+ * any other, so a checkpoint never depends on it. One use, on the checkpoint thread.
+ */
+final class RunFlush {
+  private static final Logger LOG = LoggerFactory.getLogger(RunFlush.class);
+
+  /** Compressing this much takes about as long as writing an index row. */
+  private static final int BYTES_PER_PACER_UNIT = 256;
+
+  /** The segments of one window, and its open run. */
+  private static final class Window {
+    final RunOutput output;
+    IntList references = new IntArrayList();
+    @Nullable RunScope scope;
+
+    Window(RunOutput output) {
+      this.output = output;
+    }
+  }
+
+  private final StoreResources resources;
+  private final Checkpoint checkpoint;
+  private final PageReader pages;
+  private final Runnable pacer;
+  private final long nowMs;
+  private final LongSet selectedWindows;
+  private final IntSet sourceIds = new IntOpenHashSet();
+  private final Long2ObjectMap<Window> windows = new Long2ObjectOpenHashMap<>();
+  private final FlushedRuns result = new FlushedRuns();
+  private final byte[] frame = new byte[2 * RunWriter.MAX_KEY_BYTES + RunWriter.MAX_VALUE_BYTES];
+
+  RunFlush(
+      StoreResources resources,
+      Checkpoint checkpoint,
+      PageReader pages,
+      Runnable pacer,
+      long nowMs) {
+    this.resources = resources;
+    this.checkpoint = checkpoint;
+    this.pages = pages;
+    this.pacer = pacer;
+    this.nowMs = nowMs;
+    selectedWindows = checkpoint.generation().runCandidates.selectWindows();
+    checkpoint.manifest().segments().forEach(segment -> sourceIds.add(segment.id()));
+  }
+
+  /** Returns the checkpoint with durable runs, or unchanged after an I/O error. */
+  Checkpoint flushRuns() throws IOException {
+    Generation generation = checkpoint.generation();
+    try {
+      for (int partitionIndex : generation.runCandidates.listPartitionIndexes()) {
+        generation.visitSorted(
+            partitionIndex,
+            flags -> (flags & Generation.RUN_CANDIDATE) != 0,
+            entry -> addEntry(partitionIndex, entry));
+        for (Window window : windows.values()) {
+          finishRun(window);
+        }
+      }
+      for (Window window : windows.values()) {
+        result.newSegments.addAll(window.output.finishSegments());
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "cannot write runs, so this checkpoint leaves its history uncompressed: {}",
+          e.getMessage());
+      deleteSegments();
+      return checkpoint;
+    }
+    return result.applyToCheckpoint(checkpoint);
+  }
+
+  private void addEntry(int partitionIndex, Generation.Entry entry) throws IOException {
+    KeyState state = Rows.decodeState(entry.state());
+    if (!RunCandidates.isEligible(entry.key(), state)) {
+      return;
+    }
+    Version version = state.versions().get(0);
+    RunScope scope = RunScope.of(partitionIndex, state);
+    int frameBytes = RecordFormat.getValueFrameBytes(entry.key(), version);
+    if (!selectedWindows.contains(scope.window())
+        || version.expiresAtMs() <= nowMs
+        || !sourceIds.contains(Addresses.getSegmentId(version.location()))
+        || !pages.tryReadFrame(version.location(), frameBytes, frame)) {
+      return;
+    }
+    Window window =
+        windows.computeIfAbsent(
+            scope.window(),
+            unused -> new Window(new RunOutput(resources.files, resources.format, resources.runs)));
+    window.output.writer.addEntry(
+        entry.key(), state, frame, frameBytes - version.valueLength(), version.valueLength());
+    window.output.addExpiry(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
+    window.references.add(entry.reference());
+    window.scope = window.scope == null ? scope : window.scope.merge(scope);
+    result.addKey(partitionIndex, entry.key(), state, frameBytes);
+    if (window.output.getFileBytes() >= resources.segments.getSegmentBytes()
+        || window.references.size() == RunWriter.MAX_ENTRY_COUNT) {
+      finishRun(window);
+      result.newSegments.addAll(window.output.finishSegments());
+      windows.remove(scope.window());
+    }
+    for (int pacedBytes = 0; pacedBytes < frameBytes; pacedBytes += BYTES_PER_PACER_UNIT) {
+      pacer.run();
+    }
+  }
+
+  private void finishRun(Window window) throws IOException {
+    if (window.scope != null) {
+      result.addRun(window.output.finishRun(window.scope), window.references);
+      window.references = new IntArrayList();
+      window.scope = null;
+    }
+  }
+
+  private void deleteSegments() throws IOException {
+    for (Window window : windows.values()) {
+      window.output.deleteSegments();
+    }
+    for (Segment segment : result.newSegments) {
+      resources.files.removeSegment(segment.id(), false);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.weir.storage.index;
+
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.SegmentTable;
+import dev.weir.storage.run.RunTable;
+import dev.weir.storage.run.StoredRun;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a checkpoint has moved to runs. Its thread fills it, and then the event loop applies it. */
+public final class FlushedRuns {
+  /** A run, with the generation's reference to each of its entries. */
+  public record FlushedRun(StoredRun stored, IntList references) {}
+
+  public final List<FlushedRun> runs = new ArrayList<>();
+  public final List<SegmentTable.Segment> newSegments = new ArrayList<>();
+  private final Int2LongOpenHashMap liveBytesChanges = new Int2LongOpenHashMap();
+  private final Int2ObjectMap<LongList> keyHashes = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<DueCounts> dueCounts = new Int2ObjectOpenHashMap<>();
+
+  /** Records that a key leaves the index, and its value the frame of {@code frameBytes}. */
+  public void addKey(int partitionIndex, Key key, KeyState state, int frameBytes) {
+    liveBytesChanges.addTo(Addresses.getSegmentId(state.versions().get(0).location()), -frameBytes);
+    keyHashes.computeIfAbsent(partitionIndex, unused -> new LongArrayList()).add(key.getHash());
+    dueCounts
+        .computeIfAbsent(partitionIndex, unused -> new DueCounts())
+        .updateKey(KeyState.EMPTY, state);
+  }
+
+  /** Reverts {@link #addKey} for a key that has changed during the checkpoint. */
+  public void removeKey(int partitionIndex, KeyState state, int frameBytes) {
+    liveBytesChanges.addTo(Addresses.getSegmentId(state.versions().get(0).location()), frameBytes);
+    dueCounts.get(partitionIndex).updateKey(state, KeyState.EMPTY);
+  }
+
+  public void addRun(StoredRun stored, IntList references) {
+    runs.add(new FlushedRun(stored, references));
+    stored
+        .getLayout()
+        .listShares()
+        .forEach(share -> liveBytesChanges.addTo(share.segmentId(), share.byteCount()));
+  }
+
+  LongList getKeyHashes(int partitionIndex) {
+    return keyHashes.getOrDefault(partitionIndex, LongList.of());
+  }
+
+  /** Returns {@code checkpoint} with the keys in these runs. Called once. */
+  public CheckpointWriter.Checkpoint applyToCheckpoint(CheckpointWriter.Checkpoint checkpoint) {
+    var changes = new ArrayList<>(checkpoint.runChanges());
+    for (FlushedRun flushed : runs) {
+      flushed.references().forEach(checkpoint.generation()::markFlushed);
+      changes.add(RunTable.Change.of(flushed.stored()));
+    }
+    for (PartitionSummary.Snapshot partition : checkpoint.partitions()) {
+      partition
+          .dueCounts()
+          .subtractCounts(dueCounts.getOrDefault(partition.partitionIndex(), new DueCounts()));
+    }
+    List<SegmentTable.Segment> segments =
+        Stream.concat(checkpoint.manifest().segments().stream(), newSegments.stream())
+            .map(
+                each ->
+                    new SegmentTable.Segment(
+                        each.id(),
+                        each.fileBytes(),
+                        each.liveBytes() + liveBytesChanges.get(each.id()),
+                        each.expiry()))
+            .toList();
+    return new CheckpointWriter.Checkpoint(
+        checkpoint.generation(),
+        checkpoint.partitions(),
+        checkpoint.manifest().withSegments(segments),
+        changes,
+        this);
+  }
+
+  /** Does the same to the live state, once that checkpoint is durable. */
+  public void applyToStore(
+      SegmentTable segments, RunTable table, Int2ObjectMap<PartitionSummary> summaries) {
+    newSegments.forEach(segments::addSegment);
+    liveBytesChanges.forEach(segments::addLiveBytes);
+    runs.forEach(flushed -> table.addDurableRun(flushed.stored()));
+    dueCounts.forEach(
+        (partitionIndex, counts) -> summaries.get(partitionIndex).subtractDueCounts(counts));
+  }
+}

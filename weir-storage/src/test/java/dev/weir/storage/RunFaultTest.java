@@ -1,0 +1,222 @@
+package dev.weir.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.StoreException;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.run.RunLayout;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RunFaultTest extends RunTestBase {
+  private enum Damage {
+    FLIPPED_BYTES,
+    BAD_SECTOR,
+    TRUNCATED,
+    DELETED
+  }
+
+  private final Set<Integer> damagedPartitions = ConcurrentHashMap.newKeySet();
+
+  private Path getFile(RunLayout.Share share) {
+    return fixture.directory.resolve("segments").resolve(share.segmentId() + ".runs");
+  }
+
+  private void restartWithDamage(Path file, Damage damage) throws IOException {
+    fixture.close();
+    try (var bytes = new RandomAccessFile(file.toFile(), "rw")) {
+      bytes.seek(100);
+      switch (damage) {
+        case FLIPPED_BYTES -> bytes.writeLong(-1);
+        case BAD_SECTOR -> fixture.disk.badSectorOffsets.put(file, 4096);
+        case TRUNCATED -> bytes.setLength(4096);
+        case DELETED -> Files.delete(file);
+      }
+    }
+    fixture.restart();
+    fixture.loop.execute(() -> fixture.store.addDataLossListener(damagedPartitions::add));
+  }
+
+  private void repairStore() {
+    List<CompletableFuture<ApplyResult>> results =
+        expected.entrySet().stream()
+            .map(entry -> fixture.startApply(0, entry.getKey(), entry.getValue(), Origin.REPAIR))
+            .toList();
+    results.forEach(
+        result -> assertThat(fixture.loop.await(result)).isEqualTo(ApplyResult.DURABLE));
+  }
+
+  static Stream<Arguments> listDamages() {
+    return Arrays.stream(Damage.values())
+        .flatMap(damage -> Stream.of(Arguments.of(damage, true), Arguments.of(damage, false)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDamages")
+  void maintenanceDropsWhatIsDamagedAndRepairRestoresIt(Damage damage, boolean isKeyFile)
+      throws IOException {
+    flushReports(2, 20);
+    applyDeltas(Map.of(expected.firstKey(), createReport(500, 900)));
+    fixture.setWatermarkMs(1000);
+    fixture.writeCheckpoint();
+    RunLayout layout = listRuns().get(0).getLayout();
+    Path file = getFile(isKeyFile ? layout.keyShare() : layout.valueShares().get(0));
+    restartWithDamage(file, damage);
+    StoreFixture.waitUntil(
+        () -> {
+          // A step that finds damage can fail.
+          fixture.loop.call(
+              () -> fixture.store.runMaintenance(1 << 20).exceptionally(failure -> 0L));
+          fixture.writeCheckpoint();
+          return Files.notExists(file)
+              && listRuns().stream().noneMatch(stored -> stored.getLayout().equals(layout))
+              && fixture.loop.get(() -> fixture.store.describeFault(System.nanoTime()) == null);
+        });
+
+    Map<Key, KeyState> remaining = fixture.scanPartition(0);
+    int maxLostCount =
+        damage == Damage.TRUNCATED || damage == Damage.DELETED
+            ? layout.entryCount()
+            : layout.entryCount() - 1;
+    assertThat(expected.size() - remaining.size()).isBetween(1, maxLostCount);
+    assertThat(fixture.loop.get(() -> fixture.store.getWatermarkMs(0))).isZero();
+    assertThat(damagedPartitions).containsExactly(0);
+    fixture.verifySummary(0);
+    repairStore();
+    verifyStore();
+  }
+
+  @Test
+  void readOfCorruptValueReportsTheLoss() throws IOException {
+    flushReports(1, 20);
+    restartWithDamage(
+        getFile(listRuns().get(0).getLayout().valueShares().get(0)), Damage.FLIPPED_BYTES);
+
+    assertThat(fixture.read(0, expected.firstKey())).isEqualTo(KeyState.EMPTY);
+    assertThat(damagedPartitions).containsExactly(0);
+    assertThat(fixture.read(0, expected.lastKey())).isEqualTo(expected.lastEntry().getValue());
+  }
+
+  @Test
+  void writeToCorruptKeyBlockSucceedsAfterTheLossIsReported() throws IOException {
+    flushReports(1, 20);
+    restartWithDamage(getFile(listRuns().get(0).getLayout().keyShare()), Damage.FLIPPED_BYTES);
+    applyDeltas(Map.of(expected.firstKey(), createReport(500, 900)));
+
+    assertThat(damagedPartitions).containsExactly(0);
+    emptyCaches();
+    fixture.verifySummary(0);
+    repairStore();
+    verifyStore();
+  }
+
+  @Test
+  void replayKeepsWriteToCorruptKeyBlock() throws IOException {
+    flushReports(1, 20);
+    applyDeltas(Map.of(expected.firstKey(), createReport(500, 900)));
+    restartWithDamage(getFile(listRuns().get(0).getLayout().keyShare()), Damage.FLIPPED_BYTES);
+
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+    assertThat(fixture.read(0, expected.firstKey())).isEqualTo(createReport(500, 900));
+    fixture.verifySummary(0);
+  }
+
+  @Test
+  void failingDeviceDropsNothing() throws IOException {
+    flushReports(16, 1);
+    fixture.disk.isReadFailing = true;
+
+    assertThat(fixture.read(0, expected.firstKey())).isNull();
+    assertThatThrownBy(fixture::runMaintenance).hasRootCauseInstanceOf(StoreException.class);
+    fixture.disk.isReadFailing = false;
+    mergeAndFreeRuns();
+    assertThat(fixture.listSegments(".runs")).hasSize(2);
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
+  void fullDiskFailsFlushAndMergeButNotTheCheckpoint() throws IOException {
+    flushReports(16, 1);
+    applyDeltas(createReports());
+    fixture.loop.call(
+        () -> {
+          fixture.store.index.valueLog.flush();
+          return Checkpointer.awaitCommits(fixture.store.resources.valueWriter);
+        });
+    fixture.disk.isFull = true;
+    fixture.writeCheckpoint();
+
+    assertThat(countRows()).isEqualTo(VEHICLE_COUNT);
+    assertThatThrownBy(fixture::runMaintenance).hasRootCauseInstanceOf(StoreException.class);
+    assertThat(fixture.listSegments(".runs")).hasSize(32);
+    verifyAcrossPowerLoss();
+  }
+
+  /** Takes space until client writes are refused. */
+  private void fillDisk() {
+    while (fixture.getStatus().error() == null) {
+      fixture.volume.writeForeignBytes(
+          Math.min(
+              fixture.volume.getFreeBytes() / 8,
+              1
+                  + Math.max(
+                      0,
+                      fixture.loop.get(
+                          () -> fixture.store.diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE)))));
+      fixture.loop.call(fixture.store.diskSpace::awaitMeasurement);
+    }
+  }
+
+  @Test
+  void deletesFreeRunsOnFullDisk() throws IOException {
+    fixture.settings.put("storage.segment_kib", "128");
+    fixture.settings.put("storage.checkpoint_kib", "256");
+    fixture.settings.put("storage.checkpoint_interval_ms", "50");
+    fixture.volume = new BoundedVolume(fixture.directory, 8 << 20);
+    fixture.restart();
+    flushReports(10, 10);
+    mergeAndFreeRuns();
+    long runBytes = sumRunFileBytes();
+    fillDisk();
+    List<KeyEntry> removed =
+        expected.entrySet().stream()
+            .filter(entry -> entry.getKey().getHash() % 4 != 0)
+            .map(entry -> new KeyEntry(entry.getKey(), entry.getValue()))
+            .toList();
+    for (List<KeyEntry> page : Futures.splitList(removed, 250)) {
+      assertThat(fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, page)))
+          .isEqualTo(page.size());
+      page.forEach(entry -> expected.remove(entry.key()));
+      mergeAndFreeRuns();
+    }
+    StoreFixture.waitUntil(
+        () -> {
+          mergeAndFreeRuns();
+          fillDisk();
+          return sumRunFileBytes() < runBytes / 2;
+        });
+
+    assertThat(fixture.volume.minFreeBytes.get()).isNotNegative();
+    verifyAcrossPowerLoss();
+  }
+}
