@@ -25,6 +25,9 @@ The oracle had excused a missing copy for 5 s before its expiry, and for the len
 
 **Cost.** A node that returns from an outage keeps the copies that it then receives for up to one TTL, because the horizon stopped with it.
 
+The wall time that can delay freeing needs one agreeing peer. It first needed two, as in 0.3.0, so in a cluster of three with a member down,
+a restarted node freed nothing until that member returned. The measured age is the proof, so the second peer protected no value.
+
 ## Hiding
 
 [A prototype](runs/copy-age-hiding.patch) on the freeing change (962c63e9) hid values by each copy's age in the simulator. Ages travelled with versions, and the maximum won. A node credited its stop from its peers' uptimes,

@@ -44,6 +44,22 @@ class ClockSkewTest {
   }
 
   @Test
+  void restartedReplicaFreesExpiredValueWithOneRunningPeer() {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
+    SimulatedHost restarted = cluster.getHost(0);
+    writeExpiringValue(cluster, restarted).getResult();
+    cluster.waitUntilConverged();
+    cluster.getHost(2).crash();
+    restartWithSkew(restarted, 0);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getDurableValues(restarted, KEY)).containsExactly("a");
+    cluster.runFor(Duration.ofSeconds(70));
+
+    assertThat(cluster.getDurableValues(cluster.getHost(1), KEY)).as("running peer").isEmpty();
+    assertThat(cluster.getDurableValues(restarted, KEY)).as("restarted replica").isEmpty();
+  }
+
+  @Test
   void correctsClockOfNodeWithoutPartitions() {
     SimulatedCluster cluster = SimulatedCluster.builder().partitionCount(1).build();
     SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);

@@ -16,7 +16,7 @@ public final class ExpiryClock {
 
   private final NodeContext context;
 
-  /** The latest wall time that the peers agreed with. */
+  /** The latest confirmed wall time. One agreeing peer suffices, so a member may be down. */
   private long wallMs;
 
   public ExpiryClock(NodeContext context) {
@@ -31,7 +31,7 @@ public final class ExpiryClock {
   }
 
   private void updateExpiryTime() {
-    if (context.clock().isVerified() && !context.clock().isSkewed()) {
+    if (context.clock().isConfirmed() && !context.clock().isSkewed()) {
       wallMs = context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS;
     }
     StampClock stamps = context.stamps();
