@@ -141,7 +141,12 @@ class MetadataLogTest {
     }
     long epoch = driver.cluster.getView().getEpoch();
 
-    driver.cluster.getHosts().forEach(SimulatedHost::cutPower);
+    for (SimulatedHost host : driver.cluster.getHosts()) {
+      // The leader would record new boot ids, in a varying number of epochs.
+      var identity = host.getDescriptor().hostIdentity();
+      host.cutPower();
+      host.setHostIdentity(identity);
+    }
     driver.cluster.getHosts().forEach(SimulatedHost::start);
 
     assertThat(driver.advanceEpoch()).isEqualTo(epoch + 1);
