@@ -14,6 +14,7 @@ import dev.weir.cli.command.ServerCommand;
 import dev.weir.cli.command.StatusCommands;
 import dev.weir.cli.command.TransferCommand;
 import dev.weir.cli.demo.DemoCommand;
+import dev.weir.cli.proxy.ProxyCommand;
 import dev.weir.cli.train.TrainCommand;
 import dev.weir.client.WeirException;
 import dev.weir.server.config.ConfigurationException;
@@ -40,6 +41,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           ServerCommand.class,
+          ProxyCommand.class,
           TrainCommand.class,
           ClusterCommand.class,
           StatusCommands.Status.class,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.Reply;
 import dev.weir.protocol.Slots;
 import dev.weir.protocol.WriteOutcome;
 import io.netty.channel.EventLoopGroup;
@@ -14,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -52,6 +55,9 @@ public final class WeirClient implements AutoCloseable {
   private static final byte[] LOCAL = "KV.LOCAL".getBytes(UTF_8);
   private static final byte[] LOCAL_SEQUENCES = "KV.LOCALSEQ".getBytes(UTF_8);
   private static final byte[] REPLICAS = "KV.REPLICAS".getBytes(UTF_8);
+
+  /** The commands of {@link #forwardQuery}. Each changes no data, and starts with a key. */
+  private static final Set<String> QUERY_NAMES = Set.of("KV.RANGE", "KV.REPLICAS");
 
   private final Counters counters = new Counters();
   private final Admission admission;
@@ -230,6 +236,27 @@ public final class WeirClient implements AutoCloseable {
   /** Returns the {@code INFO} text of {@code node}, which is addressed as in {@link #getLocal}. */
   public CompletableFuture<String> getInfo(InetSocketAddress node) {
     return submitToNode(node, QueryCommand.create(Replies::getText, "INFO"));
+  }
+
+  /** As {@link #getInfo}, for {@code CLUSTER INFO}. */
+  public CompletableFuture<String> getClusterInfo(InetSocketAddress node) {
+    return submitToNode(node, ClusterIdentity.QUERY);
+  }
+
+  /**
+   * Sends a query such as {@code KV.RANGE} with failover, and returns its unparsed reply. It is
+   * meant for proxies. {@code arguments} starts with the command name; its arrays are not copied.
+   *
+   * @throws IllegalArgumentException if the command is not a supported query
+   */
+  public CompletableFuture<Reply> forwardQuery(List<byte[]> arguments) {
+    if (arguments.size() < 2
+        || !QUERY_NAMES.contains(new String(arguments.get(0), UTF_8).toUpperCase(Locale.ROOT))) {
+      throw new IllegalArgumentException("arguments must be a command among " + QUERY_NAMES);
+    }
+    return submitBySlot(
+        Slots.getSlot(arguments.get(1)),
+        new QueryCommand<>(List.copyOf(arguments), Function.identity(), /* isHedged= */ false, 0));
   }
 
   /** Asks the cluster for the names of the preferred replicas of {@code key}. */

@@ -44,7 +44,7 @@ public abstract sealed class WeirException extends RuntimeException
   }
 
   /** Returns the message without its leading code. */
-  String getDetail() {
+  public String getDetail() {
     return String.valueOf(getMessage()).substring(code.name().length() + 1);
   }
 

@@ -32,8 +32,6 @@ final class NodeServices {
   /** Longer than any request's deadline. */
   static final long DRAIN_TIMEOUT_MS = 2_500;
 
-  private static final long DRAIN_POLL_MS = 10;
-
   final Node node;
   final RespServer respServer;
   final ValueBudget valueBudget;
@@ -55,16 +53,17 @@ final class NodeServices {
     service = new DataService(loop, node.getCoordinator(), node.getDirect(), node.getRanges());
     readiness = new ReadinessMonitor(node, service::isDraining, network::hasRecentRefusal);
     respServer =
-        new RespServer(
-            context.self(),
-            context.settings(),
-            credentials.getAuthenticator(),
-            loop,
+        RespServer.createForNode(
+            new RespServer.Context(
+                context.self(),
+                context.settings(),
+                credentials.getAuthenticator(),
+                loop,
+                valueBudget,
+                worker),
             service,
-            valueBudget,
             node.getTopology(),
-            readiness,
-            worker);
+            readiness);
     node.getActivityMonitor().setShedCounter(() -> respServer.getStatus().shedRequestCount());
     node.getAdmin().setCredentialSource(credentials::getStatus);
     DataRoutes.register(router, service);
@@ -101,16 +100,11 @@ final class NodeServices {
   /** Refuses new requests, and completes when the admitted ones are answered or time is up. */
   CompletableFuture<Void> drainRequests() {
     service.startDrain();
-    return awaitIdle(context.loop().getNanos() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS))
+    return respServer
+        .awaitIdle(
+            service::isIdle,
+            context.loop().getNanos() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS))
         // Closing the blob store waits for this save. A reboot then does not set the clock back.
         .thenRun(() -> Futures.detachFuture(context.loop(), context.stamps().saveState()));
-  }
-
-  private CompletableFuture<Void> awaitIdle(long deadlineNanos) {
-    boolean isFinished =
-        (service.isIdle() && respServer.isIdle()) || context.loop().getNanos() - deadlineNanos > 0;
-    // One more delay lets the last replies reach their sockets.
-    CompletableFuture<Void> delay = context.loop().delayMillis(DRAIN_POLL_MS);
-    return isFinished ? delay : delay.thenCompose(unused -> awaitIdle(deadlineNanos));
   }
 }

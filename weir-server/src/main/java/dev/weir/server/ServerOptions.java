@@ -8,11 +8,9 @@ import dev.weir.server.config.Configuration;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -81,15 +79,6 @@ public final class ServerOptions {
     return Configuration.loadSettings(ServerSettings.ALL, configFile, overrides);
   }
 
-  InetAddress resolveListenAddress() {
-    try {
-      return InetAddress.getByName(listen.host());
-    } catch (UnknownHostException e) {
-      // The name of a new container or pod can appear late.
-      throw new UncheckedIOException("cannot resolve the host of --listen " + listen, e);
-    }
-  }
-
   /** Returns credentials with which it is safe to bind {@code listenAddress}. */
   CredentialStore loadCredentials(Settings settings, InetAddress listenAddress) {
     return new CredentialStore(
@@ -100,16 +89,9 @@ public final class ServerOptions {
           if (!listenAddress.isLoopbackAddress()) {
             credentials.checkForRemoteAccess(listen);
           }
-          checkAdvertisedHost(); // Before the certificate is compared with that host.
+          // Before the certificate is compared with that host.
+          HostPort.checkAdvertisedHost(advertisedHost);
         });
-  }
-
-  private void checkAdvertisedHost() {
-    InetAddress advertised = NetUtil.createInetAddressFromIpAddressString(advertisedHost);
-    if (advertised != null && advertised.isAnyLocalAddress()) {
-      throw new ConfigurationException(
-          "clients and peers cannot connect to " + advertisedHost + "; set --advertise HOST");
-    }
   }
 
   /** Names appear in logs, replies and file contents, so they are kept to plain characters. */

@@ -6,7 +6,6 @@ import dev.weir.core.admin.NodeReport;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.net.NodeDescriptor;
-import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.version.KeyLimits;
@@ -34,7 +33,6 @@ import dev.weir.storage.io.DiskFaults;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,11 +40,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.Security;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,12 +56,6 @@ import org.slf4j.LoggerFactory;
 public final class WeirServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WeirServer.class);
 
-  /** Every acknowledged write is durable, so a close that waits for a stalled disk is abandoned. */
-  private static final long EXIT_TIMEOUT_SECONDS = 10;
-
-  /** The JDK's defaults, 30 s and 10 s for a failure, would delay the return of a moved node. */
-  private static final String DNS_CACHE_TTL_SECONDS = "1";
-
   private final Deque<AutoCloseable> resources;
   private final NettyEventLoop loop;
   private final NodeServices services;
@@ -73,7 +63,7 @@ public final class WeirServer implements AutoCloseable {
   private WeirServer(ServerOptions options, Deque<AutoCloseable> resources) throws IOException {
     this.resources = resources;
     Settings settings = options.loadSettings();
-    InetAddress address = options.resolveListenAddress();
+    InetAddress address = options.listen.resolveListenAddress();
     CredentialStore credentials = options.loadCredentials(settings, address);
     DirectMemoryLimits.of(settings); // Fails before the store fills its caches.
     NodeDescriptor self = options.getDescriptor();
@@ -144,7 +134,8 @@ public final class WeirServer implements AutoCloseable {
     var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls, loop.getFailure());
     clientListener.startAccepting(services.respServer::acceptChannel);
     httpListener.startAccepting(httpServer::acceptChannel);
-    resources.push(() -> drainRequests(clientListener));
+    resources.push(
+        () -> ServerProcess.drainRequests(loop, clientListener, services::drainRequests));
     LOG.info(
         "node {} is listening on {} (HTTP port {}, peer port {}, TLS {})",
         self.id(),
@@ -167,16 +158,16 @@ public final class WeirServer implements AutoCloseable {
     try {
       return new WeirServer(options, resources);
     } catch (IOException e) {
-      closeResources(resources);
+      ServerProcess.closeResources(resources);
       String message = String.valueOf(e.getMessage());
       throw e instanceof DataDirectory.WrongDirectoryException
           ? new ConfigurationException(message, e)
           : new UncheckedIOException(message, e);
     } catch (Format1Settings.MissingGraceException e) {
-      closeResources(resources);
+      ServerProcess.closeResources(resources);
       throw new ConfigurationException(String.valueOf(e.getMessage()), e);
     } catch (RuntimeException | Error e) {
-      closeResources(resources);
+      ServerProcess.closeResources(resources);
       throw e;
     }
   }
@@ -187,28 +178,13 @@ public final class WeirServer implements AutoCloseable {
    * @return the exit status after an internal error
    */
   public static int run(ServerOptions options) {
-    // The JDK reads these once, at the first lookup of the process.
-    Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_TTL_SECONDS);
-    Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_TTL_SECONDS);
-    // Netty's sampling records a stack trace for some buffers, on the event loop.
-    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    ServerProcess.configureJvm();
     WeirServer server = start(options);
     String aotCache = System.getProperty("weir.aot_cache");
     if (aotCache != null && !Files.exists(Path.of(aotCache))) {
       LOG.warn("{} is missing, so faults cause latency peaks; run `weir train`", aotCache);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(server::exitProcess, "shutdown"));
-    Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> server.loop.fail(cause));
-    server.loop.getFailure().join();
-    return 1;
-  }
-
-  private void exitProcess() {
-    CompletableFuture.runAsync(this::close)
-        .completeOnTimeout(null, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .join();
-    LogConfigurator.stopLogging();
-    Runtime.getRuntime().halt(loop.getFailure().isDone() ? 1 : 0);
+    return ServerProcess.runUntilFailure(server.loop, server::close);
   }
 
   /** Runs {@code query} on the event loop and waits for its result. */
@@ -217,27 +193,7 @@ public final class WeirServer implements AutoCloseable {
   }
 
   private <T> T callOnLoop(Supplier<T> task) {
-    return awaitResult(CompletableFuture.supplyAsync(task, loop));
-  }
-
-  private <T> T awaitResult(CompletableFuture<T> result) {
-    try {
-      CompletableFuture.anyOf(result, loop.getFailure()).join();
-    } catch (CompletionException e) {
-      throw OperationException.unwrap(e) instanceof RuntimeException cause ? cause : e;
-    }
-    if (!result.isDone()) {
-      throw new IllegalStateException("the node has failed", loop.getFailure().join());
-    }
-    return result.join();
-  }
-
-  private void drainRequests(Listener clientListener) {
-    if (!loop.getFailure().isDone()) {
-      LOG.info("shutting down");
-      clientListener.stopAccepting();
-      awaitResult(callOnLoop(services::drainRequests));
-    }
+    return ServerProcess.callOnLoop(loop, task);
   }
 
   private Executor startThreadPool(String name, int threadCount) {
@@ -269,16 +225,6 @@ public final class WeirServer implements AutoCloseable {
   /** Answers the admitted requests, then releases the ports and the data directory. */
   @Override
   public synchronized void close() {
-    closeResources(resources);
-  }
-
-  private static void closeResources(Deque<AutoCloseable> resources) {
-    while (!resources.isEmpty()) {
-      try {
-        resources.pop().close();
-      } catch (Exception e) {
-        LOG.warn("cannot release a resource", e);
-      }
-    }
+    ServerProcess.closeResources(resources);
   }
 }

@@ -34,4 +34,15 @@ public record WriteRequest(
       long ttlSeconds) {
     this(key, value, writer, 0, sequence, context, ttlSeconds);
   }
+
+  /** Fails {@code callback} and returns false if every coordinator would refuse this request. */
+  public boolean checkLimits(ResultCallback<?> callback) {
+    try {
+      DeltaFactory.validateRequest(this);
+      return true;
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return false;
+    }
+  }
 }

@@ -14,6 +14,11 @@ public final class Configuration {
   /** The settings that this package reads. */
   public static final List<Setting<?>> SETTINGS = listSettings();
 
+  public static final Setting<String> CLIENT_PASSWORD =
+      SecretSource.CLIENT_PASSWORD.getValueSetting();
+  public static final Setting<String> CLIENT_PASSWORD_FILE =
+      SecretSource.CLIENT_PASSWORD.getFileSetting();
+
   private Configuration() {}
 
   /**

@@ -53,9 +53,21 @@ public record Credentials(
 
   /** Throws {@link ConfigurationException} unless these protect a node that other hosts reach. */
   public void checkForRemoteAccess(HostPort listen) {
+    requireSecrets(
+        listen,
+        SecretSource.CLIENT_PASSWORD,
+        SecretSource.OPERATOR_PASSWORD,
+        SecretSource.PEER_SECRET);
+  }
+
+  /** As {@link #checkForRemoteAccess}, for a proxy, which has only the client port. */
+  public void checkForRemoteClients(HostPort listen) {
+    requireSecrets(listen, SecretSource.CLIENT_PASSWORD);
+  }
+
+  private void requireSecrets(HostPort listen, SecretSource... requiredSources) {
     List<String> missing =
-        Stream.of(SecretSource.values())
-            .filter(source -> source != SecretSource.READ_ONLY_PASSWORD)
+        Stream.of(requiredSources)
             .filter(source -> !getSecret(source).isSet())
             .map(SecretSource::describeSources)
             .toList();

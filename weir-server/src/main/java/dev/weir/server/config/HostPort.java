@@ -2,7 +2,10 @@ package dev.weir.server.config;
 
 import dev.weir.core.net.NodeDescriptor;
 import io.netty.util.NetUtil;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,6 +41,24 @@ public record HostPort(String host, int port) {
           option + " must be a host name or IP address without a port, but is '" + text + "'");
     }
     return text.replace("[", "").replace("]", "");
+  }
+
+  /** Throws {@link ConfigurationException} for a wildcard address. */
+  public static void checkAdvertisedHost(String advertisedHost) {
+    InetAddress advertised = NetUtil.createInetAddressFromIpAddressString(advertisedHost);
+    if (advertised != null && advertised.isAnyLocalAddress()) {
+      throw new ConfigurationException(
+          "clients and peers cannot connect to " + advertisedHost + "; set --advertise HOST");
+    }
+  }
+
+  public InetAddress resolveListenAddress() {
+    try {
+      return InetAddress.getByName(host);
+    } catch (UnknownHostException e) {
+      // The name of a new container or pod can appear late.
+      throw new UncheckedIOException("cannot resolve the host of --listen " + this, e);
+    }
   }
 
   public int getHttpPort() {

@@ -25,7 +25,7 @@ import java.util.Map;
  *
  * <p>Thread ownership: the event loop only.
  */
-public final class DataService {
+public final class DataService implements DataBackend {
   private final NettyEventLoop loop;
   private final Coordinator coordinator;
   private final DirectService direct;
@@ -42,7 +42,7 @@ public final class DataService {
     rangeMetrics = new RequestMetrics(loop);
   }
 
-  /** Call once per client command, before its writes and reads. Throws during a drain. */
+  @Override
   public void admitRequest(long receivedNanos) {
     checkNotDraining();
     loop.getBatchingPolicy().recordRequest(receivedNanos, !isIdle());
@@ -59,6 +59,7 @@ public final class DataService {
     return direct;
   }
 
+  @Override
   public void write(
       WriteRequest request,
       long receivedNanos,
@@ -67,10 +68,12 @@ public final class DataService {
     coordinator.write(request, receivedNanos, deadlineStartNanos, callback);
   }
 
+  @Override
   public boolean isExpired(long deadlineStartNanos, long nowNanos) {
     return coordinator.isExpired(deadlineStartNanos, nowNanos);
   }
 
+  @Override
   public void read(
       Key key,
       boolean allowsStale,
@@ -91,18 +94,22 @@ public final class DataService {
         rangeMetrics.wrapCallback(callback, receivedNanos, page -> ReadSource.QUORUM));
   }
 
+  @Override
   public void readLocal(Key key, ResultCallback<ReadResult> callback) {
     coordinator.readLocal(key, callback);
   }
 
+  @Override
   public void readLocalSequences(List<Key> keys, ResultCallback<long[]> callback) {
     coordinator.readLocalSequences(keys, callback);
   }
 
+  @Override
   public boolean hasReadBacklog() {
     return coordinator.hasReadBacklog();
   }
 
+  @Override
   public int getAdmissionLimit() {
     return coordinator.getAdmissionLimit();
   }

@@ -324,6 +324,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  void serializeWrites() {
+    session.sequencer.serializeWrites();
+  }
+
   boolean isAuthenticated() {
     return session.isAuthenticated();
   }

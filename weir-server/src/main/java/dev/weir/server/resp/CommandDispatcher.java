@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a command and gives it exactly one reply. Thread ownership: the event loop only. */
 record CommandDispatcher(
-    DataCommands data, SessionCommands sessions, ClusterCommands cluster, InfoCommand info) {
+    DataCommands data,
+    EndpointCommands endpoint,
+    SessionCommands sessions,
+    ClusterCommands cluster,
+    InfoCommand info) {
 
   static final ReplyWriter AUTHENTICATION_REQUIRED =
       ReplyWriter.ofError(ErrorCode.NOAUTH, "Authentication required.");
@@ -117,13 +121,10 @@ record CommandDispatcher(
       case KV_PUT -> data.startWrite(session, call, arguments, arguments[2]);
       case KV_DEL -> data.startWrite(session, call, arguments, null);
       case KV_GET, KV_LOCAL, GET -> data.startRead(session, call, command, arguments);
-      case DIRECT_WRITE -> data.direct.startWrite(session, call, arguments);
-      case DIRECT_READ -> data.direct.startRead(session, call, arguments);
-      case DIRECT_CLOCK -> data.direct.startClockSample(session, call);
+      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, KV_RANGE, KV_REPLICAS ->
+          endpoint.startCommand(session, call, command, arguments);
       case KV_MGET -> data.startMultiRead(session, call, arguments);
-      case KV_RANGE -> data.startRangeRead(session, call, arguments);
       case KV_LOCALSEQ -> data.startSequenceRead(session, call, arguments);
-      case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
       case SET ->
           throw new RequestException(
               "SET would drop concurrent writes;"

@@ -14,7 +14,7 @@ import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.server.data.Arguments;
-import dev.weir.server.data.DataService;
+import dev.weir.server.data.DataBackend;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.data.WriteArguments;
 import io.netty.buffer.ByteBuf;
@@ -54,15 +54,12 @@ final class DataCommands {
   static final ReplyWriter QUEUE_FULL =
       new Refusal("too many requests in flight on this connection");
 
-  final DirectCommands direct;
-
   private final EventLoop loop;
-  private final DataService service;
+  private final DataBackend backend;
 
-  DataCommands(EventLoop loop, DataService service) {
+  DataCommands(EventLoop loop, DataBackend backend) {
     this.loop = loop;
-    this.service = service;
-    direct = new DirectCommands(this, service);
+    this.backend = backend;
   }
 
   /** {@code value} is null for a delete. */
@@ -116,12 +113,11 @@ final class DataCommands {
     return null;
   }
 
-  @Nullable ReplyWriter startRangeRead(Session session, Call call, byte[][] arguments) {
-    if (!admitCall(session, call)) {
+  @Nullable ReplyWriter startPageRead(PageRead<?> read) {
+    if (!admitCall(read.session, read.call)) {
       return QUEUE_FULL;
     }
-    session.sequencer.submitAfterWrites(
-        new RangeRead(loop, service, session, call, RangeRead.parseQuery(arguments)));
+    read.session.sequencer.submitAfterWrites(read);
     return null;
   }
 
@@ -133,7 +129,7 @@ final class DataCommands {
     if (!session.replies.tryReserve(call, (long) arguments.length * MAX_SEQUENCE_BYTES)) {
       return ReplyQueue.REPLIES_FULL;
     }
-    service.readLocalSequences(
+    backend.readLocalSequences(
         Arrays.stream(arguments).skip(1).map(Key::new).toList(),
         new ResultCallback<>() {
           @Override
@@ -171,7 +167,7 @@ final class DataCommands {
   }
 
   private boolean admitWithinLimits(Session session, Call call, int operationCount) {
-    service.admitRequest(call.receipt.deadlineStartNanos());
+    backend.admitRequest(call.receipt.deadlineStartNanos());
     return operationCount < MAX_OPERATION_COUNT
         && session.replies.getRequestBytes() < MAX_REQUEST_BYTES;
   }
@@ -199,7 +195,7 @@ final class DataCommands {
     void start() {
       startedNanos = loop.getNanos();
       call.startedNanos = startedNanos;
-      service.write(
+      backend.write(
           request, call.receipt.receivedNanos(), session.getDeadlineStartNanos(call), this);
     }
 
@@ -253,16 +249,16 @@ final class DataCommands {
       if (!session.replies.isOpen()) {
         onFailure(ErrorCode.ERR, ABANDONED_MESSAGE);
       } else if (command == Command.KV_LOCAL) {
-        service.readLocal(key, this);
+        backend.readLocal(key, this);
       } else {
         call.startedNanos = startedNanos;
-        service.read(key, allowsStale, call.receipt.receivedNanos(), getDeadlineStartNanos(), this);
+        backend.read(key, allowsStale, call.receipt.receivedNanos(), getDeadlineStartNanos(), this);
       }
     }
 
     @Override
     boolean isExpired(long nowNanos) {
-      return command != Command.KV_LOCAL && service.isExpired(getDeadlineStartNanos(), nowNanos);
+      return command != Command.KV_LOCAL && backend.isExpired(getDeadlineStartNanos(), nowNanos);
     }
 
     long getDeadlineStartNanos() {

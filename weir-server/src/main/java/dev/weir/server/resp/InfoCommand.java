@@ -1,12 +1,10 @@
 package dev.weir.server.resp;
 
 import dev.weir.core.net.NodeDescriptor;
-import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.RespWriter;
 import dev.weir.server.data.Arguments;
-import dev.weir.server.health.HealthSource;
+import dev.weir.server.health.ClusterStatus;
 import dev.weir.server.health.Readiness;
 import dev.weir.server.process.ProcessSampler;
 import java.util.ArrayList;
@@ -40,8 +38,7 @@ final class InfoCommand {
 
   private final NodeDescriptor self;
   private final EventLoop loop;
-  private final Topology topology;
-  private final HealthSource health;
+  private final ClusterCommands cluster;
   private final Executor worker;
   private final IntSupplier clientCount;
   private final long startNanos;
@@ -53,14 +50,12 @@ final class InfoCommand {
   InfoCommand(
       NodeDescriptor self,
       EventLoop loop,
-      Topology topology,
-      HealthSource health,
+      ClusterCommands cluster,
       Executor worker,
       IntSupplier clientCount) {
     this.self = self;
     this.loop = loop;
-    this.topology = topology;
-    this.health = health;
+    this.cluster = cluster;
     this.worker = worker;
     this.clientCount = clientCount;
     startNanos = loop.getNanos();
@@ -99,8 +94,8 @@ final class InfoCommand {
   }
 
   private List<Section> listSections(ProcessSampler.Sample sample) {
-    ClusterView view = topology.getView();
-    Readiness readiness = health.getReadiness();
+    ClusterStatus status = cluster.getStatus();
+    Readiness readiness = cluster.getReadiness();
     // A load balancer sends writes to the nodes with role:master.
     String role = readiness == Readiness.READY ? "master" : "none";
     return List.of(
@@ -125,7 +120,7 @@ final class InfoCommand {
             "Weir",
             "weir_node_name:" + self.id(),
             "weir_readiness:" + readiness,
-            "weir_epoch:" + (view == null ? 0 : view.getEpoch()),
-            "weir_partition_count:" + (view == null ? 0 : view.getPartitionCount())));
+            "weir_epoch:" + status.epoch(),
+            "weir_partition_count:" + status.partitionCount()));
   }
 }

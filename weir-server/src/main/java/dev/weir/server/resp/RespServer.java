@@ -10,6 +10,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Tls;
+import dev.weir.server.data.DataBackend;
 import dev.weir.server.data.DataService;
 import dev.weir.server.health.HealthSource;
 import dev.weir.server.loop.DescriptorLimits;
@@ -20,11 +21,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
+import io.netty.util.internal.PlatformDependent;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** The connections of the client port. Thread ownership: the event loop only. */
 public final class RespServer {
@@ -38,6 +42,7 @@ public final class RespServer {
       List.of(MAX_CONNECTIONS, MAX_REPLY_BYTES, OUTPUT_TIMEOUT_MS);
 
   static final long TICK_MS = 100;
+  private static final long DRAIN_POLL_MS = 10;
 
   public record Status(
       int connectionCount,
@@ -46,7 +51,19 @@ public final class RespServer {
       long refusedConnectionCount,
       long shedRequestCount) {}
 
+  /** What the port needs on both a node and a proxy. {@code worker} runs blocking tasks. */
+  public record Context(
+      NodeDescriptor self,
+      Settings settings,
+      Authenticator authenticator,
+      NettyEventLoop loop,
+      ValueBudget valueBudget,
+      Executor worker) {}
+
+  private record Commands(DataCommands data, EndpointCommands endpoint, ClusterCommands cluster) {}
+
   private final NettyEventLoop loop;
+  private final boolean serializesWrites;
   private final ConnectionResources resources;
   private final EvictingChannelSet refusedChannels;
   private final InputScheduler scheduler;
@@ -58,19 +75,47 @@ public final class RespServer {
   private long lastConnectionId;
   private long refusedConnectionCount;
 
-  /** {@code worker} runs what must stay off the event loop. */
-  public RespServer(
-      NodeDescriptor self,
-      Settings settings,
-      Authenticator authenticator,
-      NettyEventLoop loop,
-      DataService service,
-      ValueBudget valueBudget,
-      Topology topology,
-      HealthSource health,
-      Executor worker) {
-    this.loop = loop;
-    var limits = DirectMemoryLimits.of(settings);
+  public static RespServer createForNode(
+      Context context, DataService service, Topology topology, HealthSource health) {
+    Settings settings = context.settings();
+    var data = new DataCommands(context.loop(), service);
+    var cluster =
+        new NodeClusterCommands(
+            context.self().id(), topology, health, context.loop(), Tls.isEnabled(settings));
+    return new RespServer(
+        context,
+        service,
+        new Commands(data, new NodeCommands(context.loop(), service, data, cluster), cluster),
+        DirectMemoryLimits.of(settings),
+        settings.get(Coordinator.TIMEOUT_MS),
+        /* serializesWrites= */ false);
+  }
+
+  public static RespServer createForProxy(Context context, Upstream upstream, long timeoutMs) {
+    var data = new DataCommands(context.loop(), upstream);
+    var cluster =
+        new ProxyClusterCommands(
+            context.self(), upstream, context.loop(), Tls.isEnabled(context.settings()));
+    return new RespServer(
+        context,
+        upstream,
+        new Commands(data, new ProxyCommands(context.loop(), upstream, data), cluster),
+        new DirectMemoryLimits(PlatformDependent.maxDirectMemory()),
+        timeoutMs,
+        /* serializesWrites= */ true);
+  }
+
+  private RespServer(
+      Context context,
+      DataBackend backend,
+      Commands commands,
+      DirectMemoryLimits limits,
+      long timeoutMs,
+      boolean serializesWrites) {
+    this.serializesWrites = serializesWrites;
+    loop = context.loop();
+    Settings settings = context.settings();
+    ValueBudget valueBudget = context.valueBudget();
     scheduler =
         new InputScheduler(loop::getNanos, loop::executeAfterNextRead, limits.getInputBytes());
     var descriptors = DescriptorLimits.ofProcess();
@@ -79,14 +124,15 @@ public final class RespServer {
     budget =
         new ReplyBudget(settings.get(MAX_REPLY_BYTES), maxConnectionCount, limits, valueBudget);
     outputTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.get(OUTPUT_TIMEOUT_MS));
-    var deadlines =
-        new DeadlinePolicy(TimeUnit.MILLISECONDS.toNanos(settings.get(Coordinator.TIMEOUT_MS)));
+    var deadlines = new DeadlinePolicy(TimeUnit.MILLISECONDS.toNanos(timeoutMs));
     var dispatcher =
         new CommandDispatcher(
-            new DataCommands(loop, service),
-            new SessionCommands(authenticator),
-            new ClusterCommands(self.id(), topology, health, loop, Tls.isEnabled(settings)),
-            new InfoCommand(self, loop, topology, health, worker, connections::size));
+            commands.data(),
+            commands.endpoint(),
+            new SessionCommands(context.authenticator()),
+            commands.cluster(),
+            new InfoCommand(
+                context.self(), loop, commands.cluster(), context.worker(), connections::size));
     var requestBudget = new RequestBudget(Runtime.getRuntime().maxMemory() / 8, valueBudget);
     resources =
         new ConnectionResources(
@@ -96,8 +142,8 @@ public final class RespServer {
             budget,
             dispatcher,
             deadlines,
-            service::getAdmissionLimit,
-            service::hasReadBacklog);
+            backend::getAdmissionLimit,
+            backend::hasReadBacklog);
     loop.scheduleRepeating(TICK_MS, this::runTick);
   }
 
@@ -108,6 +154,9 @@ public final class RespServer {
       return;
     }
     var connection = new ClientConnection(resources, channel, ++lastConnectionId);
+    if (serializesWrites) {
+      connection.serializeWrites();
+    }
     connections.add(connection);
     evictionCandidates.add(connection);
     channel
@@ -151,9 +200,16 @@ public final class RespServer {
     resources.runTick(List.copyOf(connections), loop.getNanos(), outputTimeoutNanos);
   }
 
-  /** Returns whether every command that was read has been answered. */
-  public boolean isIdle() {
-    return connections.stream().allMatch(ClientConnection::isIdle);
+  /** Completes when every command is answered and {@code isBackendIdle}, or at the deadline. */
+  public CompletableFuture<Void> awaitIdle(BooleanSupplier isBackendIdle, long deadlineNanos) {
+    boolean isFinished =
+        (isBackendIdle.getAsBoolean() && connections.stream().allMatch(ClientConnection::isIdle))
+            || loop.getNanos() - deadlineNanos > 0;
+    // One more delay lets the last replies reach their sockets.
+    CompletableFuture<Void> delay = loop.delayMillis(DRAIN_POLL_MS);
+    return isFinished
+        ? delay
+        : delay.thenCompose(unused -> awaitIdle(isBackendIdle, deadlineNanos));
   }
 
   public Status getStatus() {

@@ -9,6 +9,7 @@ import dev.weir.core.ring.Member;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.SlotTable;
+import dev.weir.protocol.Slots;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.resp.ReplyWriter.Field;
 import java.net.InetSocketAddress;
@@ -79,6 +80,17 @@ final class SlotMap {
       range.replicas().sort(Comparator.comparing(replica -> !replica.isUsable()));
     }
     endpoints.values().forEach(endpoint -> Collections.sort(endpoint.primaryRangeIndexes()));
+  }
+
+  /** Creates the map of a proxy, which serves every slot. */
+  SlotMap(NodeDescriptor self) {
+    selfId = self.id();
+    epoch = 0;
+    unusableIds = Set.of();
+    failedIds = Set.of();
+    var endpoint = new Endpoint(self, computeHexId(selfId), true, List.of(0));
+    endpoints.put(selfId, endpoint);
+    ranges.add(new SlotRange(0, Slots.SLOT_COUNT - 1, List.of(endpoint)));
   }
 
   /** A node's partitions have few distinct second replicas, which would inherit all its clients. */

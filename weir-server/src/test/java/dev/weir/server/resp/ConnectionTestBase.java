@@ -58,11 +58,15 @@ abstract class ConnectionTestBase {
     var channel = new EmbeddedChannel(precedingHandlers);
     var replyBudget =
         new ReplyBudget(8 << 20, 100, new DirectMemoryLimits(1 << 30), new ValueBudget(1 << 30));
-    var info = new InfoCommand(null, loop, null, null, task -> {}, () -> 0);
-    var cluster = new ClusterCommands(null, null, new FixedHealth(node -> true), loop, false);
+    var info = new InfoCommand(null, loop, null, task -> {}, () -> 0);
+    var cluster = new NodeClusterCommands(null, null, new FixedHealth(node -> true), loop, false);
     var dispatcher =
         new CommandDispatcher(
-            null, new SessionCommands(new Authenticator(() -> Credentials.UNSET)), cluster, info);
+            null,
+            null,
+            new SessionCommands(new Authenticator(() -> Credentials.UNSET)),
+            cluster,
+            info);
     var deadlines = new DeadlinePolicy(MILLISECONDS.toNanos(1_500));
     var resources =
         new ConnectionResources(

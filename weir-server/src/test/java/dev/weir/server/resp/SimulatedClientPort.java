@@ -54,12 +54,13 @@ public final class SimulatedClientPort implements AutoCloseable {
     var service =
         new DataService(outputLoop, node.getCoordinator(), node.getDirect(), node.getRanges());
     var clusterCommands =
-        new ClusterCommands(
+        new NodeClusterCommands(
             selfId,
             node.getTopology(),
             new ReadinessMonitor(node, service::isDraining, () -> false),
             loop,
             false);
+    var data = new DataCommands(loop, service);
     var valueBudget = new ValueBudget(1 << 30);
     resources =
         new ConnectionResources(
@@ -68,7 +69,8 @@ public final class SimulatedClientPort implements AutoCloseable {
             new RequestBudget(64 << 20, valueBudget),
             new ReplyBudget(192 << 20, 100, new DirectMemoryLimits(1 << 30), valueBudget),
             new CommandDispatcher(
-                new DataCommands(loop, service),
+                data,
+                new NodeCommands(loop, service, data, clusterCommands),
                 new SessionCommands(new Authenticator(() -> Credentials.UNSET)),
                 clusterCommands,
                 null),

@@ -111,7 +111,7 @@ final class SlotMapTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {Topology.class},
                 (proxy, method, arguments) -> view);
-    return new ClusterCommands(
+    return new NodeClusterCommands(
             SLOW_ID, topology, new FixedHealth(SLOW_ID::equals), Runnable::run, false)
         .runSubcommand(new byte[][] {"CLUSTER".getBytes(UTF_8), subcommand.getBytes(UTF_8)});
   }
@@ -158,6 +158,6 @@ final class SlotMapTest {
   /** The Java client compares it with the context that a node of release 0.2.0 returns. */
   @Test
   void fingerprintIsThatOfRelease020() {
-    assertThat(ClusterCommands.computeFingerprint(42)).isEqualTo("AgD1a8WVYMGIag");
+    assertThat(NodeClusterCommands.computeFingerprint(42)).isEqualTo("AgD1a8WVYMGIag");
   }
 }

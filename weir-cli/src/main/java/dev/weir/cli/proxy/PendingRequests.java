@@ -1,0 +1,142 @@
+package dev.weir.cli.proxy;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.weir.client.OutcomeUnknownException;
+import dev.weir.client.WeirException;
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the client's results to the event loop. The client's timeout starts at the call, so this
+ * class enforces the earlier deadline of a command that has waited behind another.
+ *
+ * <p>Invariant: each callback gets exactly one result, at most one tick after its deadline.
+ *
+ * <p>Thread ownership: the event loop only.
+ */
+final class PendingRequests {
+  private static final long TICK_NANOS = 20_000_000;
+
+  private final EventLoop loop;
+  private final long timeoutNanos;
+
+  /** A tick is scheduled exactly while this is not empty. It removes the finished requests. */
+  private final ArrayDeque<Request<?>> requests = new ArrayDeque<>();
+
+  private int pendingCount;
+
+  PendingRequests(EventLoop loop, long timeoutNanos) {
+    this.loop = loop;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  int getCount() {
+    return pendingCount;
+  }
+
+  /** With less than a tenth of its timeout left, a request would only get an unknown outcome. */
+  boolean isExpired(long deadlineStartNanos, long nowNanos) {
+    return nowNanos - deadlineStartNanos > timeoutNanos - timeoutNanos / 10;
+  }
+
+  <T> void startRequest(
+      Supplier<CompletableFuture<T>> sender, long deadlineStartNanos, ResultCallback<T> callback) {
+    long nowNanos = loop.getNanos();
+    if (isExpired(deadlineStartNanos, nowNanos)) {
+      callback.onFailure(
+          ErrorCode.OVERLOADED,
+          "the request waited "
+              + NANOSECONDS.toMillis(nowNanos - deadlineStartNanos)
+              + " ms to start");
+      return;
+    }
+    if (requests.isEmpty()) {
+      loop.schedule(TICK_NANOS, this::runTick);
+    }
+    var request = new Request<>(callback, nowNanos, deadlineStartNanos);
+    requests.add(request);
+    pendingCount++;
+    Futures.startAction(sender)
+        .whenComplete(
+            (result, failure) -> loop.execute(() -> request.finishRequest(result, failure)));
+  }
+
+  private void runTick() {
+    long nowNanos = loop.getNanos();
+    for (int count = requests.size(); count > 0; count--) {
+      requests.element().checkDeadline(nowNanos);
+      Request<?> request = requests.remove();
+      if (request.callback != null) {
+        requests.add(request);
+      }
+    }
+    if (!requests.isEmpty()) {
+      loop.schedule(TICK_NANOS, this::runTick);
+    }
+  }
+
+  private final class Request<T> {
+    private final long startedNanos;
+    private final long deadlineStartNanos;
+    private boolean isStalled;
+
+    /** Null once it has its result. */
+    private @Nullable ResultCallback<T> callback;
+
+    Request(ResultCallback<T> callback, long startedNanos, long deadlineStartNanos) {
+      this.callback = callback;
+      this.startedNanos = startedNanos;
+      this.deadlineStartNanos = deadlineStartNanos;
+    }
+
+    void checkDeadline(long nowNanos) {
+      ResultCallback<T> receiver = callback;
+      if (receiver == null) {
+        return;
+      }
+      if (nowNanos - deadlineStartNanos > timeoutNanos) {
+        releaseCallback();
+        receiver.onFailure(
+            ErrorCode.UNAVAILABLE,
+            "no result within proxy.timeout_ms=" + NANOSECONDS.toMillis(timeoutNanos));
+      } else if (!isStalled && nowNanos - startedNanos > timeoutNanos / 5) {
+        isStalled = true;
+        receiver.onStalled();
+      }
+    }
+
+    void finishRequest(T result, @Nullable Throwable failure) {
+      ResultCallback<T> receiver = callback;
+      if (receiver == null) {
+        return;
+      }
+      releaseCallback();
+      if (failure == null) {
+        receiver.onSuccess(result);
+      } else if (OperationException.unwrap(failure) instanceof WeirException error) {
+        receiver.onFailure(getErrorCode(error), error.getDetail());
+      } else {
+        loop.reportRequestFailure("the proxy's client", failure);
+        receiver.onFailure(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+      }
+    }
+
+    private void releaseCallback() {
+      callback = null;
+      pendingCount--;
+    }
+  }
+
+  /** Over RESP, only {@code UNAVAILABLE} says that a write may still take effect. */
+  private static ErrorCode getErrorCode(WeirException error) {
+    return error instanceof OutcomeUnknownException ? ErrorCode.UNAVAILABLE : error.getCode();
+  }
+}

@@ -1,0 +1,253 @@
+package dev.weir.cli.proxy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.cli.api.Polling;
+import dev.weir.cli.local.Ports;
+import dev.weir.client.WeirClient;
+import dev.weir.client.WriteOptions;
+import dev.weir.server.ProxyServer;
+import dev.weir.server.ServerOptions;
+import dev.weir.server.WeirServer;
+import dev.weir.storage.StorageSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+/** A proxy in front of three nodes, all in this process. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ProxyTest {
+  private static final Map<String, String> ENVIRONMENT =
+      Map.of("WEIR_PASSWORD", "secret", "WEIR_READ_ONLY_PASSWORD", "reader");
+  private static final String OK = "+OK\r\n";
+  private static final String ACKNOWLEDGED = "\\+(OK|HINTED)\r\n";
+
+  private final int nodePort = Ports.findBasePort(4);
+  private final int proxyPort = nodePort + 30;
+  private final List<WeirServer> nodes = new ArrayList<>();
+  private ProxyServer proxy;
+
+  @BeforeAll
+  @Timeout(120)
+  void startClusterAndProxy(@TempDir Path directory) throws IOException {
+    List<String> overrides =
+        StorageSettings.SMALL_FOOTPRINT.entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + entry.getValue())
+            .toList();
+    for (int index = 0; index < 3; index++) {
+      String name = "n" + index;
+      nodes.add(
+          WeirServer.start(
+              ServerOptions.builder(
+                      directory.resolve(name), name, "127.0.0.1:" + (nodePort + 10 * index))
+                  .seeds(List.of("127.0.0.1:" + nodePort))
+                  .overrides(overrides)
+                  .environment(ENVIRONMENT)
+                  .build()));
+    }
+    nodes.get(0).queryNode(node -> node.getOperations().initCluster(3, 8, false)).join();
+    String[] reads =
+        IntStream.range(0, 128).mapToObj(index -> "GET probe" + index).toArray(String[]::new);
+    for (int index = 0; index < 3; index++) {
+      waitForReplies(nodePort + 10 * index, "(\\$-1\r\n)+", reads);
+    }
+    proxy = startProxy("127.0.0.1:" + proxyPort, ENVIRONMENT);
+    assertThat(
+            sendCommands(
+                proxyPort,
+                "KV.PUT {t}a first WRITER w SEQ 7 EPOCH 2 TTL 3600",
+                "KV.PUT {t}a second",
+                "KV.PUT {t}b third"))
+        .matches(ACKNOWLEDGED.repeat(3));
+    waitForReplies(nodePort, "(?s)(?=.*first)(?=.*second).*third.*", "KV.RANGE t");
+  }
+
+  @AfterAll
+  void stopClusterAndProxy() {
+    if (proxy != null) {
+      proxy.close();
+    }
+    nodes.forEach(WeirServer::close);
+  }
+
+  static Stream<String> listCommands() {
+    return Stream.of(
+        "KV.GET {t}a",
+        "KV.GET {t}a STALE",
+        "KV.GET absent",
+        "GET {t}a",
+        "GET {t}b",
+        "GET absent",
+        "KV.MGET {t}a absent " + "k".repeat(1025),
+        "KV.RANGE t",
+        "kv.range t LIMIT 1 ORDER DESC",
+        "KV.RANGE t LIMIT 0",
+        "KV.REPLICAS k",
+        "KV.DEL k",
+        "KV.PUT k v WRITER w",
+        "KV.PUT k v TTL 9223372036854775807",
+        "KV.PUT k v CONTEXT \u00ff",
+        "KV.PUT k v SEQ 1 WRITER " + "w".repeat(129),
+        "KV.PUT k " + "v".repeat((1 << 20) + 1),
+        "SET k v",
+        "PING",
+        "COMMAND",
+        "CLUSTER KEYSLOT k",
+        "UNKNOWN");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listCommands")
+  void repliesAsANode(String command) throws IOException {
+    for (String hello : List.of("HELLO 2", "HELLO 3")) {
+      assertThat(readComparableReply(proxyPort, hello, command))
+          .isEqualTo(readComparableReply(nodePort, hello, command));
+    }
+  }
+
+  /** A context includes the time of its read. */
+  private static String readComparableReply(int port, String hello, String command)
+      throws IOException {
+    String replies = sendCommands(port, hello, "ECHO separator", command);
+    return replies
+        .substring(replies.indexOf("separator"))
+        .replaceAll("\\*3\r\n\\$\\d+\r\n\\S+\r\n\\*", "*3 context *");
+  }
+
+  /** The client sends a large value through a coordinator, and a small one directly. */
+  @Test
+  void keepsTheOrderOfWritesAndReadsOnOneKey() throws IOException {
+    List<String> commands = new ArrayList<>();
+    for (int sequence = 0; sequence < 20; sequence++) {
+      commands.add(
+          "KV.PUT order "
+              + (sequence % 2 == 0 ? "v".repeat(100_000) : sequence)
+              + " WRITER w SEQ "
+              + sequence);
+    }
+    commands.add("GET order");
+    assertThat(sendCommands(proxyPort, commands.toArray(String[]::new)))
+        .matches(ACKNOWLEDGED.repeat(20) + "\\$2\r\n19\r\n");
+  }
+
+  @Test
+  void deletesWithTheContextOfARead() throws IOException {
+    String context = sendCommands(proxyPort, "KV.PUT c v", "KV.GET c").lines().toList().get(3);
+    assertThat(sendCommands(proxyPort, "KV.DEL c CONTEXT " + context, "GET c"))
+        .matches(ACKNOWLEDGED + "\\$-1\r\n");
+  }
+
+  @Test
+  void ownsEverySlotAndStoresNoCopy() throws IOException {
+    assertThat(sendCommands(proxyPort, "CLUSTER SLOTS"))
+        .startsWith("*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:" + proxyPort);
+    assertThat(sendCommands(proxyPort, "KV.LOCAL k", "KV.LOCALSEQ k", "DIRECT.CLOCK"))
+        .matches("(-ERR a proxy stores no copy.*\r\n){3}");
+  }
+
+  @Test
+  void servesTheJavaClient() {
+    byte[] key = "java".getBytes(ISO_8859_1);
+    try (WeirClient client =
+        WeirClient.builder().seeds("127.0.0.1:" + proxyPort).password("secret").build()) {
+      client.put(key, key, WriteOptions.ofWriter("w", 1)).join();
+      assertThat(client.get(key).join().siblings().get(0).value()).isEqualTo(key);
+    }
+  }
+
+  @Test
+  void enforcesThePasswords() throws IOException {
+    assertThat(
+            sendWithoutPassword(
+                proxyPort, Stream.of("GET k", "AUTH wrong", "AUTH reader", "GET k", "KV.PUT k v")))
+        .matches(
+            "-NOAUTH Auth.*\r\n-NOAUTH invalid.*\r\n\\+OK\r\n\\$-1\r\n-NOAUTH the read-only.*\r\n");
+    assertThatThrownBy(
+            () -> startProxy("127.0.0.1:" + (proxyPort + 1), Map.of("WEIR_PASSWORD", "wrong")))
+        .hasMessageContaining("NOAUTH");
+    assertThatThrownBy(() -> startProxy("0.0.0.0:" + (proxyPort + 1), Map.of()))
+        .hasMessageEndingWith("needs credentials; set WEIR_PASSWORD or auth.password_file");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void failsOverFromItsSeedAndThenReportsTheLossOfTheQuorum() throws IOException {
+    waitForReplies(proxyPort, "(?s).*cluster_state:ok.*role:master.*", "CLUSTER INFO", "INFO");
+    nodes.get(0).close();
+    String[] writes =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "KV.PUT f" + index + " v WRITER w SEQ 1")
+            .toArray(String[]::new);
+    assertThat(sendCommands(proxyPort, writes)).matches(ACKNOWLEDGED.repeat(100));
+
+    nodes.get(1).close();
+    assertThat(
+            sendCommands(
+                proxyPort,
+                "KV.PUT lost v WRITER w SEQ 1",
+                "GET lost",
+                "KV.PUT lost v WRITER w SEQ 2"))
+        .matches("(-(UNAVAILABLE|OVERLOADED) .*\r\n){3}");
+    waitForReplies(proxyPort, "(?s).*cluster_state:fail.*role:none.*", "CLUSTER INFO", "INFO");
+  }
+
+  private ProxyServer startProxy(String listen, Map<String, String> environment) {
+    return ProxyServer.start(
+        CommandLine.populateCommand(
+                new ProxyCommand(), "--listen", listen, "--host", "127.0.0.1:" + nodePort)
+            .createOptions(environment));
+  }
+
+  private static void waitForReplies(int port, String pattern, String... commands)
+      throws IOException {
+    while (!sendCommands(port, commands).matches(pattern)) {
+      Polling.sleep(Duration.ofMillis(50));
+    }
+  }
+
+  /** Splits each command at spaces, sends all as one pipeline, and returns the raw replies. */
+  private static String sendCommands(int port, String... commands) throws IOException {
+    String replies =
+        sendWithoutPassword(port, Stream.concat(Stream.of("AUTH secret"), Stream.of(commands)));
+    assertThat(replies).startsWith(OK);
+    return replies.substring(OK.length());
+  }
+
+  private static String sendWithoutPassword(int port, Stream<String> commands) throws IOException {
+    var pipeline = new StringBuilder();
+    for (String[] arguments : commands.map(command -> command.split(" ", -1)).toList()) {
+      pipeline.append('*').append(arguments.length).append("\r\n");
+      for (String argument : arguments) {
+        pipeline.append('$').append(argument.length()).append("\r\n" + argument + "\r\n");
+      }
+    }
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write(pipeline.toString().getBytes(ISO_8859_1));
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.weir.server;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ValueBudget;
+import dev.weir.server.config.Configuration;
+import dev.weir.server.config.CredentialStore;
+import dev.weir.server.config.HandshakeScheduler;
+import dev.weir.server.config.HostPort;
+import dev.weir.server.config.Tls;
+import dev.weir.server.logging.LogConfigurator;
+import dev.weir.server.loop.Listener;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.resp.RespServer;
+import dev.weir.server.resp.Upstream;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's client port in front of an {@link Upstream}. Its methods block, and accept any thread.
+ */
+public final class ProxyServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ProxyServer.class);
+
+  /** The default is the Java client's, which leaves time for a retry after a node's timeout. */
+  public static final Setting<Long> TIMEOUT_MS =
+      Setting.ofLong("proxy.timeout_ms", 1_900, 100, 60_000);
+
+  public static final List<Setting<?>> SETTINGS =
+      Stream.of(
+              Configuration.SETTINGS,
+              RespServer.SETTINGS,
+              List.<Setting<?>>of(TIMEOUT_MS, ServerSettings.LOG_LEVEL))
+          .flatMap(List::stream)
+          .toList();
+
+  /** {@code connector} blocks until it has reached the cluster. */
+  public record Options(
+      HostPort listen,
+      String advertisedHost,
+      Settings settings,
+      Map<String, String> environment,
+      Function<EventLoop, Upstream> connector) {}
+
+  private final Deque<AutoCloseable> resources;
+  private final NettyEventLoop loop;
+
+  private ProxyServer(Options options, Deque<AutoCloseable> resources) {
+    this.resources = resources;
+    Settings settings = options.settings();
+    HostPort listen = options.listen();
+    var address = new InetSocketAddress(listen.resolveListenAddress(), listen.port());
+    CredentialStore credentials = loadCredentials(options, address.getAddress());
+    LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
+    resources.push(credentials.startReloading("proxy-credentials"));
+    var handshakes = new HandshakeScheduler("proxy-tls", System::nanoTime);
+    resources.push(handshakes);
+    ExecutorService worker =
+        Executors.newSingleThreadExecutor(new DefaultThreadFactory("proxy-worker", true));
+    resources.push(worker::shutdownNow);
+    loop = new NettyEventLoop("proxy-loop", settings);
+    resources.push(loop);
+    Upstream upstream = options.connector().apply(loop);
+    resources.push(upstream);
+
+    var self = new NodeDescriptor(new NodeId("proxy"), options.advertisedHost(), listen.port(), "");
+    var context =
+        new RespServer.Context(
+            self,
+            settings,
+            credentials.getAuthenticator(),
+            loop,
+            new ValueBudget(Runtime.getRuntime().maxMemory()),
+            worker);
+    long timeoutMs = settings.get(TIMEOUT_MS);
+    RespServer server =
+        ServerProcess.callOnLoop(
+            loop, () -> RespServer.createForProxy(context, upstream, timeoutMs));
+    var listener =
+        new Listener(
+            "proxy",
+            address,
+            loop.getGroup(),
+            credentials.createTls(handshakes),
+            loop.getFailure());
+    listener.startAccepting(server::acceptChannel);
+    resources.push(
+        () -> ServerProcess.drainRequests(loop, listener, () -> drainRequests(server, upstream)));
+    LOG.info(
+        "the proxy is listening on {} (TLS {})", listen, Tls.isEnabled(settings) ? "on" : "off");
+  }
+
+  private static CredentialStore loadCredentials(Options options, InetAddress listenAddress) {
+    return new CredentialStore(
+        options.settings(),
+        options.environment(),
+        options.advertisedHost(),
+        credentials -> {
+          if (!listenAddress.isLoopbackAddress()) {
+            credentials.checkForRemoteClients(options.listen());
+          }
+          HostPort.checkAdvertisedHost(options.advertisedHost());
+        });
+  }
+
+  /** Reaches the cluster, and then binds the port. */
+  public static ProxyServer start(Options options) {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new ProxyServer(options, resources);
+    } catch (RuntimeException | Error e) {
+      ServerProcess.closeResources(resources);
+      throw e;
+    }
+  }
+
+  /** Runs a proxy as this process, as {@link WeirServer#run} runs a node. */
+  public static int run(Options options) {
+    ServerProcess.configureJvm();
+    ProxyServer server = start(options);
+    return ServerProcess.runUntilFailure(server.loop, server::close);
+  }
+
+  private CompletableFuture<Void> drainRequests(RespServer server, Upstream upstream) {
+    upstream.startDrain();
+    return server.awaitIdle(
+        () -> true, loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(NodeServices.DRAIN_TIMEOUT_MS));
+  }
+
+  /** Answers the admitted requests, then releases the port. */
+  @Override
+  public synchronized void close() {
+    ServerProcess.closeResources(resources);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.weir.server;
+
+import dev.weir.core.runtime.OperationException;
+import dev.weir.server.logging.LogConfigurator;
+import dev.weir.server.loop.Listener;
+import dev.weir.server.loop.NettyEventLoop;
+import io.netty.util.ResourceLeakDetector;
+import java.security.Security;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The parts of a process's life cycle that a node and a proxy share. Its methods block. */
+final class ServerProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+
+  /** Every acknowledged write is durable, so a close that waits for a stalled disk is abandoned. */
+  private static final long EXIT_TIMEOUT_SECONDS = 10;
+
+  /** The JDK's defaults, 30 s and 10 s for a failure, would delay the return of a moved node. */
+  private static final String DNS_CACHE_TTL_SECONDS = "1";
+
+  private ServerProcess() {}
+
+  static void configureJvm() {
+    // The JDK reads these once, at the first lookup of the process.
+    Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_TTL_SECONDS);
+    Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_TTL_SECONDS);
+    // Netty's sampling records a stack trace for some buffers, on the event loop.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+  }
+
+  /**
+   * Returns the exit status after an internal error. A termination signal runs {@code closer} and
+   * exits with status 0.
+   */
+  static int runUntilFailure(NettyEventLoop loop, Runnable closer) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> exitProcess(loop, closer), "shutdown"));
+    Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> loop.fail(cause));
+    loop.getFailure().join();
+    return 1;
+  }
+
+  private static void exitProcess(NettyEventLoop loop, Runnable closer) {
+    CompletableFuture.runAsync(closer)
+        .completeOnTimeout(null, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    LogConfigurator.stopLogging();
+    Runtime.getRuntime().halt(loop.getFailure().isDone() ? 1 : 0);
+  }
+
+  static void drainRequests(
+      NettyEventLoop loop, Listener clientListener, Supplier<CompletableFuture<Void>> drain) {
+    if (!loop.getFailure().isDone()) {
+      LOG.info("shutting down");
+      clientListener.stopAccepting();
+      awaitResult(loop, callOnLoop(loop, drain));
+    }
+  }
+
+  static <T> T callOnLoop(NettyEventLoop loop, Supplier<T> task) {
+    return awaitResult(loop, CompletableFuture.supplyAsync(task, loop));
+  }
+
+  private static <T> T awaitResult(NettyEventLoop loop, CompletableFuture<T> result) {
+    try {
+      CompletableFuture.anyOf(result, loop.getFailure()).join();
+    } catch (CompletionException e) {
+      throw OperationException.unwrap(e) instanceof RuntimeException cause ? cause : e;
+    }
+    if (!result.isDone()) {
+      throw new IllegalStateException("the node has failed", loop.getFailure().join());
+    }
+    return result.join();
+  }
+
+  static void closeResources(Deque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOG.warn("cannot release a resource", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.weir.server.resp;
+
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.protocol.Reply;
+import dev.weir.protocol.RespWriter;
+import java.util.List;
+
+/** A read that a proxy passes to a node unparsed. Thread ownership: the event loop only. */
+final class ForwardedRead extends PageRead<Reply> {
+  /** An upper estimate of an element's RESP framing, or of an integer with its framing. */
+  private static final int ELEMENT_OVERHEAD_BYTES = 24;
+
+  private final Upstream upstream;
+  private final List<byte[]> arguments;
+
+  ForwardedRead(EventLoop loop, Upstream upstream, Session session, Call call, byte[][] arguments) {
+    super(loop, session, call);
+    this.upstream = upstream;
+    this.arguments = List.of(arguments);
+  }
+
+  @Override
+  void readPage(long deadlineStartNanos) {
+    upstream.forwardQuery(arguments, deadlineStartNanos, this);
+  }
+
+  @Override
+  long estimateReplyBytes(Reply reply) {
+    if (reply instanceof Reply.Array array) {
+      return ELEMENT_OVERHEAD_BYTES
+          + array.elements().stream().mapToLong(this::estimateReplyBytes).sum();
+    }
+    return ELEMENT_OVERHEAD_BYTES
+        + (reply instanceof Reply.BulkString bulk ? bulk.bytes().length : 0L);
+  }
+
+  @Override
+  ReplyWriter describePage(Reply reply) {
+    if (reply instanceof Reply.BulkString bulk) {
+      return ReplyWriter.ofBytes(bulk.bytes());
+    }
+    if (reply instanceof Reply.Array array) {
+      return ReplyWriter.ofArray(array.elements().stream().map(this::describePage).toList());
+    }
+    if (reply instanceof Reply.Int integer) {
+      return ReplyWriter.ofInteger(integer.value());
+    }
+    if (reply instanceof Reply.SimpleError error) {
+      return (output, version) -> RespWriter.writeError(output, error.text());
+    }
+    return reply instanceof Reply.SimpleString status
+        ? ReplyWriter.ofStatus(status.text())
+        : ReplyWriter.NULL;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.weir.server.resp;
+
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.server.data.DataService;
+import org.jspecify.annotations.Nullable;
+
+/** A node's {@link EndpointCommands}. Thread ownership: the event loop only. */
+final class NodeCommands implements EndpointCommands {
+  private final EventLoop loop;
+  private final DataService service;
+  private final DataCommands data;
+  private final DirectCommands direct;
+  private final NodeClusterCommands cluster;
+
+  NodeCommands(
+      EventLoop loop, DataService service, DataCommands data, NodeClusterCommands cluster) {
+    this.loop = loop;
+    this.service = service;
+    this.data = data;
+    this.cluster = cluster;
+    direct = new DirectCommands(data, service);
+  }
+
+  @Override
+  public @Nullable ReplyWriter startCommand(
+      Session session, Call call, Command command, byte[][] arguments) {
+    return switch (command) {
+      case DIRECT_WRITE -> direct.startWrite(session, call, arguments);
+      case DIRECT_READ -> direct.startRead(session, call, arguments);
+      case DIRECT_CLOCK -> direct.startClockSample(session, call);
+      case KV_RANGE ->
+          data.startPageRead(
+              new RangeRead(loop, service, session, call, RangeRead.parseQuery(arguments)));
+      case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
+      default -> throw new IllegalArgumentException("not an endpoint command: " + command);
+    };
+  }
+}

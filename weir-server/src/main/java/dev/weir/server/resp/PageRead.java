@@ -1,0 +1,69 @@
+package dev.weir.server.resp;
+
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.protocol.ErrorCode;
+
+/** A read of keys that its command does not name. Thread ownership: the event loop only. */
+abstract class PageRead<T> extends KeySequencer.Operation implements ResultCallback<T> {
+  final Session session;
+  final Call call;
+  private final EventLoop loop;
+  private Cancellable stallTimer = () -> {};
+
+  PageRead(EventLoop loop, Session session, Call call) {
+    super(/* keyHash= */ 0, /* isWrite= */ false);
+    this.loop = loop;
+    this.session = session;
+    this.call = call;
+  }
+
+  /** Starts the read, with this object as its callback. */
+  abstract void readPage(long deadlineStartNanos);
+
+  abstract long estimateReplyBytes(T page);
+
+  abstract ReplyWriter describePage(T page);
+
+  @Override
+  final void start() {
+    if (!isAbandoned()) {
+      call.startedNanos = loop.getNanos();
+      stallTimer =
+          loop.schedule(
+              session.deadlines.getStallNanos(), () -> session.sequencer.recordStall(this));
+      readPage(session.getDeadlineStartNanos(call));
+    } else {
+      onFailure(ErrorCode.ERR, ABANDONED_MESSAGE);
+    }
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return !session.replies.isOpen();
+  }
+
+  @Override
+  public void onSuccess(T page) {
+    session.progress.recordSuccess(call.startedNanos, loop.getNanos());
+    long replyBytes = estimateReplyBytes(page);
+    session.sequencer.recordResult(replyBytes);
+    finishRead(
+        session.replies.tryReserve(call, replyBytes)
+            ? describePage(page)
+            : ReplyQueue.REPLIES_FULL);
+  }
+
+  @Override
+  public void onFailure(ErrorCode code, String message) {
+    session.recordFailure(session.progress, code, call.startedNanos, loop.getNanos());
+    finishRead(ReplyWriter.ofError(code, message));
+  }
+
+  private void finishRead(ReplyWriter reply) {
+    stallTimer.cancel();
+    session.replies.finishCall(call, reply);
+    session.sequencer.finishOperation(this);
+  }
+}

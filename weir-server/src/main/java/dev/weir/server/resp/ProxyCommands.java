@@ -1,0 +1,23 @@
+package dev.weir.server.resp;
+
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.server.data.Arguments;
+import dev.weir.server.data.RequestException;
+import org.jspecify.annotations.Nullable;
+
+/** A proxy's {@link EndpointCommands}. Thread ownership: the event loop only. */
+record ProxyCommands(EventLoop loop, Upstream upstream, DataCommands data)
+    implements EndpointCommands {
+  @Override
+  public @Nullable ReplyWriter startCommand(
+      Session session, Call call, Command command, byte[][] arguments) {
+    return switch (command) {
+      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK ->
+          throw new RequestException(
+              "a proxy stores no copy; send "
+                  + Arguments.quoteArgument(arguments[0])
+                  + " to a node");
+      default -> data.startPageRead(new ForwardedRead(loop, upstream, session, call, arguments));
+    };
+  }
+}
