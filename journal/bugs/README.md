@@ -115,6 +115,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | fixed |
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
+| [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases that {@link RestoreModelTest} does not generate. */
 class RestoreRuleTest {
@@ -413,6 +414,18 @@ class RestoreRuleTest {
   void writerThatRestartedBeforeTheRestoreContinuesWithinTheGracePeriod() {
     KeyState ended = createWrite(createValue(WRITER, 100, NOW_MS - 9_000, NOW_MS - 3_000));
     KeyState state = restoreState(createWrite(createValue(WRITER, 1, NOW_MS - 1, NEVER)), ended);
+    Version next = createValue(WRITER, 2, NOW_MS, NEVER);
+
+    assertThat(
+            listLiveDots(WriteRule.decideWrite(state, createWrite(next), Origin.CLIENT, 0).state()))
+        .containsExactly(next.dot());
+  }
+
+  @Test
+  @ExpectedToFail("BK-34: the cluster's own marker refuses the restarted writer")
+  void writerThatRestartedInTheStandbyContinuesAfterTheFailback() {
+    KeyState ended = createWrite(createValue(WRITER, 100, NOW_MS - 9_000, NOW_MS - 3_000));
+    KeyState state = restoreState(ended, createWrite(createValue(WRITER, 1, NOW_MS - 1, NEVER)));
     Version next = createValue(WRITER, 2, NOW_MS, NEVER);
 
     assertThat(

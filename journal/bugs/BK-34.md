@@ -1,0 +1,14 @@
+# BK-34: A writer that restarted in a standby is refused after the failback
+
+Status: open
+
+**Found by.** The independent tester of [origins](../origins.md) (a model), in one run on real processes.
+
+**How it showed.** Sequence 100 expired, and the writer wrote 1, 2 and 3 in the standby. After the failback, the primary returned 3, and answered 4 with `SUPERSEDED`.
+
+**Cause.** The primary's stamp clock stands still during its outage, so it keeps the marker of 100 for up to the TTL and the grace period after its start.
+Sequence 4 has the same origin as that marker, whose merge would replace it. No value is lost.
+
+**Left to try.** Give the write a horizon above that marker's bound when the key has a restart from another origin. A write has no read, so the refusal would have to carry that horizon for a second attempt.
+
+**Test.** `RestoreRuleTest.writerThatRestartedInTheStandbyContinuesAfterTheFailback`.
