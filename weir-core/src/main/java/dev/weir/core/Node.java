@@ -1,5 +1,6 @@
 package dev.weir.core;
 
+import dev.weir.core.admin.MemberPoller;
 import dev.weir.core.admin.ActivityMonitor;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.LossEpochRaiser;
@@ -81,7 +82,7 @@ public final class Node {
     repair = new Repair(context, topology, scheduler, handoff, health::isUsable);
     var fanOut = new FanOut(context, topology);
     lastCopies = new LastCopyTracker(context, topology, health, repair, handoff, fanOut);
-    operations = new ClusterOperations(context, topology, lastCopies);
+    operations = new ClusterOperations(context, topology, lastCopies, new MemberPoller(context, topology, fanOut));
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
     hintReceiver =

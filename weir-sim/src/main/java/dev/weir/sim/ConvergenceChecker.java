@@ -1,5 +1,6 @@
 package dev.weir.sim;
 
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
@@ -39,6 +40,9 @@ public final class ConvergenceChecker {
   private static Optional<String> checkMember(SimulatedHost host, Member member, ClusterView view) {
     if (member.state() != MemberState.ACTIVE) {
       return Optional.of("node " + host + " is " + member.state());
+    }
+    if (view.getControl().absence().findAbsence(member.id()).filter(it -> it.phase() != Absence.Phase.WAITING).isPresent()) {
+      return Optional.of("node " + host + " is recorded as absent");
     }
     ClusterView durableView =
         host.isRunning() ? host.getNode().getTopology().getDurableView() : null;

@@ -37,7 +37,7 @@ class RandomSimulationTest {
             "collected key",
             "accepted remove node by force",
             "accepted replace node",
-            "transfer FENCED",
+            "transfer FENCED", "restoration_finished", "restoration_suspended", "node_readmitted",
             "accepted abort transfer",
             "accepted force transfer")) {
       assertThat(summary.counters().get(outcome)).as(outcome).isPositive();

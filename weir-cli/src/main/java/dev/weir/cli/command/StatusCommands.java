@@ -1,5 +1,6 @@
 package dev.weir.cli.command;
 
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.api.AdminClient;
@@ -70,12 +71,13 @@ public final class StatusCommands {
     }
 
     /**
-     * A certificate that is still valid makes no restart unsafe. The health checks tolerate a
+     * A valid certificate, or an absent node without copies, makes no restart unsafe. The health checks tolerate a
      * replication lag, but one above {@code elapsedMs} may hide a write from before the command.
      */
     static Set<String> listBlockingCodes(JsonNode status, long elapsedMs) {
       Set<String> codes = new LinkedHashSet<>(status.path("health").findValuesAsText("code"));
       codes.remove(HealthCode.CERTIFICATE_EXPIRING.name());
+codes.remove(HealthCode.NODE_ABSENT.name());
       if (codes.isEmpty()
           && Stream.of("sync_lag_ms", "hint_age_ms")
               .flatMap(field -> status.findValues(field).stream())
@@ -167,9 +169,23 @@ public final class StatusCommands {
           "keys",
           "hints",
           "disk_mib");
-      if (!status.path("unjoined_nodes").isEmpty()) {
+      printAutomaticActions(out, status.path("automatic_actions"));
+if (!status.path("unjoined_nodes").isEmpty()) {
         out.println();
         out.println("Started but not joined: " + Table.formatCell(status.path("unjoined_nodes")));
+      }
+    }
+
+    private static void printAutomaticActions(PrintWriter out, JsonNode actions) {
+      if (!actions.isEmpty()) {
+        out.printf("%nAutomatic actions:%n");
+      }
+      for (JsonNode action : actions) {
+        out.printf(
+            "  %s  %s: %s%n",
+            Instant.ofEpochSecond(action.path("time_ms").asLong() / 1000),
+            action.path("node").asText(),
+            action.path("kind").asText().replace('_', ' '));
       }
     }
 

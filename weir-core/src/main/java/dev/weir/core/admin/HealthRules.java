@@ -91,10 +91,7 @@ final class HealthRules {
         List.of(row),
         unjoinedNodes,
         List.of(),
-        0,
-        List.of(),
-        null,
-        null);
+        0, List.of(), List.of(), List.of(), null, null);
   }
 
   /** {@code startMillis} is a wall time that precedes all reports. */
@@ -103,11 +100,11 @@ final class HealthRules {
       long startMillis,
       List<TransferStatus> transfers,
       QuorumStatus quorum,
-      List<String> unjoinedNodes) {
+      List<String> unjoinedNodes, long stampMs) {
     List<NodeRow> rows = view.getMembers().stream().map(this::evaluateMember).toList();
     boolean hasImpairedNode =
         !unknownNodes.isEmpty()
-            || checks.stream().anyMatch(check -> check.code() != HealthCode.CLOCK_SKEW);
+            || checks.stream().anyMatch(check -> check.code() != HealthCode.CLOCK_SKEW && check.code() != HealthCode.NODE_ABSENT);
     checkPartitions();
     checkTransfers(transfers);
     checkWatermarks();
@@ -151,7 +148,7 @@ final class HealthRules {
         unjoinedNodes,
         dataLoss.losses(),
         transfers.size(),
-        TaskStatus.listTasks(reports.values(), quorum),
+        TaskStatus.listTasks(reports.values(), quorum), AbsenceStatus.listAbsences(view, stampMs), view.getControl().absence().actions(),
         quorum,
         UpgradeStatus.of(view, reports));
   }
@@ -162,6 +159,14 @@ final class HealthRules {
     NodeState state;
     if (member.state() == MemberState.LOST) {
       state = NodeState.LOST;
+    } else if (report == null && member.state() == MemberState.ABSENT && partitionCount == 0) {
+      state = NodeState.ABSENT;
+      addCheck(
+          HealthCode.NODE_ABSENT,
+          "%1$s (%2$s) does not answer, and its copies have been restored on other nodes. Next:"
+              + " start it again, or if it will not return, `weir node remove %1$s --force`",
+          member.id(),
+          formatAddress(member.descriptor()));
     } else if (report == null && !isDown(member.id())) {
       state = NodeState.UNKNOWN;
       unknownNodes.add(member.id());
@@ -169,15 +174,21 @@ final class HealthRules {
       state = NodeState.DOWN;
       addCheck(
           HealthCode.NODE_DOWN,
-          "%1$s (%2$s) does not answer; it holds copies of %3$d partitions. Next: start it again,"
+          "%1$s (%2$s) does not answer; it holds copies of %3$d partitions%4$s. Next: start it again,"
               + " or if its disk is destroyed, `weir node remove %1$s --force`",
           member.id(),
           formatAddress(member.descriptor()),
-          partitionCount);
+          partitionCount, AbsenceStatus.describeRestoration(view, member.id()));
     } else {
       state = checkReport(member, report);
       if (state == NodeState.HEALTHY && view.getMemberList().isLeaving(member.id())) {
         state = NodeState.LEAVING;
+      } else if (state == NodeState.HEALTHY && member.state() == MemberState.ABSENT) {
+        state = NodeState.JOINING;
+        addCheck(
+            HealthCode.CATCHING_UP,
+            "%s has returned after its absence, and is not readmitted yet. Next: wait a few seconds",
+            member.id());
       } else if (state == NodeState.HEALTHY && isJoining(member.id(), partitionCount)) {
         state = NodeState.JOINING;
       } else if (state == NodeState.HEALTHY && isFinishingRecovery(report)) {

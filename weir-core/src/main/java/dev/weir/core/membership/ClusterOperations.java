@@ -1,5 +1,7 @@
 package dev.weir.core.membership;
 
+import dev.weir.core.absence.MemberPoll;
+import dev.weir.core.absence.AbsenceSupervisor;
 import static dev.weir.core.membership.ClusterOperationException.Code.INVALID;
 
 import dev.weir.core.context.NodeContext;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class ClusterOperations implements TransferLog {
-  public static final List<Setting<?>> SETTINGS = TransferPlanner.SETTINGS;
+  public static final List<Setting<?>> SETTINGS = List.of(TransferPlanner.STALL_TIMEOUT_MS, TransferPlanner.CONCURRENCY, AbsenceSupervisor.TIMEOUT_MS);
 
   private static final long QUERY_TIMEOUT_MS = 1_500;
   private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -50,12 +52,12 @@ public final class ClusterOperations implements TransferLog {
   private final SuccessorAdmission admission;
   private final DescriptorPublisher publisher;
 
-  public ClusterOperations(NodeContext context, Membership membership, DataLossCheck lossCheck) {
+  public ClusterOperations(NodeContext context, Membership membership, DataLossCheck lossCheck, MemberPoll poll) {
     this.context = context;
     this.membership = membership;
     this.initializer = new ClusterInitializer(context, membership.getViewStore());
     this.monitor = new TransferMonitor(context, membership);
-    this.server = new CommandServer(context, membership.getViewStore(), monitor, lossCheck);
+    this.server = new CommandServer(context, membership.getViewStore(), monitor, lossCheck, poll);
     this.client = new CommandClient(context, membership);
     this.publisher = new DescriptorPublisher(context, membership, client);
     this.admission = new SuccessorAdmission(context, membership, client, lossCheck);

@@ -1,5 +1,6 @@
 package dev.weir.core.membership;
 
+import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
@@ -47,15 +48,17 @@ final class CommandServer {
   private final LocalVoter voter;
   private final TransferMonitor monitor;
   private final DataLossCheck lossCheck;
+private final MemberPoll poll;
   private @Nullable MetadataLeader leader;
 
   CommandServer(
-      NodeContext context, ViewStore views, TransferMonitor monitor, DataLossCheck lossCheck) {
+      NodeContext context, ViewStore views, TransferMonitor monitor, DataLossCheck lossCheck, MemberPoll poll) {
     this.context = context;
     this.views = views;
     this.voter = new LocalVoter(context, views);
     this.monitor = monitor;
     this.lossCheck = lossCheck;
+this.poll = poll;
     context.rpc().register(RUN_COMMAND, (sender, command) -> runCommand(command));
     context
         .rpc()
@@ -84,7 +87,7 @@ final class CommandServer {
       leader = null;
     }
     if (leader == null && log != null && log.getRole() == RaftRole.LEADER) {
-      leader = new MetadataLeader(context, views, log, monitor);
+      leader = new MetadataLeader(context, views, log, monitor, poll);
       leader.start();
     }
   }

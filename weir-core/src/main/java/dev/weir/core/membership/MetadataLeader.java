@@ -1,5 +1,7 @@
 package dev.weir.core.membership;
 
+import dev.weir.core.absence.MemberPoll;
+import dev.weir.core.absence.AbsenceSupervisor;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -52,13 +54,14 @@ final class MetadataLeader {
   private final DepartureTracker departures;
   private final VoterSelector voterSelector;
   private final UpgradeTracker upgrade;
+private final AbsenceSupervisor absences;
   private final List<QueuedEdit> queuedEdits = new ArrayList<>();
   private boolean ready;
   private boolean stopped;
   private boolean updating;
   private boolean solving;
 
-  MetadataLeader(NodeContext context, ViewStore views, MetadataLog log, TransferMonitor monitor) {
+  MetadataLeader(NodeContext context, ViewStore views, MetadataLog log, TransferMonitor monitor, MemberPoll poll) {
     this.context = context;
     this.views = views;
     this.log = log;
@@ -68,6 +71,7 @@ final class MetadataLeader {
     this.departures = new DepartureTracker(context.loop());
     this.voterSelector = new VoterSelector(context, log);
     this.upgrade = new UpgradeTracker(context);
+this.absences = new AbsenceSupervisor(context, poll, this::getView);
   }
 
   void start() {
@@ -79,6 +83,7 @@ final class MetadataLeader {
           ready = true;
           commitNextUpdate();
           repeatRound(this::superviseTransfers);
+context.features().runWhenOpen(() -> repeatRound(this::superviseAbsences));
           repeatRound(() -> voterSelector.runRound(getView()));
           if (!getView().getControl().protocol().isUpgraded()) {
             repeatRound(() -> upgrade.collectReports(getView()));
@@ -238,6 +243,20 @@ final class MetadataLeader {
               planner.recordReports(nodes, reports);
               departures.recordReports(getView(), reports);
             });
+  }
+
+  private CompletableFuture<?> superviseAbsences() {
+    return absences
+        .runRound()
+        .thenCompose(
+            change ->
+                change.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : submitEdit(
+                        editor -> {
+                          change.applyTo(editor, planner);
+                          return OperationResult.of(true, "recorded the absent members");
+                        }));
   }
 
   private void repeatRound(Supplier<CompletableFuture<?>> round) {

@@ -39,7 +39,7 @@ final class TransferCommands {
                   && editor
                       .getMemberList()
                       .hasState(placement.requireTransfer().target(), MemberState.ACTIVE)
-                  && editor.advanceTransfer(command.transferId(), command.finished());
+                  && !editor.awaitsAbsentReplica(placement) && editor.advanceTransfer(command.transferId(), command.finished());
           return OperationResult.of(advanced, "");
         });
   }

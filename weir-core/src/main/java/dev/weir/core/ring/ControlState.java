@@ -19,8 +19,7 @@ public record ControlState(
     long nextTransferId,
     HangFault hangFault,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> replacementCounts,
-    ProtocolState protocol,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lossEpoch) {
+ProtocolState protocol, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lossEpoch, AbsenceState absence) {
 
   public static final ControlState EMPTY = new ControlState(List.of(), 1, HangFault.NONE);
 
@@ -31,15 +30,17 @@ public record ControlState(
         Collections.unmodifiableMap(
             new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
     protocol = Objects.requireNonNullElse(protocol, ProtocolState.PREVIOUS);
+absence = Objects.requireNonNullElse(absence, AbsenceState.EMPTY);
   }
 
   public ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
-    this(voters, nextTransferId, hangFault, Map.of(), ProtocolState.CURRENT, 0);
+    this(voters, nextTransferId, hangFault, Map.of(), ProtocolState.CURRENT, 0, AbsenceState.EMPTY);
   }
 
   public ControlState withProtocol(ProtocolState newProtocol) {
     return new ControlState(
-        voters, nextTransferId, hangFault, replacementCounts, newProtocol, lossEpoch);
+        voters, nextTransferId, hangFault, replacementCounts, newProtocol, lossEpoch, absence);
+
   }
 
   public int getReplacementCount(NodeId node) {

@@ -10,4 +10,13 @@ public enum MemberState {
   LOST,
   /** Follows {@link #LEAVING}. It takes no hints, and is banned once it holds no data. */
   DRAINING
+,
+  /** Has been absent for too long, and gives up its partitions. It is not banned, and may return. */
+  ABSENT;
+
+  /** Returns whether an operator has removed the member. */
+  public boolean isRemoved() {
+    return this != ACTIVE && this != ABSENT;
+  }
+
 }

@@ -27,11 +27,14 @@ public final class ViewEditor {
   private HangFault hangFault;
   private ProtocolState protocol;
   private long lossEpoch;
+private AbsenceState absence;
+
 
   public ViewEditor(ClusterView base) {
     this.base = base;
     this.protocol = base.getControl().protocol();
     this.lossEpoch = base.getControl().lossEpoch();
+this.absence = base.getControl().absence();
     this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
     this.memberList = base.getMemberList();
     this.voters = base.getControl().voters();
@@ -87,6 +90,15 @@ public final class ViewEditor {
     // The current stamp also passes the losses that other nodes are about to report.
     lossEpoch = Math.max(minLossEpoch, stampMs);
     return true;
+}
+
+  public AbsenceState getAbsence() {
+    return absence;
+  }
+
+  public void setAbsence(AbsenceState absence) {
+    this.absence = absence;
+
   }
 
   public void setVoters(List<Voter> voters) {
@@ -148,6 +160,14 @@ public final class ViewEditor {
     return true;
   }
 
+  /**
+   * Returns whether the transfer of {@code placement} stays in COPYING, because no final sync could
+   * finish. Its target meanwhile is a second copy beside the only running replica.
+   */
+  public boolean awaitsAbsentReplica(Placement placement) {
+    return !placement.isFenced() && absence.lacksQuorum(placement);
+  }
+
   public boolean abortTransfer(long transferId) {
     Placement old = findTransfer(transferId);
     if (old != null) {
@@ -198,8 +218,7 @@ public final class ViewEditor {
 
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
-    var control =
-        new ControlState(voters, nextTransferId, hangFault, replacementCounts, protocol, lossEpoch);
+var control = new ControlState(voters, nextTransferId, hangFault, replacementCounts, protocol, lossEpoch, absence);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

@@ -71,7 +71,7 @@ public final class DepartureTracker {
   private static Set<NodeId> findUnnamedMembers(ClusterView view) {
     Set<NodeId> unnamed =
         view.getMembers().stream()
-            .filter(member -> member.state() != MemberState.ACTIVE)
+            .filter(member -> member.state().isRemoved())
             .map(Member::id)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     view.getControl().voters().forEach(voter -> unnamed.remove(voter.node()));

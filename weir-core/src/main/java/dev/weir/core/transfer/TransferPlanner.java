@@ -1,5 +1,6 @@
 package dev.weir.core.transfer;
 
+import dev.weir.core.ring.Absence;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -36,7 +37,7 @@ public final class TransferPlanner {
       Setting.ofLongOrOff("transfer.stall_timeout_ms", "30000", 1, TimeUnit.DAYS.toMillis(30));
   public static final Setting<Integer> CONCURRENCY =
       Setting.ofInt("transfer.concurrency_per_node", 8, 1, 64);
-  public static final List<Setting<?>> SETTINGS = List.of(STALL_TIMEOUT_MS, CONCURRENCY);
+  
 
   /** A transfer that is idle for this long gives up its concurrency slot, so it blocks no other. */
   private static final long IDLE_AFTER_MS = 3_000;
@@ -89,12 +90,22 @@ public final class TransferPlanner {
       if (isReached(current, next)) {
         continue;
       }
-      if (current.replicas().stream().anyMatch(editor.getMemberList()::isBanned)) {
+      if (current.replicas().stream().anyMatch(node -> isGivenUp(editor, node))) {
         pendingPartitions.addAndMoveToFirst(next.partitionIndex());
       } else {
         pendingPartitions.add(next.partitionIndex());
       }
     }
+  }
+
+  private static boolean isGivenUp(ViewEditor editor, NodeId node) {
+    return editor.getMemberList().isBanned(node)
+        || editor.getMemberList().hasState(node, MemberState.ABSENT);
+  }
+
+  private static boolean isRestorationSuspended(ViewEditor editor, NodeId node) {
+    return editor.getMemberList().hasState(node, MemberState.ABSENT)
+        && editor.getAbsence().hasPhase(node, Absence.Phase.SUSPENDED);
   }
 
   private static boolean isReached(Placement current, Placement next) {
@@ -179,7 +190,7 @@ public final class TransferPlanner {
     var slots = new Slots();
     editor
         .getTransferringPlacements()
-        .forEach(placement -> slots.reserveSlots(placement.requireTransfer()));
+        .forEach(placement -> slots.reserveSlots(editor, placement));
     for (int count = Math.min(pendingPartitions.size(), MAX_PARTITIONS_PER_ROUND);
         count > 0;
         count--) {
@@ -196,9 +207,9 @@ public final class TransferPlanner {
     long idleMs = monitor.getIdleMs(transfer);
     if (!editor.getMemberList().hasState(transfer.target(), MemberState.ACTIVE)) {
       editor.abortTransfer(transfer.id());
-    } else if (editor.getMemberList().isBanned(transfer.source()) && !transfer.forced()) {
+    } else if (isGivenUp(editor, transfer.source()) && !transfer.forced()) {
       editor.forceTransfer(transfer.id());
-    } else if (idleMs >= stallTimeoutMs.orElse(Long.MAX_VALUE)) {
+    } else if (idleMs >= stallTimeoutMs.orElse(Long.MAX_VALUE) && !editor.awaitsAbsentReplica(placement)) {
       abortTransfer(editor, placement, "no progress for " + idleMs + " ms");
     }
   }
@@ -214,10 +225,10 @@ public final class TransferPlanner {
       return;
     }
     for (PlacementGoal.Step step : steps) {
-      if (!unreachableNodes.contains(step.target()) && slots.hasFreeSlot(step.target())) {
-        boolean forced = editor.getMemberList().isBanned(step.source());
+      if (!unreachableNodes.contains(step.target()) && slots.hasFreeSlot(step.target()) && !isRestorationSuspended(editor, step.source())) {
+        boolean forced = isGivenUp(editor, step.source());
         editor.startTransfer(partitionIndex, step.source(), step.target(), forced);
-        slots.reserveSlots(editor.getPlacement(partitionIndex).requireTransfer());
+        slots.reserveSlots(editor, editor.getPlacement(partitionIndex));
         return;
       }
     }
@@ -229,10 +240,12 @@ public final class TransferPlanner {
     private final Map<NodeId, Integer> activeCounts = new HashMap<>();
     private int clusterActiveCount;
 
-    void reserveSlots(Transfer transfer) {
+    /** A copy that awaits an absent replica replaces that replica's writes, and adds none. */
+    void reserveSlots(ViewEditor editor, Placement placement) {
+      Transfer transfer = placement.requireTransfer();
       int active = monitor.getIdleMs(transfer) < IDLE_AFTER_MS ? 1 : 0;
       clusterActiveCount += active;
-      totalCounts.merge(transfer.target(), 1, Integer::sum);
+      totalCounts.merge(transfer.target(), editor.awaitsAbsentReplica(placement) ? active : 1, Integer::sum);
       activeCounts.merge(transfer.target(), active, Integer::sum);
     }
 

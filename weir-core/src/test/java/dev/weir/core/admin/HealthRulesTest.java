@@ -107,8 +107,7 @@ class HealthRulesTest {
             members.get(0).descriptor(),
             0,
             transfers,
-            new QuorumStatus(hasQuorum, false, null, List.of(), 0, null),
-            List.of());
+            new QuorumStatus(hasQuorum, false, null, List.of(), 0, null), List.of(), /* stampMs= */ 0);
   }
 
   private void assertOnlyCheck(

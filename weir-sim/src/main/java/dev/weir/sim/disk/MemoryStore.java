@@ -453,11 +453,9 @@ public final class MemoryStore implements Store {
     for (MemoryPartition partition : partitions.values()) {
       keyCount += partition.states.size();
     }
-    long freeBytes = disk.getCondition() == SimulatedDisk.Condition.FULL ? 0 : 1L << 40;
+    long freeBytes = disk.getCondition() == SimulatedDisk.Condition.FULL ? 0 : disk.freeBytes;
     return new StoreStatus(
-        keyCount,
-        0,
-        freeBytes,
+        keyCount, disk.usedBytes, freeBytes,
         log.getSyncCount(),
         corruptionCount,
         log.getOldestPendingSyncMs(),

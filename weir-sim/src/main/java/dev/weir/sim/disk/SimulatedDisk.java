@@ -53,7 +53,9 @@ public final class SimulatedDisk {
   private DiskImage image = new DiskImage();
   private KeyLimits keyLimits = KeyLimits.DEFAULT;
   private @Nullable String stalledBlobPrefix;
-  private Condition condition = Condition.HEALTHY;
+  long usedBytes;
+long freeBytes = 1L << 40;
+private Condition condition = Condition.HEALTHY;
   private long syncLatencyNanos = HEALTHY_SYNC_LATENCY.toNanos();
 
   public SimulatedDisk(SplittableRandom random) {
@@ -117,6 +119,12 @@ public final class SimulatedDisk {
   }
 
   /** Returns whether every append and blob write becomes durable at the healthy latency. */
+  /** Sets the space that the store reports while the disk is not full. */
+  public void setSpace(long newUsedBytes, long newFreeBytes) {
+    usedBytes = newUsedBytes;
+    freeBytes = newFreeBytes;
+  }
+
   public boolean isHealthy() {
     return condition == Condition.HEALTHY
         && stalledBlobPrefix == null

@@ -13,6 +13,8 @@ public enum Fault {
   LAGGING_PAIR,
   /** All replicas of a partition are cut off or have full disks, so that its writes are hints. */
   REPLICA_SET_OUTAGE,
+  /** A few hosts are cut off together, and may stop, for longer than the absence timeout. */
+  LONG_ABSENCE,
   ISOLATION,
   TWO_WAY_PARTITION,
   ONE_WAY_PARTITION,

@@ -1,5 +1,6 @@
 package dev.weir.sim.random;
 
+import dev.weir.core.ring.AutomaticAction;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
 import dev.weir.core.net.NodeId;
@@ -43,6 +44,7 @@ final class FaultInjector {
   private final HostFaults hostFaults;
   private final DataLossFaults dataLossFaults;
   private final Set<Transfer> seenTransferSteps = new HashSet<>();
+private final Set<AutomaticAction> seenActions = new HashSet<>();
 
   /** Whether the end of a fault may start others at once, before repair can use the gap. */
   private final boolean chainsFaults;
@@ -50,6 +52,7 @@ final class FaultInjector {
   private Runnable onChange = () -> {};
   private boolean isActive;
   private boolean hasRemovedNode;
+private int absenceCount;
   private long outageEndNanos;
 
   FaultInjector(
@@ -70,6 +73,7 @@ final class FaultInjector {
     dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
     chainsFaults = random.nextBoolean();
     cluster.addViewListener(this::injectTransferFaults);
+cluster.addViewListener(this::countAutomaticActions);
     cluster.getHosts().forEach(dataLossFaults::takeBackup);
   }
 
@@ -84,6 +88,7 @@ final class FaultInjector {
     onChange = changeListener;
     isActive = true;
     hasRemovedNode = false;
+absenceCount = 0;
     long endNanos = simulator.getNanos() + duration.toNanos();
     while (simulator.getNanos() < endNanos) {
       cluster.runFor(Duration.ofNanos(random.nextLong(2 * meanIntervalMs * 1_000_000)));
@@ -169,6 +174,15 @@ final class FaultInjector {
     }
   }
 
+  private void countAutomaticActions(ClusterView view) {
+    for (AutomaticAction action : view.getControl().absence().actions()) {
+      if (seenActions.add(action)) {
+        simulator.trace(() -> "view " + view.getEpoch() + ": " + action);
+        faults.counters().increment(action.kind().getLabel());
+      }
+    }
+  }
+
   private void recordState() {
     health.recordState();
     clocks.recordState();
@@ -208,7 +222,8 @@ final class FaultInjector {
       case REPLACE_NODE -> tryRemoveNode(host, true, true);
       case ABORT_TRANSFER, FORCE_TRANSFER -> tryEndTransfer(fault == Fault.FORCE_TRANSFER);
       case REPLICA_SET_OUTAGE -> tryDisableReplicas();
-      case STALLED_BLOB -> tryStallBlob(host);
+      case LONG_ABSENCE -> tryStartAbsence(host);
+case STALLED_BLOB -> tryStallBlob(host);
       case EMPTY_DISK -> dataLossFaults.tryEmptyDisk(host);
       case ROLLED_BACK_DISK -> dataLossFaults.tryRollBackDisk(host);
       case RESTORED_UNIQUE_WRITES -> dataLossFaults.tryRestoreUniqueWrites(host);
@@ -321,6 +336,23 @@ final class FaultInjector {
             ? networkFaults.isolateNodes(replicas)
             : HostFaults.setDiskCondition(
                 replicas.stream().map(cluster::getHost).toList(), Condition.FULL));
+    return true;
+  }
+
+  /** More than two absences would leave the metadata log without a quorum in most rounds. */
+  private boolean tryStartAbsence(SimulatedHost host) {
+    if (absenceCount++ >= 2) {
+      return false;
+    }
+    List<SimulatedHost> hosts = drawHosts(host, 0.08);
+    undos.scheduleUndo(
+        "end absence of " + hosts,
+        random.nextLong(10_000, 80_000),
+        networkFaults.isolateNodes(hosts.stream().map(SimulatedHost::getId).toList()));
+    if (random.nextBoolean()) {
+      Fault stop = random.nextBoolean() ? Fault.CRASH : Fault.POWER_LOSS;
+      hosts.forEach(each -> applyUnconditionalFault(stop, each));
+    }
     return true;
   }
 

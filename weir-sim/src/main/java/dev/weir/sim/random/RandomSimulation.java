@@ -59,7 +59,8 @@ public final class RandomSimulation {
     cluster =
         SimulatedCluster.builder()
             .seed(random.nextLong())
-            .nodeCount(random.nextInt(profile == FaultProfile.LONG_OUTAGES ? 5 : 3, 7))
+            .nodeCount(drawNodeCount(profile))
+.setting("node.absence_timeout_ms", faults.isEnabled(Fault.LONG_ABSENCE) ? String.valueOf(2_000 + seed % 3 * 1_000) : "600000")
             .partitionCount(1 << random.nextInt(1, hasLongRounds ? 3 : 4))
             .setting("transfer.stall_timeout_ms", random.nextBoolean() ? "3000" : "10000")
             .setting("tombstone.grace_ms", String.valueOf(gracePeriod.toMillis()))
@@ -107,6 +108,13 @@ public final class RandomSimulation {
               .formatted(seed, e.getMessage(), seed, onlyProfile == null ? "" : " " + onlyProfile),
           e);
     }
+  }
+
+  /** Two of eight hosts are the most whose copies are restored. */
+  private int drawNodeCount(FaultProfile profile) {
+    return profile.faults.contains(Fault.LONG_ABSENCE)
+        ? Math.min(FaultInjector.MAX_HOST_COUNT, random.nextInt(4, 11))
+        : random.nextInt(profile == FaultProfile.LONG_OUTAGES ? 5 : 3, 7);
   }
 
   private Result runRounds() {

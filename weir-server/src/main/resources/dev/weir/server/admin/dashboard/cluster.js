@@ -6,7 +6,7 @@ const MAX_TASK_ROW_COUNT = 6;
 /** Equals HealthRules.STALLED_TRANSFER_IDLE_MS. */
 const STALLED_TRANSFER_IDLE_MS = 5_000;
 const CRITICAL_CODES = new Set(["NOT_JOINED", "DATA_LOSS", "WRITES_FAILING", "READS_FAILING", "PARTITIONS_UNAVAILABLE", "NODE_DOWN", "DISK_ERROR", "DISK_FULL", "CERTIFICATE_EXPIRED"]);
-const STATE_SEVERITIES = { healthy: "ok", slow: "warning", unknown: "warning", down: "critical", failing: "critical", unjoined: "critical", lost: "critical" };
+const STATE_SEVERITIES = { healthy: "ok", slow: "warning", unknown: "warning", absent: "warning", down: "critical", failing: "critical", unjoined: "critical", lost: "critical" };
 const SEVERITY_ORDER = ["critical", "warning", "info", "ok"];
 const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
 

@@ -1,0 +1,208 @@
+package dev.weir.core.absence;
+
+import dev.weir.core.ring.ViewEditor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import dev.weir.core.runtime.Setting;
+import java.util.Set;
+import java.util.function.Predicate;
+import dev.weir.core.transfer.PlacementGoal;
+import java.util.OptionalLong;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.MemberList;
+import dev.weir.core.ring.Member;
+import java.util.Map;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.AutomaticAction;
+import java.util.ArrayList;
+import dev.weir.core.ring.AbsenceState;
+import dev.weir.core.ring.Absence;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.weir.core.ring.AutomaticAction.Kind;
+import dev.weir.core.ring.Absence.Phase;
+import dev.weir.core.ring.Absence.Obstacle;
+/**
+ * Decides, on the metadata leader, when an absent member's copies are restored on other nodes and
+ * when it is readmitted. A new leader continues from the view. See journal/re-replication.md.
+ *
+ * <p>Invariant: it only moves members between {@code ACTIVE} and {@code ABSENT}. That starts
+ * ordinary transfers and bans nobody, so a wrong decision loses no write.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class AbsenceSupervisor {
+  public static final Setting<OptionalLong> TIMEOUT_MS =
+      Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AbsenceSupervisor.class);
+
+  /** Longer than the restart of a process, which therefore changes no view. */
+  private static final long MAX_PRESENCE_PERIOD_MS = 10_000;
+
+  private static final long POLL_DELAY_MS_PER_MEMBER = 4;
+
+  private final NodeContext context;
+  private final MemberPoll poll;
+  private final Supplier<ClusterView> committedView;
+  private final long timeoutMs;
+  private final long presencePeriodMs;
+  private final PresenceTracker presence;
+  private @Nullable Long lastOutageMs;
+
+  public AbsenceSupervisor(NodeContext context, MemberPoll poll, Supplier<ClusterView> committedView) {
+    this.context = context;
+    this.poll = poll;
+    this.committedView = committedView;
+    this.timeoutMs = context.settings().get(TIMEOUT_MS).orElse(Long.MAX_VALUE);
+    this.presencePeriodMs = Math.min(MAX_PRESENCE_PERIOD_MS, timeoutMs / 4);
+    this.presence = new PresenceTracker(presencePeriodMs);
+  }
+
+  /** The caller commits or discards the result before it starts the next round. */
+  public CompletableFuture<AbsenceChange> runRound() {
+    int memberCount = committedView.get().getMembers().size();
+    return context
+        .loop()
+        .delayMillis(presencePeriodMs / 10 + POLL_DELAY_MS_PER_MEMBER * memberCount)
+        .thenCompose(elapsed -> poll.pollMembers(committedView.get()))
+        .thenCompose(result -> new Round(committedView.get(), result).planChange());
+  }
+
+  /** The decisions that follow one poll. */
+  private final class Round {
+    private final long nowMs = context.stamps().getMillis();
+    private final ClusterView view;
+    private final Map<NodeId, MemberReport> reports;
+    private final List<Absence> absences;
+    private final Set<NodeId> absentNodes;
+    private final @Nullable Obstacle outage;
+
+    Round(ClusterView view, MemberPoll.Result result) {
+      this.view = view;
+      reports = result.reports();
+      absences = presence.updateAbsences(view, result, nowMs);
+      absentNodes = absences.stream().map(Absence::node).collect(Collectors.toSet());
+      outage = detectOutage();
+    }
+
+    /** The first nodes of a returning zone must not receive the data of the rest. */
+    private @Nullable Obstacle detectOutage() {
+      Optional<Obstacle> current = OutageRule.findOutage(view.getMemberList(), absentNodes);
+      if (current.isPresent() || (lastOutageMs == null && hasRecordedOutage())) {
+        lastOutageMs = nowMs;
+      }
+      return current.orElse(
+          lastOutageMs != null && nowMs - lastOutageMs < timeoutMs ? Obstacle.RECENT_OUTAGE : null);
+    }
+
+    private boolean hasRecordedOutage() {
+      List<Absence> recorded = view.getControl().absence().absences();
+      return recorded.stream().anyMatch(absence -> absence.obstacle() == Obstacle.RECENT_OUTAGE)
+          || OutageRule.findOutage(view.getMemberList(), recorded.stream().map(Absence::node).collect(Collectors.toSet())).isPresent();
+    }
+
+    CompletableFuture<AbsenceChange> planChange() {
+      MemberList current = view.getMemberList();
+      MemberList readmitted =
+          changeStates(MemberState.ABSENT, MemberState.ACTIVE, node -> !absentNodes.contains(node));
+      if (!readmitted.equals(current)) {
+        return solveGoal(readmitted).thenApply(goal -> createChange(readmitted, goal, null));
+      }
+      Set<NodeId> dueNodes =
+          absences.stream().filter(this::isDue).map(Absence::node).collect(Collectors.toSet());
+      MemberList reduced = changeStates(MemberState.ACTIVE, MemberState.ABSENT, dueNodes::contains);
+      if (reduced.equals(current) || outage != null) {
+        return CompletableFuture.completedFuture(createChange(current, null, outage));
+      }
+      if (!OutageRule.keepsEnoughHosts(current, reduced)) {
+        return CompletableFuture.completedFuture(createChange(current, null, Obstacle.TOO_FEW_HOSTS));
+      }
+      return solveGoal(reduced)
+          .thenApply(
+              goal ->
+                  SpaceCheck.hasSpace(view, goal, reports)
+                      ? createChange(reduced, goal, null)
+                      : createChange(current, null, Obstacle.NO_SPACE));
+    }
+
+    private boolean isDue(Absence absence) {
+      return nowMs - absence.sinceMs() >= timeoutMs && presence.hasFailed(absence.node());
+    }
+
+    /** Returns the member list of the view itself if no member is selected. */
+    private MemberList changeStates(MemberState from, MemberState to, Predicate<NodeId> isSelected) {
+      MemberList memberList = view.getMemberList();
+      for (Member member : memberList.getMembers(from)) {
+        if (isSelected.test(member.id())) {
+          memberList = memberList.withMember(new Member(member.descriptor(), to));
+        }
+      }
+      return memberList;
+    }
+
+    private CompletableFuture<PlacementGoal> solveGoal(MemberList memberList) {
+      var editor = new ViewEditor(view);
+      AbsenceChange.setMembers(editor, memberList);
+      return PlacementGoal.solve(context.loop(), memberList, editor.buildView());
+    }
+
+    /** {@code obstacle} is why the members that are due stay active in {@code memberList}. */
+    private AbsenceChange createChange(
+        MemberList memberList, @Nullable PlacementGoal goal, @Nullable Obstacle obstacle) {
+      List<Absence> updated = new ArrayList<>();
+      List<AutomaticAction> actions = new ArrayList<>(view.getControl().absence().actions());
+      for (Member member : view.getMemberList().getMembers(MemberState.ABSENT)) {
+        if (memberList.hasState(member.id(), MemberState.ACTIVE)) {
+          actions.add(createAction(member.id(), Kind.NODE_READMITTED));
+        }
+      }
+      for (Absence absence : absences) {
+        Absence next = advanceAbsence(absence, memberList, obstacle);
+        updated.add(next);
+        if (next.phase() != absence.phase()) {
+          actions.add(createAction(next.node(), getActionKind(next.phase())));
+        }
+      }
+      return new AbsenceChange(view, memberList, goal, new AbsenceState(updated, actions));
+    }
+
+    /** A leaving member gives up its partitions on the operator's command, whatever the outage. */
+    private Absence advanceAbsence(Absence absence, MemberList memberList, @Nullable Obstacle obstacle) {
+      NodeId node = absence.node();
+      if (memberList.hasState(node, MemberState.ACTIVE)) {
+        return obstacle != null && isDue(absence) ? absence.withObstacle(obstacle) : absence;
+      }
+      if (absence.phase() == Phase.WAITING && !isDue(absence)) {
+        return absence;
+      }
+      if (view.getOwnedPartitions(node).isEmpty()) {
+        return absence.withPhase(Phase.RESTORED);
+      }
+      return outage != null && memberList.hasState(node, MemberState.ABSENT)
+          ? absence.withObstacle(outage)
+          : absence.withPhase(Phase.RESTORING);
+    }
+  }
+
+  private static Kind getActionKind(Phase phase) {
+    return switch (phase) {
+      case SUSPENDED -> Kind.RESTORATION_SUSPENDED;
+      case RESTORING -> Kind.RESTORATION_STARTED;
+      case RESTORED -> Kind.RESTORATION_FINISHED;
+      case WAITING -> throw new IllegalArgumentException("no action leads to phase=" + phase);
+    };
+  }
+
+  private AutomaticAction createAction(NodeId node, Kind kind) {
+    LOGGER.info("automatic action for absent node {}: {}", node, kind.getLabel());
+    return new AutomaticAction(context.clock().getMillis(), node, kind);
+  }
+}

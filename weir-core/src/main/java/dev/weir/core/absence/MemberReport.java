@@ -1,0 +1,8 @@
+package dev.weir.core.absence;
+
+/**
+ * A member's answer to the metadata leader's poll.
+ *
+ * @param working whether the process is the member, and its disk syncs or is merely full
+ */
+public record MemberReport(boolean working, long diskBytes, long freeDiskBytes, boolean diskLow) {}

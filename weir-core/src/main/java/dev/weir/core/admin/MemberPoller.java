@@ -1,0 +1,50 @@
+package dev.weir.core.admin;
+
+import dev.weir.core.ring.Topology;
+import dev.weir.core.store.StoreStatus;
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.absence.MemberReport;
+import dev.weir.core.absence.MemberPoll;
+import dev.weir.core.relay.FanOut;
+import java.util.concurrent.CompletableFuture;
+import dev.weir.core.ring.ClusterView;
+/**
+ * Sends and answers the metadata leader's {@link MemberPoll}.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class MemberPoller implements MemberPoll {
+  private static final long TIMEOUT_MS = 5_000;
+  private static final long STALLED_SYNC_MS = 5_000;
+  private static final FanOut.Command<Boolean, MemberReport> POLL =
+      FanOut.Command.ofJson("poll", Boolean.class, MemberReport.class);
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final FanOut fanOut;
+
+  public MemberPoller(NodeContext context, Topology topology, FanOut fanOut) {
+    this.context = context;
+    this.topology = topology;
+    this.fanOut = fanOut;
+    fanOut.registerCommand(POLL, unused -> CompletableFuture.completedFuture(createReport()));
+  }
+
+  @Override
+  public CompletableFuture<Result> pollMembers(ClusterView view) {
+    return fanOut
+        .callMembers(view, POLL, true, TIMEOUT_MS)
+        .thenApply(result -> new Result(result.responses(), result.failedNodes()));
+  }
+
+  private MemberReport createReport() {
+    ClusterView view = topology.getView();
+    StoreStatus store = context.store().getStatus();
+    boolean isWorking =
+        view != null
+            && !view.hasAddressConflict(context.self())
+            && (store.error() == null || store.hasFullDisk())
+            && store.oldestPendingSyncMs() < STALLED_SYNC_MS;
+    return new MemberReport(isWorking, store.diskBytes(), store.freeDiskBytes(), store.diskLow());
+  }
+}

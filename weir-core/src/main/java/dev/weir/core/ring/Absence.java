@@ -1,0 +1,49 @@
+package dev.weir.core.ring;
+
+import org.jspecify.annotations.Nullable;
+import dev.weir.core.net.NodeId;
+import com.fasterxml.jackson.annotation.JsonInclude;
+/**
+ * A member that does not answer the metadata leader, or whose disk has failed.
+ *
+ * @param sinceMs the leader's stamp clock when the member first failed to answer
+ * @param obstacle null unless {@code phase} is {@link Phase#SUSPENDED}
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Absence(NodeId node, long sinceMs, Phase phase, @Nullable Obstacle obstacle) {
+  /** The progress of restoring the member's copies on other nodes. */
+  public enum Phase {
+    /** The absence is shorter than {@code node.absence_timeout_ms}. */
+    WAITING,
+    SUSPENDED,
+    RESTORING,
+    RESTORED
+  }
+
+  /** Why no further copy of the member is being restored. */
+  public enum Obstacle {
+    ZONE_ABSENT("a whole zone is absent"),
+    MANY_HOSTS_ABSENT("over a quarter of the hosts are absent"),
+    RECENT_OUTAGE("a larger outage ended less than node.absence_timeout_ms ago"),
+    TOO_FEW_HOSTS("too few hosts would remain for 3 copies"),
+    NO_SPACE("the other nodes lack the disk space");
+
+    private final String description;
+
+    Obstacle(String description) {
+      this.description = description;
+    }
+
+    public String getDescription() {
+      return description;
+    }
+  }
+
+  public Absence withPhase(Phase newPhase) {
+    return new Absence(node, sinceMs, newPhase, null);
+  }
+
+  public Absence withObstacle(Obstacle newObstacle) {
+    return new Absence(node, sinceMs, Phase.SUSPENDED, newObstacle);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.weir.core.ring;
+
+import java.util.Optional;
+import java.util.Objects;
+import dev.weir.core.net.NodeId;
+import java.util.List;
+import com.fasterxml.jackson.annotation.JsonInclude;
+/**
+ * The part of a view that concerns absent members. It stays empty until the feature gate opens.
+ *
+ * @param actions the latest ones, oldest first
+ */
+@JsonInclude(JsonInclude.Include.NON_EMPTY)
+public record AbsenceState(List<Absence> absences, List<AutomaticAction> actions) {
+  public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of());
+
+  /** Every view update carries the actions. */
+  private static final int MAX_ACTION_COUNT = 16;
+
+  public AbsenceState {
+    absences = List.copyOf(Objects.requireNonNullElse(absences, List.of()));
+    actions = Objects.requireNonNullElse(actions, List.of());
+    actions = actions.stream().skip(Math.max(0, actions.size() - MAX_ACTION_COUNT)).toList();
+  }
+
+  public Optional<Absence> findAbsence(NodeId node) {
+    return absences.stream().filter(absence -> absence.node().equals(node)).findFirst();
+  }
+
+  public boolean hasPhase(NodeId node, Absence.Phase phase) {
+    return findAbsence(node).filter(absence -> absence.phase() == phase).isPresent();
+  }
+
+  /** Returns whether too many replicas are absent for the final sync of a transfer. */
+  public boolean lacksQuorum(Placement placement) {
+    return placement.replicas().stream().filter(node -> findAbsence(node).isEmpty()).count()
+        < Placement.QUORUM_SIZE;
+  }
+}

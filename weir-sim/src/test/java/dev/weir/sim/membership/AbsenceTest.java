@@ -1,0 +1,192 @@
+package dev.weir.sim.membership;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.weir.core.ring.Transfer;
+import org.junit.jupiter.api.Test;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
+import dev.weir.sim.SimulatedCluster;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import dev.weir.core.admin.HealthCode;
+import java.time.Duration;
+import dev.weir.sim.disk.DiskImage;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.weir.core.ring.AutomaticAction;
+import static dev.weir.core.ring.AutomaticAction.Kind.NODE_READMITTED;
+import static dev.weir.core.ring.AutomaticAction.Kind.RESTORATION_FINISHED;
+import static dev.weir.core.ring.AutomaticAction.Kind.RESTORATION_STARTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.ring.Absence.Obstacle;
+import dev.weir.core.ring.Absence.Phase;
+
+class AbsenceTest {
+  private static final int KEY_COUNT = 100;
+  private static final Duration TIMEOUT = AbsenceFixture.TIMEOUT;
+
+  @Test
+  void restoresTheCopiesOfTwoUnrelatedDeadNodes() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(9));
+    fixture.driver.writeKeys(KEY_COUNT, "value");
+    List<SimulatedHost> dead = fixture.getHosts(1, 4);
+    assertThat(fixture.cluster.getView().getPeers(dead.get(0).getId())).doesNotContain(dead.get(1).getId());
+
+    dead.forEach(SimulatedHost::cutPower);
+    fixture.cluster.runFor(TIMEOUT.minusSeconds(1));
+    assertThat(fixture.getStatus().automaticActions()).isEmpty();
+    dead.forEach(host -> fixture.waitForPhase(host, Phase.RESTORED));
+
+    for (int i = 0; i < KEY_COUNT; i++) {
+      String key = "key" + i;
+      assertThat(fixture.cluster.getReplicas(key))
+          .doesNotContainAnyElementsOf(dead)
+          .allSatisfy(host -> assertThat(fixture.cluster.getDurableValues(host, key)).containsExactly("value"));
+    }
+    fixture.cluster.runFor(TIMEOUT);
+    assertThat(fixture.getStatus().health()).extracting(HealthCheck::code)
+        .containsExactly(HealthCode.NODE_ABSENT, HealthCode.NODE_ABSENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningNodeRejoins(boolean hasEmptyDisk) {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder());
+    SimulatedHost host = fixture.cluster.getHost(1);
+    fixture.driver.writeKeys(KEY_COUNT, "old");
+    host.cutPower();
+    fixture.waitForPhase(host, Phase.RESTORED);
+    fixture.driver.writeKeys(KEY_COUNT, "new");
+
+    if (hasEmptyDisk) {
+      host.replaceDisk(new DiskImage());
+    }
+    host.start();
+
+    fixture.driver.verifyKeys(KEY_COUNT, "new");
+    assertThat(fixture.cluster.getView().getOwnedPartitions(host.getId())).hasSizeGreaterThan(15);
+    fixture.cluster.runFor(TIMEOUT);
+    assertThat(fixture.getStatus().health()).isEmpty();
+    assertThat(fixture.getStatus().automaticActions()).extracting(AutomaticAction::kind)
+        .containsExactly(RESTORATION_STARTED, RESTORATION_FINISHED, NODE_READMITTED);
+  }
+
+  @Test
+  void returningNodeDeliversTheLastCopyOfAWrite() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(9));
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedHost replica = cluster.getReplicas("key0").get(0);
+    SimulatedHost fallback = cluster.getFallbacks("key0").get(0);
+    fixture.isolateHosts(List.of(replica, fallback));
+    cluster.writeValue(replica, "key0", "value");
+    replica.cutPower();
+    fallback.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    fallback.start();
+    fixture.waitForPhase(replica, Phase.RESTORING);
+    cluster.runUntil(() -> !cluster.getReplicas("key0").contains(replica), ClusterDriver.TIMEOUT);
+
+    replica.start();
+
+    fixture.driver.verifyKeys(1, "value");
+  }
+
+  @Test
+  void restoresTheCopiesOfAFailedDisk() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder());
+    fixture.cluster.getHost(1).getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+
+    fixture.waitForPhase(fixture.cluster.getHost(1), Phase.RESTORED);
+  }
+
+  @Test
+  void nodeThatCrashesAfterEveryStartStaysAbsent() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder());
+    SimulatedHost host = fixture.cluster.getHost(1);
+    for (int i = 0; i < 4; i++) {
+      host.crash();
+      fixture.cluster.runFor(TIMEOUT.dividedBy(2));
+      host.start();
+      fixture.cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(fixture.getStatus().automaticActions()).extracting(AutomaticAction::kind)
+        .containsExactly(RESTORATION_STARTED, RESTORATION_FINISHED);
+  }
+
+  @Test
+  void newLeaderKeepsTheStartOfAnAbsence() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(9));
+    SimulatedHost dead = fixture.cluster.getHost(8);
+    dead.crash();
+    fixture.cluster.runFor(TIMEOUT.minusSeconds(5));
+
+    SimulatedHost leader = fixture.driver.waitForLeader();
+    leader.crash();
+    leader.start();
+    fixture.cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(fixture.cluster.getView().getOwnedPartitions(dead.getId())).isEmpty();
+  }
+
+  @Test
+  void zoneOutageMovesNoCopyUntilATimeoutAfterItsEnd() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(10).zoneCount(5));
+    List<SimulatedHost> zone = fixture.getHosts(1, 6);
+    zone.forEach(SimulatedHost::cutPower);
+    fixture.waitForObstacle(zone.get(0), Obstacle.ZONE_ABSENT);
+    assertThat(fixture.getStatus().health()).anyMatch(check -> check.message().contains("suspended because a whole zone is absent"));
+
+    zone.get(1).start();
+    fixture.waitForObstacle(zone.get(0), Obstacle.RECENT_OUTAGE);
+    fixture.cluster.runFor(TIMEOUT.minusSeconds(5));
+    assertThat(fixture.cluster.getView().getControl().nextTransferId()).isOne();
+
+    fixture.waitForPhase(zone.get(0), Phase.RESTORED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "7, 2"})
+  void movesNoCopyWhileOverAQuarterOfTheHostsAreAbsent(int nodeCount, int deadCount) {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(nodeCount));
+    fixture.cluster.getHosts().subList(1, 1 + deadCount).forEach(SimulatedHost::cutPower);
+
+    fixture.waitForObstacle(fixture.cluster.getHost(1), Obstacle.MANY_HOSTS_ABSENT);
+    fixture.cluster.runFor(TIMEOUT);
+
+    assertThat(fixture.cluster.getView().getControl().nextTransferId()).isOne();
+  }
+
+  @Test
+  void waitsUntilTheTargetsHaveSpace() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder());
+    SimulatedHost dead = fixture.cluster.getHost(1);
+    fixture.cluster.getHosts().forEach(host -> host.getDisk().setSpace(70L << 30, 30L << 30));
+    dead.cutPower();
+    fixture.waitForObstacle(dead, Obstacle.NO_SPACE);
+    assertThat(fixture.cluster.getView().getControl().nextTransferId()).isOne();
+
+    fixture.cluster.getHosts().forEach(host -> host.getDisk().setSpace(50L << 30, 50L << 30));
+
+    fixture.waitForPhase(dead, Phase.RESTORED);
+  }
+
+  @Test
+  void lastRunningReplicaGetsASecondCopyAndNoQuorum() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(9));
+    SimulatedCluster cluster = fixture.cluster;
+    fixture.driver.writeKeys(KEY_COUNT, "value");
+    List<SimulatedHost> replicas = cluster.getReplicas("key0");
+    replicas.subList(0, 2).forEach(SimulatedHost::crash);
+    cluster.runUntil(() -> cluster.getPlacement("key0").transfer() != null, ClusterDriver.TIMEOUT);
+    Transfer transfer = cluster.getPlacement("key0").requireTransfer();
+    cluster.runFor(Duration.ofSeconds(45));
+
+    assertThat(cluster.getPlacement("key0").transfer()).isEqualTo(transfer);
+    assertThat(cluster.getDurableValues(cluster.getHost(transfer.target()), "key0")).containsExactly("value");
+
+    replicas.get(0).start();
+    fixture.waitForPhase(replicas.get(1), Phase.RESTORED);
+    assertThat(cluster.readValues(replicas.get(2), "key0")).containsExactly("value");
+  }
+}
