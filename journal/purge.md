@@ -1,6 +1,6 @@
 # Freeing expired keys while the watermark stands still
 
-Status: modelled in `model/purge.pml`, and not built yet.
+Status: modelled in `model/purge.pml`, and built in `Purger`.
 
 ## Problem
 
@@ -24,15 +24,15 @@ acknowledged writes are missing.
 
 ## Protocol
 
-While a member has been absent for `node.absence_timeout_ms`, the metadata leader raises two times in the view. The *minimum horizon* trails the stamp clock by that timeout. The
-*purge time* is the previous minimum horizon, so that a coordinator one step behind is not refused. The timeout removes no value: a purged key has none.
+Each node keeps a *minimum horizon* for its writes, `node.absence_timeout_ms` behind its stamp clock. While the view shows an overdue member, it also raises its horizon floor, two rounds behind that.
+The saved floor is the *purge time*. The timeout removes no value: a purged key has none.
 
 | Rule | Mutant |
 |---|---|
 | A new write has at least the minimum horizon, so no purged marker covers it when an absent node brings that marker back. | `KEEP_OLD_HORIZON` |
 | A node refuses a write whose horizon is below the purge time. | `ACCEPT_BELOW_PURGE_TIME` |
 | It purges only after it has merged the writes that it admitted earlier. | `PURGE_BEFORE_QUEUED_WRITES` |
-| A copy does not catch up from a source whose purge time it does not know. | `CATCH_UP_WITH_OLD_VIEW` |
+| A copy learns the floor of each source that it syncs from. | `CATCH_UP_WITH_OLD_VIEW` |
 | A replica purges only below the time to which it has pulled from another one. Every earlier `OK` write has then met its successor. | `PURGE_WITHOUT_SYNC` |
 | Both are caught up during that pull. | `SYNC_FROM_OLD_DISK` |
 | A hint is not purged, since an expired write still replaces a lower sequence. It is deleted once two replicas have it. | `PURGE_HINTS` |
@@ -42,6 +42,14 @@ That is sound only below the watermark.
 
 **Wrong at first.** The first version had no rule for the catch-up. SPIN found an empty disk with an old view that filled itself from a purged replica, and then
 acknowledged a covered restart together with the returning one.
+
+Three more errors were outside the model:
+
+| First version | What showed it | Rule |
+|---|---|---|
+| The minimum horizon was the cluster's horizon. | Reasoning: a node forgets a lag once that horizon passes the lagging writes, and then hides them early. | `StampClock` keeps the two apart. |
+| The watermark followed the raised floor. | `PurgeTest.valueOfARebootedZoneLastsItsTtl`: a value with a TTL of 60 s was hidden after 10 s. | A node reports deliveries only up to the cluster's horizon. |
+| A node raised its minimum horizon only when its view showed an overdue member. | Two random seeds: the floor refused writes without a writer, which cannot always be stamped again. | Every node raises it, whatever its view. |
 
 ## Limits that any purge has
 

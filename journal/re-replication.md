@@ -1,6 +1,6 @@
 # Restoring the copies of an absent node
 
-Status: modelled in `model/replica_set.pml`, and not built yet.
+Status: modelled in `model/replica_set.pml`, and built in `AbsenceSupervisor`.
 
 ## Problem
 
@@ -38,6 +38,8 @@ The model lets the leader take any node for absent at any time, so the following
 - The timeout starts again when such an outage ends. Otherwise the first quarter of a zone to boot would receive the data of the rest.
 - Nothing starts unless every target has room for its share.
 - The limits on concurrent transfers are those of any ring change.
+- An absence ends only after 10 s of answers, so a node that crashes after every start still times out. Its start is in the view, so a new leader does not count from 0.
+- A partition with two absent replicas stays in `COPYING`. A fence could not finish, and each abort would delete the only second copy.
 
 ## Bounds of the model
 

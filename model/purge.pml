@@ -7,7 +7,8 @@
  *   HIGH     sequence 6, with a TTL, and a bound between the times 0 and 1
  *   RESTART  sequence 1, without a TTL; only if there was no LOW, whose marker is permanent
  *
- * View 1 raises the minimum horizon of new writes to 1, and view 2 raises the purge time to 1.
+ * A view stands for the times that a node knows. View 1 raises the horizon of new writes to 1, and
+ * view 2 the horizon floor, which is the purge time.
  * The watermark stays 0. Nodes 0 to 2 are the replicas, and node 3 is a fallback.
  */
 

@@ -130,7 +130,7 @@ inline read_key() {
 
 #define MODELS_HORIZON CHECKS(HORIZON_RESPECTED + GRACE_KEPT)
 #define CONFIRMS_HINT(replica) (MERGE(states[replica], states[FALLBACK]) == states[replica])
-#define IS_HINT_DELIVERED (CONFIRMS_HINT(0) && CONFIRMS_HINT(1) && CONFIRMS_HINT(2))
+#define IS_HINT_DELIVERED (CONFIRMS_HINT(0) + CONFIRMS_HINT(1) + CONFIRMS_HINT(2) >= 2) /* The third may be overdue. */
 #if MODELS_HORIZON || defined(MUTANT_REPORT_BEFORE_HANDOFF)
 #define MAY_REPORT true
 #else

@@ -1,9 +1,9 @@
 package dev.weir.core;
 
-import dev.weir.core.admin.MemberPoller;
 import dev.weir.core.admin.ActivityMonitor;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.LossEpochRaiser;
+import dev.weir.core.admin.MemberPoller;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
 import dev.weir.core.clock.sync.ClockSampler;
@@ -82,7 +82,12 @@ public final class Node {
     repair = new Repair(context, topology, scheduler, handoff, health::isUsable);
     var fanOut = new FanOut(context, topology);
     lastCopies = new LastCopyTracker(context, topology, health, repair, handoff, fanOut);
-    operations = new ClusterOperations(context, topology, lastCopies, new MemberPoller(context, topology, fanOut));
+    operations =
+        new ClusterOperations(
+            context,
+            topology,
+            lastCopies,
+            new MemberPoller(context, topology, fanOut, repair.getCollectionHolds()));
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
     hintReceiver =

@@ -41,7 +41,11 @@ public final class ConvergenceChecker {
     if (member.state() != MemberState.ACTIVE) {
       return Optional.of("node " + host + " is " + member.state());
     }
-    if (view.getControl().absence().findAbsence(member.id()).filter(it -> it.phase() != Absence.Phase.WAITING).isPresent()) {
+    if (view.getControl()
+        .absence()
+        .findAbsence(member.id())
+        .filter(it -> it.phase() != Absence.Phase.WAITING)
+        .isPresent()) {
       return Optional.of("node " + host + " is recorded as absent");
     }
     ClusterView durableView =

@@ -37,7 +37,10 @@ class RandomSimulationTest {
             "collected key",
             "accepted remove node by force",
             "accepted replace node",
-            "transfer FENCED", "restoration_finished", "restoration_suspended", "node_readmitted",
+            "transfer FENCED",
+            "restoration_finished",
+            "restoration_suspended",
+            "node_readmitted",
             "accepted abort transfer",
             "accepted force transfer")) {
       assertThat(summary.counters().get(outcome)).as(outcome).isPositive();

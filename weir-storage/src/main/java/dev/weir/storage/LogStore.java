@@ -498,6 +498,17 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public long getPurgeTimeMs(int partitionIndex) {
+    PartitionSummary summary = index.summaries.get(partitionIndex);
+    return summary == null ? 0 : summary.getPurgeTimeMs();
+  }
+
+  @Override
+  public void setPurgeTimeMs(int partitionIndex, long timeMs) {
+    index.getOrCreateSummary(partitionIndex).setPurgeTimeMs(timeMs);
+  }
+
+  @Override
   public long getWatermarkMs(int partitionIndex) {
     return index.getWatermarkMs(partitionIndex);
   }

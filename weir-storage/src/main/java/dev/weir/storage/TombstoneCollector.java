@@ -4,6 +4,7 @@ import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.PageLimit;
+import dev.weir.core.store.PurgeRule;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -100,11 +102,12 @@ final class TombstoneCollector {
       PartitionSummary summary = index.summaries.get(candidateIndex);
       double fraction = (double) summary.countDueKeys() / Math.max(1, summary.getKeyCount());
       long lagMs =
-          summary.getCollectionWatermarkMs()
+          summary.getDueTimeMs()
               - Math.max(summary.getFirstDueTimeMs(), scannedWatermarksMs.get(candidateIndex));
       if (fraction > maxFraction
-          && summary.getCollectionWatermarkMs() != scannedWatermarksMs.get(candidateIndex)
+          && summary.getDueTimeMs() != scannedWatermarksMs.get(candidateIndex)
           && (isDense || lagMs >= index.getRowCount() / SPARSE_ROWS_PER_MS)) {
+
         maxFraction = fraction;
         selectedIndex = candidateIndex;
       }
@@ -126,11 +129,11 @@ final class TombstoneCollector {
       }
       remaining = KeyRange.ALL;
       lastKeyCount = index.getKeyCount();
-      scannedWatermarksMs.put(partitionIndex, getWatermarkMs());
+      scannedWatermarksMs.put(partitionIndex, getSummary().getDueTimeMs());
     }
     int scannedIndex = partitionIndex;
     KeyRange range = remaining;
-    long watermarkMs = getWatermarkMs();
+    long watermarkMs = getSummary().getDueTimeMs();
     long keyLimit =
         Math.min(MAX_KEY_LIMIT, Math.max(MIN_KEY_LIMIT, 2 * (index.getKeyCount() - lastKeyCount)));
     lastKeyCount = index.getKeyCount();
@@ -147,8 +150,8 @@ final class TombstoneCollector {
             });
   }
 
-  private long getWatermarkMs() {
-    return index.getOrCreateSummary(partitionIndex).getCollectionWatermarkMs();
+  private PartitionSummary getSummary() {
+    return index.getOrCreateSummary(partitionIndex);
   }
 
   /** Runs on a reader thread. */
@@ -183,7 +186,8 @@ final class TombstoneCollector {
             remaining.endAt(slice.lastKey),
             PageLimit.ofKeyCount(Math.max(MIN_KEY_LIMIT, slice.states.size())),
             slice.states);
-    long watermarkMs = getWatermarkMs(); // It may have been lowered during the read.
+    // It may have been lowered during the read.
+    long watermarkMs = getSummary().getCollectionWatermarkMs();
     long oldKeyCount = index.getKeyCount();
     slice.states.forEach(
         (key, state) -> collectKey(new PartitionKey(partitionIndex, key), state, watermarkMs));
@@ -198,10 +202,18 @@ final class TombstoneCollector {
   /** Not logged: no merge depends on a collection, so one that a crash undoes is only repeated. */
   private void collectKey(PartitionKey key, KeyState scannedState, long watermarkMs) {
     KeyState state = index.getCurrentState(key, scannedState);
-    long limitMs =
-        expiryTime
-            .get()
-            .limitWatermark(index.markFreedValues(state), watermarkMs, index::getStoredUptimeMs);
-    index.pruneState(key, state, index.errors.collectState(key, state, limitMs));
+    LongFunction<KeyState> collectAt =
+        timeMs ->
+            index.errors.collectState(
+                key,
+                state,
+                expiryTime
+                    .get()
+                    .limitWatermark(
+                        index.markFreedValues(state), timeMs, index::getStoredUptimeMs));
+    index.pruneState(
+        key,
+        state,
+        PurgeRule.collectOrPurge(collectAt, watermarkMs, getSummary().getPurgeTimeMs()));
   }
 }

@@ -1,6 +1,5 @@
 package dev.weir.cli.command;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.api.AdminClient;
@@ -10,6 +9,7 @@ import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.admin.HealthCode;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,13 +71,14 @@ public final class StatusCommands {
     }
 
     /**
-     * A valid certificate, or an absent node without copies, makes no restart unsafe. The health checks tolerate a
-     * replication lag, but one above {@code elapsedMs} may hide a write from before the command.
+     * A valid certificate, or an absent node without copies, makes no restart unsafe. The health
+     * checks tolerate a replication lag, but one above {@code elapsedMs} may hide a write from
+     * before the command.
      */
     static Set<String> listBlockingCodes(JsonNode status, long elapsedMs) {
       Set<String> codes = new LinkedHashSet<>(status.path("health").findValuesAsText("code"));
       codes.remove(HealthCode.CERTIFICATE_EXPIRING.name());
-codes.remove(HealthCode.NODE_ABSENT.name());
+      codes.remove(HealthCode.NODE_ABSENT.name());
       if (codes.isEmpty()
           && Stream.of("sync_lag_ms", "hint_age_ms")
               .flatMap(field -> status.findValues(field).stream())
@@ -170,7 +171,7 @@ codes.remove(HealthCode.NODE_ABSENT.name());
           "hints",
           "disk_mib");
       printAutomaticActions(out, status.path("automatic_actions"));
-if (!status.path("unjoined_nodes").isEmpty()) {
+      if (!status.path("unjoined_nodes").isEmpty()) {
         out.println();
         out.println("Started but not joined: " + Table.formatCell(status.path("unjoined_nodes")));
       }

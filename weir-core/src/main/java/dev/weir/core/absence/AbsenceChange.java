@@ -1,15 +1,16 @@
 package dev.weir.core.absence;
 
-import dev.weir.core.ring.ViewEditor;
-import dev.weir.core.transfer.TransferPlanner;
-import dev.weir.core.ring.Transfer;
-import dev.weir.core.transfer.PlacementGoal;
-import dev.weir.core.ring.Placement;
-import org.jspecify.annotations.Nullable;
-import dev.weir.core.ring.MemberState;
-import dev.weir.core.ring.MemberList;
-import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.AbsenceState;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.MemberList;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.ViewEditor;
+import dev.weir.core.transfer.PlacementGoal;
+import dev.weir.core.transfer.TransferPlanner;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One round's decisions, which hold only while the members are those of {@code base}.
  *

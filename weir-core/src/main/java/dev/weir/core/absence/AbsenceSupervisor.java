@@ -1,34 +1,32 @@
 package dev.weir.core.absence;
 
-import dev.weir.core.ring.ViewEditor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import dev.weir.core.runtime.Setting;
-import java.util.Set;
-import java.util.function.Predicate;
-import dev.weir.core.transfer.PlacementGoal;
-import java.util.OptionalLong;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import dev.weir.core.net.NodeId;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.ring.MemberState;
-import dev.weir.core.ring.MemberList;
-import dev.weir.core.ring.Member;
-import java.util.Map;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.AutomaticAction;
-import java.util.ArrayList;
-import dev.weir.core.ring.AbsenceState;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Absence;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.weir.core.ring.AutomaticAction.Kind;
-import dev.weir.core.ring.Absence.Phase;
 import dev.weir.core.ring.Absence.Obstacle;
+import dev.weir.core.ring.Absence.Phase;
+import dev.weir.core.ring.AbsenceState;
+import dev.weir.core.ring.AutomaticAction;
+import dev.weir.core.ring.AutomaticAction.Kind;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.ViewEditor;
+import dev.weir.core.transfer.PlacementGoal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Decides, on the metadata leader, when an absent member's copies are restored on other nodes and
  * when it is readmitted. A new leader continues from the view. See journal/re-replication.md.
@@ -39,8 +37,6 @@ import dev.weir.core.ring.Absence.Obstacle;
  * <p>Thread ownership: the event loop.
  */
 public final class AbsenceSupervisor {
-  public static final Setting<OptionalLong> TIMEOUT_MS =
-      Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AbsenceSupervisor.class);
 
@@ -57,11 +53,12 @@ public final class AbsenceSupervisor {
   private final PresenceTracker presence;
   private @Nullable Long lastOutageMs;
 
-  public AbsenceSupervisor(NodeContext context, MemberPoll poll, Supplier<ClusterView> committedView) {
+  public AbsenceSupervisor(
+      NodeContext context, MemberPoll poll, Supplier<ClusterView> committedView) {
     this.context = context;
     this.poll = poll;
     this.committedView = committedView;
-    this.timeoutMs = context.settings().get(TIMEOUT_MS).orElse(Long.MAX_VALUE);
+    this.timeoutMs = context.settings().get(Absence.TIMEOUT_MS).orElse(Long.MAX_VALUE);
     this.presencePeriodMs = Math.min(MAX_PRESENCE_PERIOD_MS, timeoutMs / 4);
     this.presence = new PresenceTracker(presencePeriodMs);
   }
@@ -106,7 +103,10 @@ public final class AbsenceSupervisor {
     private boolean hasRecordedOutage() {
       List<Absence> recorded = view.getControl().absence().absences();
       return recorded.stream().anyMatch(absence -> absence.obstacle() == Obstacle.RECENT_OUTAGE)
-          || OutageRule.findOutage(view.getMemberList(), recorded.stream().map(Absence::node).collect(Collectors.toSet())).isPresent();
+          || OutageRule.findOutage(
+                  view.getMemberList(),
+                  recorded.stream().map(Absence::node).collect(Collectors.toSet()))
+              .isPresent();
     }
 
     CompletableFuture<AbsenceChange> planChange() {
@@ -123,7 +123,8 @@ public final class AbsenceSupervisor {
         return CompletableFuture.completedFuture(createChange(current, null, outage));
       }
       if (!OutageRule.keepsEnoughHosts(current, reduced)) {
-        return CompletableFuture.completedFuture(createChange(current, null, Obstacle.TOO_FEW_HOSTS));
+        return CompletableFuture.completedFuture(
+            createChange(current, null, Obstacle.TOO_FEW_HOSTS));
       }
       return solveGoal(reduced)
           .thenApply(
@@ -138,7 +139,8 @@ public final class AbsenceSupervisor {
     }
 
     /** Returns the member list of the view itself if no member is selected. */
-    private MemberList changeStates(MemberState from, MemberState to, Predicate<NodeId> isSelected) {
+    private MemberList changeStates(
+        MemberState from, MemberState to, Predicate<NodeId> isSelected) {
       MemberList memberList = view.getMemberList();
       for (Member member : memberList.getMembers(from)) {
         if (isSelected.test(member.id())) {
@@ -171,11 +173,15 @@ public final class AbsenceSupervisor {
           actions.add(createAction(next.node(), getActionKind(next.phase())));
         }
       }
-      return new AbsenceChange(view, memberList, goal, new AbsenceState(updated, actions));
+      boolean isPurgeHeld =
+          !updated.isEmpty() && reports.values().stream().anyMatch(MemberReport::restoring);
+      return new AbsenceChange(
+          view, memberList, goal, new AbsenceState(updated, actions, isPurgeHeld));
     }
 
     /** A leaving member gives up its partitions on the operator's command, whatever the outage. */
-    private Absence advanceAbsence(Absence absence, MemberList memberList, @Nullable Obstacle obstacle) {
+    private Absence advanceAbsence(
+        Absence absence, MemberList memberList, @Nullable Obstacle obstacle) {
       NodeId node = absence.node();
       if (memberList.hasState(node, MemberState.ACTIVE)) {
         return obstacle != null && isDue(absence) ? absence.withObstacle(obstacle) : absence;

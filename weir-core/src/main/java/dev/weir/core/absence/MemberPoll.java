@@ -1,10 +1,11 @@
 package dev.weir.core.absence;
 
-import java.util.Set;
 import dev.weir.core.net.NodeId;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import dev.weir.core.ring.ClusterView;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
 /** Asks every member for its {@link MemberReport}. */
 @FunctionalInterface
 public interface MemberPoll {

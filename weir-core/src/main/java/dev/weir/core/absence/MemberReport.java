@@ -4,5 +4,7 @@ package dev.weir.core.absence;
  * A member's answer to the metadata leader's poll.
  *
  * @param working whether the process is the member, and its disk syncs or is merely full
+ * @param restoring whether a restore holds collection on this node
  */
-public record MemberReport(boolean working, long diskBytes, long freeDiskBytes, boolean diskLow) {}
+public record MemberReport(
+    boolean working, long diskBytes, long freeDiskBytes, boolean diskLow, boolean restoring) {}

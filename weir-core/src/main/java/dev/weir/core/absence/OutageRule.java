@@ -1,18 +1,19 @@
 package dev.weir.core.absence;
 
-import java.util.Set;
-import dev.weir.core.ring.Placement;
-import java.util.Optional;
-import dev.weir.core.net.NodeId;
 import dev.weir.core.net.NodeDescriptor;
-import dev.weir.core.ring.MemberState;
-import dev.weir.core.ring.MemberList;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Absence.Obstacle;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.Collection;
-import dev.weir.core.ring.Absence.Obstacle;
+
 /** Recognizes an outage that is too large to restore, and that is expected to end. */
 final class OutageRule {
   private static final double MAX_ABSENT_HOST_SHARE = 0.25;
@@ -32,8 +33,9 @@ final class OutageRule {
       return Optional.of(Obstacle.ZONE_ABSENT);
     }
     double absentShare =
-        groupNodes(nodes, NodeDescriptor::host).stream()
-            .mapToDouble(host -> (double) host.stream().filter(absentNodes::contains).count() / host.size())
+        groupNodes(nodes, memberList.getHosts()::getHostId).stream()
+            .mapToDouble(
+                host -> (double) host.stream().filter(absentNodes::contains).count() / host.size())
             .average()
             .orElse(0);
     return absentShare > MAX_ABSENT_HOST_SHARE + ROUNDING_MARGIN
@@ -50,14 +52,16 @@ final class OutageRule {
   private static int countActiveHosts(MemberList memberList) {
     return groupNodes(
             memberList.getMembers(MemberState.ACTIVE).stream().map(Member::descriptor).toList(),
-            NodeDescriptor::host)
+            memberList.getHosts()::getHostId)
         .size();
   }
 
   private static Collection<List<NodeId>> groupNodes(
       List<NodeDescriptor> nodes, Function<NodeDescriptor, String> getDomain) {
     return nodes.stream()
-        .collect(Collectors.groupingBy(getDomain, Collectors.mapping(NodeDescriptor::id, Collectors.toList())))
+        .collect(
+            Collectors.groupingBy(
+                getDomain, Collectors.mapping(NodeDescriptor::id, Collectors.toList())))
         .values();
   }
 }

@@ -1,12 +1,13 @@
 package dev.weir.core.absence;
 
-import java.util.TreeMap;
 import dev.weir.core.net.NodeId;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Absence;
+import dev.weir.core.ring.ClusterView;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * Turns the leader's polls into absences. A member must fail, or answer, for a whole period to
  * change its record, so one that crashes after every start stays absent.
@@ -27,7 +28,10 @@ final class PresenceTracker {
     poll.reports().forEach((node, report) -> recordObservation(node, report.working(), nowMs));
     observations.keySet().removeIf(view::isBanned);
     Map<NodeId, Absence> absences = new TreeMap<>();
-    view.getControl().absence().absences().forEach(absence -> absences.put(absence.node(), absence));
+    view.getControl()
+        .absence()
+        .absences()
+        .forEach(absence -> absences.put(absence.node(), absence));
     absences.keySet().removeIf(view::isBanned);
     observations.forEach(
         (node, observation) -> {
@@ -37,7 +41,8 @@ final class PresenceTracker {
           if (observation.isWorking()) {
             absences.remove(node);
           } else {
-            absences.putIfAbsent(node, new Absence(node, observation.sinceMs(), Absence.Phase.WAITING, null));
+            absences.putIfAbsent(
+                node, new Absence(node, observation.sinceMs(), Absence.Phase.WAITING, null));
           }
         });
     return List.copyOf(absences.values());
@@ -51,6 +56,8 @@ final class PresenceTracker {
 
   private void recordObservation(NodeId node, boolean isWorking, long nowMs) {
     observations.merge(
-        node, new Observation(isWorking, nowMs), (old, next) -> old.isWorking() == isWorking ? old : next);
+        node,
+        new Observation(isWorking, nowMs),
+        (old, next) -> old.isWorking() == isWorking ? old : next);
   }
 }

@@ -1,12 +1,13 @@
 package dev.weir.core.absence;
 
-import dev.weir.core.transfer.PlacementGoal;
-import dev.weir.core.ring.Placement;
-import org.jspecify.annotations.Nullable;
 import dev.weir.core.net.NodeId;
-import java.util.Map;
-import java.util.HashMap;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.transfer.PlacementGoal;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Estimates whether the targets of a placement goal have room for their new copies. */
 final class SpaceCheck {
   /** Of a node's used and free bytes together. Cleaning, hints and new writes need the room. */
@@ -25,7 +26,8 @@ final class SpaceCheck {
       Placement current = view.getPlacement(next.partitionIndex());
       for (NodeId target : next.replicas()) {
         if (!current.isReplica(target)) {
-          incomingBytes.merge(target, estimateCopyBytes(current, reports, partitionCounts), Double::sum);
+          incomingBytes.merge(
+              target, estimateCopyBytes(current, reports, partitionCounts), Double::sum);
         }
       }
     }
@@ -34,12 +36,16 @@ final class SpaceCheck {
   }
 
   private static double estimateCopyBytes(
-      Placement placement, Map<NodeId, MemberReport> reports, Map<NodeId, Integer> partitionCounts) {
+      Placement placement,
+      Map<NodeId, MemberReport> reports,
+      Map<NodeId, Integer> partitionCounts) {
     double maxBytes = 0;
     for (NodeId replica : placement.replicas()) {
       MemberReport report = reports.get(replica);
       if (report != null) {
-        maxBytes = Math.max(maxBytes, (double) report.diskBytes() / partitionCounts.getOrDefault(replica, 1));
+        maxBytes =
+            Math.max(
+                maxBytes, (double) report.diskBytes() / partitionCounts.getOrDefault(replica, 1));
       }
     }
     return maxBytes;
@@ -48,6 +54,7 @@ final class SpaceCheck {
   private static boolean canStore(@Nullable MemberReport report, double addedBytes) {
     return report == null
         || (!report.diskLow()
-            && report.diskBytes() + addedBytes <= MAX_USED_SHARE * (report.diskBytes() + report.freeDiskBytes()));
+            && report.diskBytes() + addedBytes
+                <= MAX_USED_SHARE * (report.diskBytes() + report.freeDiskBytes()));
   }
 }

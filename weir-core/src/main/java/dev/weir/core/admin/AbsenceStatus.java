@@ -1,11 +1,12 @@
 package dev.weir.core.admin;
 
-import org.jspecify.annotations.Nullable;
 import dev.weir.core.net.NodeId;
-import java.util.Locale;
-import java.util.List;
-import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Absence;
+import dev.weir.core.ring.ClusterView;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An absent member, for operators.
  *
@@ -34,7 +35,9 @@ public record AbsenceStatus(String node, long absentMs, String phase, @Nullable 
             absence ->
                 switch (absence.phase()) {
                   case RESTORING -> ", which are being restored on other nodes";
-                  case SUSPENDED -> ", whose restoration on other nodes is suspended because " + describeObstacle(absence);
+                  case SUSPENDED ->
+                      ", whose restoration on other nodes is suspended because "
+                          + describeObstacle(absence);
                   case WAITING, RESTORED -> "";
                 })
         .orElse("");

@@ -205,7 +205,12 @@ public final class ClusterAdmin {
                 // None of these blocks: allOf has completed.
                 new HealthRules(view, reports.join().responses(), reports.join().failedNodes())
                     .evaluateStatus(
-context.self(), startMillis, transfers.join(), quorum.join(), unjoined.join(), context.stamps().getMillis()));
+                        context.self(),
+                        startMillis,
+                        transfers.join(),
+                        quorum.join(),
+                        unjoined.join(),
+                        context.stamps().getMillis()));
   }
 
   public CompletableFuture<ClusterRepairStatus> getRepairStatus() {

@@ -1,9 +1,9 @@
 package dev.weir.core.admin;
 
-import dev.weir.core.ring.AutomaticAction;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.weir.core.durability.DataLoss;
 import dev.weir.core.membership.QuorumStatus;
+import dev.weir.core.ring.AutomaticAction;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,9 @@ public record ClusterStatus(
     List<String> unjoinedNodes,
     List<DataLoss> dataLosses,
     int transferCount,
-    List<TaskStatus> tasks, List<AbsenceStatus> absences, List<AutomaticAction> automaticActions,
+    List<TaskStatus> tasks,
+    List<AbsenceStatus> absences,
+    List<AutomaticAction> automaticActions,
     @Nullable QuorumStatus metadata,
     @Nullable UpgradeStatus upgrade) {
 
@@ -66,8 +68,8 @@ public record ClusterStatus(
     LEAVING,
     /** Does not answer, and most of its peers do not hear from it. */
     DOWN,
-/** Does not answer, and its copies have been restored on other nodes. */
-ABSENT,
+    /** Does not answer, and its copies have been restored on other nodes. */
+    ABSENT,
     /** Its report did not arrive, but nothing shows that it is down. */
     UNKNOWN,
     /** Removed by force; its partitions are being copied from the other replicas. */

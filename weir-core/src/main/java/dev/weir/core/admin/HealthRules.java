@@ -91,7 +91,12 @@ final class HealthRules {
         List.of(row),
         unjoinedNodes,
         List.of(),
-        0, List.of(), List.of(), List.of(), null, null);
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        null,
+        null);
   }
 
   /** {@code startMillis} is a wall time that precedes all reports. */
@@ -100,11 +105,16 @@ final class HealthRules {
       long startMillis,
       List<TransferStatus> transfers,
       QuorumStatus quorum,
-      List<String> unjoinedNodes, long stampMs) {
+      List<String> unjoinedNodes,
+      long stampMs) {
     List<NodeRow> rows = view.getMembers().stream().map(this::evaluateMember).toList();
     boolean hasImpairedNode =
         !unknownNodes.isEmpty()
-            || checks.stream().anyMatch(check -> check.code() != HealthCode.CLOCK_SKEW && check.code() != HealthCode.NODE_ABSENT);
+            || checks.stream()
+                .anyMatch(
+                    check ->
+                        check.code() != HealthCode.CLOCK_SKEW
+                            && check.code() != HealthCode.NODE_ABSENT);
     checkPartitions();
     checkTransfers(transfers);
     checkWatermarks();
@@ -148,7 +158,9 @@ final class HealthRules {
         unjoinedNodes,
         dataLoss.losses(),
         transfers.size(),
-        TaskStatus.listTasks(reports.values(), quorum), AbsenceStatus.listAbsences(view, stampMs), view.getControl().absence().actions(),
+        TaskStatus.listTasks(reports.values(), quorum),
+        AbsenceStatus.listAbsences(view, stampMs),
+        view.getControl().absence().actions(),
         quorum,
         UpgradeStatus.of(view, reports));
   }
@@ -178,7 +190,8 @@ final class HealthRules {
               + " or if its disk is destroyed, `weir node remove %1$s --force`",
           member.id(),
           formatAddress(member.descriptor()),
-          partitionCount, AbsenceStatus.describeRestoration(view, member.id()));
+          partitionCount,
+          AbsenceStatus.describeRestoration(view, member.id()));
     } else {
       state = checkReport(member, report);
       if (state == NodeState.HEALTHY && view.getMemberList().isLeaving(member.id())) {

@@ -1,13 +1,15 @@
 package dev.weir.core.admin;
 
+import dev.weir.core.absence.MemberPoll;
+import dev.weir.core.absence.MemberReport;
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.relay.FanOut;
+import dev.weir.core.repair.watermark.CollectionHolds;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.store.StoreStatus;
-import dev.weir.core.context.NodeContext;
-import dev.weir.core.absence.MemberReport;
-import dev.weir.core.absence.MemberPoll;
-import dev.weir.core.relay.FanOut;
 import java.util.concurrent.CompletableFuture;
-import dev.weir.core.ring.ClusterView;
+
 /**
  * Sends and answers the metadata leader's {@link MemberPoll}.
  *
@@ -22,8 +24,11 @@ public final class MemberPoller implements MemberPoll {
   private final NodeContext context;
   private final Topology topology;
   private final FanOut fanOut;
+  private final CollectionHolds holds;
 
-  public MemberPoller(NodeContext context, Topology topology, FanOut fanOut) {
+  public MemberPoller(
+      NodeContext context, Topology topology, FanOut fanOut, CollectionHolds holds) {
+    this.holds = holds;
     this.context = context;
     this.topology = topology;
     this.fanOut = fanOut;
@@ -45,6 +50,7 @@ public final class MemberPoller implements MemberPoll {
             && !view.hasAddressConflict(context.self())
             && (store.error() == null || store.hasFullDisk())
             && store.oldestPendingSyncMs() < STALLED_SYNC_MS;
-    return new MemberReport(isWorking, store.diskBytes(), store.freeDiskBytes(), store.diskLow());
+    return new MemberReport(
+        isWorking, store.diskBytes(), store.freeDiskBytes(), store.diskLow(), holds.hasHold());
   }
 }

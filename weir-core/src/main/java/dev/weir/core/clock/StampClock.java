@@ -88,6 +88,10 @@ public final class StampClock {
 
   private long horizonMs;
   private long horizonFloorMs;
+
+  /** The horizon of new writes. It passes {@link #horizonMs} while a member is overdue. */
+  private long writeHorizonMs;
+
   private boolean hasHeardFromPeer;
   private boolean hasSteppedForward;
 
@@ -162,6 +166,7 @@ public final class StampClock {
 
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
+    writeHorizonMs = Math.max(horizonMs, horizonFloorMs);
     savedTimeline = saved.timeline();
     lags = new LagTracker(savedTimeline, saved.extension().previousTimelineId());
     downtimes = new DowntimeTracker(wallClock, saved, savedClock.offsets());
@@ -300,7 +305,7 @@ public final class StampClock {
   }
 
   public WriteTime getWriteTime() {
-    return new WriteTime(getMillis(), horizonMs, wallClock.getWriteMillis());
+    return new WriteTime(getMillis(), writeHorizonMs, wallClock.getWriteMillis());
   }
 
   /** Returns whether {@link #getReadTime} hides every value that has expired. */
@@ -403,19 +408,19 @@ public final class StampClock {
   }
 
   /** Returns whether this node may acknowledge a write, and adopts the write's times if so. */
-  public boolean tryAcceptWrite(long writeStampMs, long writeHorizonMs) {
+  public boolean tryAcceptWrite(long writeStampMs, long versionHorizonMs) {
     long leadMs = writeStampMs - getMillis();
     if (leadMs < -FLOOR_LAG_MS
         || writeStampMs > StampState.MAX_STAMP_MS
-        || writeStampMs < Math.max(horizonMs, writeHorizonMs)
-        || writeHorizonMs < horizonFloorMs) {
+        || writeStampMs < Math.max(writeHorizonMs, versionHorizonMs)
+        || versionHorizonMs < horizonFloorMs) {
       return false;
     }
     // A write does not name its timeline, so it cannot show whether the unconfirmed writes lag.
     if (isStarted()
         && (!lags.hasUnconfirmedWrites() || lagJumps.computeJumpMs(leadMs, loop.getNanos()) == 0)) {
       raiseClock(writeStampMs, leadMs, Timeline.INITIAL.id(), /* peerPreviousId= */ 0);
-      raiseHorizon(writeHorizonMs);
+      raiseWriteHorizon(versionHorizonMs);
     }
     return true;
   }
@@ -486,6 +491,7 @@ public final class StampClock {
         state.stampMs(), leadMs, state.timeline().id(), state.extension().previousTimelineId());
     StampLag previousLag = getLag();
     raiseHorizon(state.horizonMs());
+    raiseWriteHorizon(state.horizonFloorMs());
     raiseHorizonFloor(state.horizonFloorMs());
     downtimes.adoptState(state);
     boolean mayBeOutdated = hasSteppedForward && sampledNodes.isEmpty();
@@ -578,7 +584,14 @@ public final class StampClock {
 
   /** Refuses writes with a horizon below {@code timeMs}, or below this node's if that is lower. */
   public void raiseHorizonFloor(long timeMs) {
-    horizonFloorMs = Math.max(horizonFloorMs, Math.min(timeMs, horizonMs));
+    horizonFloorMs = Math.max(horizonFloorMs, Math.min(timeMs, writeHorizonMs));
+  }
+
+  /**
+   * No marker whose bound is below {@code timeMs} covers the writes that this node stamps later.
+   */
+  public void raiseWriteHorizon(long timeMs) {
+    writeHorizonMs = Math.max(writeHorizonMs, timeMs);
   }
 
   public void startPeriodicSaves() {
@@ -628,6 +641,7 @@ public final class StampClock {
   }
 
   private void raiseHorizon(long timeMs) {
+    raiseWriteHorizon(timeMs);
     if (timeMs > horizonMs) {
       horizonMs = timeMs;
       lags.dropPassedLag(timeMs);

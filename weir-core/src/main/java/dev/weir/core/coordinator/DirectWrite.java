@@ -42,7 +42,7 @@ final class DirectWrite extends Operation<Long> {
 
   void startAsFallback(KeyState delta, boolean isSpare) {
     isFallback = true;
-    if ((!isSpare || service.coordinator.sendsSpareCopy) && service.replica.acceptsHint(isSpare)) {
+    if ((!isSpare || needsSpareCopy()) && service.replica.acceptsHint(isSpare)) {
       storeDelta(delta, isSpare, this::handleResult);
     } else {
       succeed(Vote.NONE);
@@ -67,6 +67,10 @@ final class DirectWrite extends Operation<Long> {
     }
   }
 
+  private boolean needsSpareCopy() {
+    return service.coordinator.sendsSpareCopy && !view.hasOverdueReplica(placement);
+  }
+
   private void storeDelta(KeyState delta, boolean isSpare, Consumer<ApplyResult> callback) {
     dispatcher.registerOperation(this);
     service.replica.applyWrite(placement, key, delta, isSpare, callback);
@@ -82,7 +86,7 @@ final class DirectWrite extends Operation<Long> {
     if (transfer != null) {
       tryReachOwner(transfer.target(), delta, recipientHashes, nowNanos);
     }
-    if (lacksCopy && fallbackHash == Recipients.NO_FALLBACK && service.coordinator.sendsSpareCopy) {
+    if (lacksCopy && fallbackHash == Recipients.NO_FALLBACK && needsSpareCopy()) {
       Peer fallback = findFirstPeer(placement.fallbacks(), Peer::isUsable);
       if (fallback != null) {
         sendDelta(fallback, delta, /* isSpare= */ true, nowNanos);

@@ -332,7 +332,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
       while (!expectsQuorum(nowNanos)
           && (sendToFirst(replicas, Peer::isUsable, false, nowNanos)
               || sendToFirst(replicas, Peer::isReachable, false, nowNanos))) {}
-      isSpareCopyDue = sendsSpareCopy && countExpectedCopies(nowNanos) == QUORUM_SIZE;
+      isSpareCopyDue =
+          sendsSpareCopy
+              && countExpectedCopies(nowNanos) == QUORUM_SIZE
+              && !view.hasOverdueReplica(placement);
       advance(nowNanos);
     }
   }

@@ -19,6 +19,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -28,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Delivers hints to their owners and then deletes them. A hint is any data in a partition of which
  * this node is neither a replica nor the transfer target.
  *
- * <p>Invariant: a hint is deleted only if every owner has confirmed that very state as durable at
- * the current placement epoch, and this node's durable view no longer lets it answer as an owner.
+ * <p>Invariant: a hint is deleted only if every owner, or all but an overdue one, has confirmed
+ * that very state as durable at the current placement epoch, and this node's durable view no longer
+ * lets it answer as an owner.
  *
  * <p>Each partition has two independent streams of offers. New keys go to the responsive owners at
  * once. A scan serves owners that missed some, so an outage costs one scan when it ends, however
@@ -145,7 +148,8 @@ public final class Handoff {
     for (int partitionIndex : store.getPartitionsWithData()) {
       Placement placement = findForeignPlacement(partitionIndex);
       if (placement != null) {
-        partitions.computeIfAbsent(partitionIndex, index -> new HintedPartition(placement));
+        partitions.computeIfAbsent(
+            partitionIndex, index -> new HintedPartition(placement, requireView()));
       }
     }
     for (HintedPartition partition : partitions.values()) {
@@ -208,7 +212,14 @@ public final class Handoff {
 
   private boolean isCurrent(HintedPartition partition) {
     Placement placement = findForeignPlacement(partition.index);
-    return placement != null && placement.epoch() == partition.epoch;
+    return placement != null
+        && placement.epoch() == partition.epoch
+        && Set.copyOf(partition.owners)
+            .equals(Set.copyOf(HintedPartition.listRequiredOwners(placement, requireView())));
+  }
+
+  private ClusterView requireView() {
+    return Objects.requireNonNull(topology.getView());
   }
 
   private void offerNewKeys(HintedPartition partition) {

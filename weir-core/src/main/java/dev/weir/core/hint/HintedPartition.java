@@ -1,9 +1,8 @@
 package dev.weir.core.hint;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
-import dev.weir.core.ring.Transfer;
-import dev.weir.core.ring.TransferState;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
@@ -66,16 +65,26 @@ final class HintedPartition {
   /** Whether a {@link HeldHintScan} is running, or has ended recently. */
   boolean hasRecentHeldScan;
 
-  HintedPartition(Placement placement) {
+  HintedPartition(Placement placement, ClusterView view) {
     index = placement.partitionIndex();
     epoch = placement.epoch();
-    owners = new ArrayList<>(placement.replicas());
-    // Before the fence, the target's final sync from the replicas will include the hint.
-    Transfer transfer = placement.transfer();
-    if (transfer != null && transfer.state() == TransferState.FENCED) {
-      owners.add(transfer.target());
-    }
+    owners = listRequiredOwners(placement, view);
     laggingOwners = new LinkedHashSet<>(owners);
+  }
+
+  /**
+   * An overdue owner pulls the writes from the others on its return, if those are a quorum on 2
+   * hosts.
+   */
+  static List<NodeId> listRequiredOwners(Placement placement, ClusterView view) {
+    // Before the fence, the target's final sync from the replicas will include the hint.
+    List<NodeId> allOwners = placement.listQuorumMembers();
+    List<NodeId> presentOwners =
+        allOwners.stream().filter(node -> !view.getOverdueNodes().contains(node)).toList();
+    return placement.isQuorum(presentOwners.stream().mapToInt(placement::getOwnerBit).sum())
+            && presentOwners.stream().anyMatch(node -> !view.sharesHost(node, presentOwners.get(0)))
+        ? presentOwners
+        : allOwners;
   }
 
   void recordDeferral(NodeId owner, long nowNanos) {

@@ -1,12 +1,12 @@
 package dev.weir.core.membership;
 
-import dev.weir.core.absence.MemberPoll;
-import dev.weir.core.absence.AbsenceSupervisor;
 import static dev.weir.core.membership.ClusterOperationException.Code.INVALID;
 
+import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.HangFault;
 import dev.weir.core.ring.TransferState;
@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class ClusterOperations implements TransferLog {
-  public static final List<Setting<?>> SETTINGS = List.of(TransferPlanner.STALL_TIMEOUT_MS, TransferPlanner.CONCURRENCY, AbsenceSupervisor.TIMEOUT_MS);
+  public static final List<Setting<?>> SETTINGS =
+      List.of(TransferPlanner.STALL_TIMEOUT_MS, TransferPlanner.CONCURRENCY, Absence.TIMEOUT_MS);
 
   private static final long QUERY_TIMEOUT_MS = 1_500;
   private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -52,7 +53,8 @@ public final class ClusterOperations implements TransferLog {
   private final SuccessorAdmission admission;
   private final DescriptorPublisher publisher;
 
-  public ClusterOperations(NodeContext context, Membership membership, DataLossCheck lossCheck, MemberPoll poll) {
+  public ClusterOperations(
+      NodeContext context, Membership membership, DataLossCheck lossCheck, MemberPoll poll) {
     this.context = context;
     this.membership = membership;
     this.initializer = new ClusterInitializer(context, membership.getViewStore());

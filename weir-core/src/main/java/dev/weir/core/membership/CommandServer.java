@@ -48,17 +48,21 @@ final class CommandServer {
   private final LocalVoter voter;
   private final TransferMonitor monitor;
   private final DataLossCheck lossCheck;
-private final MemberPoll poll;
+  private final MemberPoll poll;
   private @Nullable MetadataLeader leader;
 
   CommandServer(
-      NodeContext context, ViewStore views, TransferMonitor monitor, DataLossCheck lossCheck, MemberPoll poll) {
+      NodeContext context,
+      ViewStore views,
+      TransferMonitor monitor,
+      DataLossCheck lossCheck,
+      MemberPoll poll) {
     this.context = context;
     this.views = views;
     this.voter = new LocalVoter(context, views);
     this.monitor = monitor;
     this.lossCheck = lossCheck;
-this.poll = poll;
+    this.poll = poll;
     context.rpc().register(RUN_COMMAND, (sender, command) -> runCommand(command));
     context
         .rpc()

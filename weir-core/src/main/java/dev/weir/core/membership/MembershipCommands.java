@@ -48,7 +48,7 @@ final class MembershipCommands {
     List<NodeDescriptor> added =
         command.nodes().stream()
             .filter(node -> !view.getMemberList().hasState(node.id(), MemberState.ACTIVE))
-.filter(node -> !view.getMemberList().hasState(node.id(), MemberState.ABSENT))
+            .filter(node -> !view.getMemberList().hasState(node.id(), MemberState.ABSENT))
             .distinct()
             .toList();
     if (added.isEmpty()) {

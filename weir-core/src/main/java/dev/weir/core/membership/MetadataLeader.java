@@ -1,7 +1,7 @@
 package dev.weir.core.membership;
 
-import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.absence.AbsenceSupervisor;
+import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -54,14 +54,19 @@ final class MetadataLeader {
   private final DepartureTracker departures;
   private final VoterSelector voterSelector;
   private final UpgradeTracker upgrade;
-private final AbsenceSupervisor absences;
+  private final AbsenceSupervisor absences;
   private final List<QueuedEdit> queuedEdits = new ArrayList<>();
   private boolean ready;
   private boolean stopped;
   private boolean updating;
   private boolean solving;
 
-  MetadataLeader(NodeContext context, ViewStore views, MetadataLog log, TransferMonitor monitor, MemberPoll poll) {
+  MetadataLeader(
+      NodeContext context,
+      ViewStore views,
+      MetadataLog log,
+      TransferMonitor monitor,
+      MemberPoll poll) {
     this.context = context;
     this.views = views;
     this.log = log;
@@ -71,7 +76,7 @@ private final AbsenceSupervisor absences;
     this.departures = new DepartureTracker(context.loop());
     this.voterSelector = new VoterSelector(context, log);
     this.upgrade = new UpgradeTracker(context);
-this.absences = new AbsenceSupervisor(context, poll, this::getView);
+    this.absences = new AbsenceSupervisor(context, poll, this::getView);
   }
 
   void start() {
@@ -83,7 +88,7 @@ this.absences = new AbsenceSupervisor(context, poll, this::getView);
           ready = true;
           commitNextUpdate();
           repeatRound(this::superviseTransfers);
-context.features().runWhenOpen(() -> repeatRound(this::superviseAbsences));
+          context.features().runWhenOpen(() -> repeatRound(this::superviseAbsences));
           repeatRound(() -> voterSelector.runRound(getView()));
           if (!getView().getControl().protocol().isUpgraded()) {
             repeatRound(() -> upgrade.collectReports(getView()));

@@ -39,7 +39,8 @@ final class TransferCommands {
                   && editor
                       .getMemberList()
                       .hasState(placement.requireTransfer().target(), MemberState.ACTIVE)
-                  && !editor.awaitsAbsentReplica(placement) && editor.advanceTransfer(command.transferId(), command.finished());
+                  && !editor.awaitsAbsentReplica(placement)
+                  && editor.advanceTransfer(command.transferId(), command.finished());
           return OperationResult.of(advanced, "");
         });
   }

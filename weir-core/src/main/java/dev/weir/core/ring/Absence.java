@@ -1,8 +1,12 @@
 package dev.weir.core.ring;
 
-import org.jspecify.annotations.Nullable;
-import dev.weir.core.net.NodeId;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.Setting;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A member that does not answer the metadata leader, or whose disk has failed.
  *
@@ -11,6 +15,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Absence(NodeId node, long sinceMs, Phase phase, @Nullable Obstacle obstacle) {
+  public static final Setting<OptionalLong> TIMEOUT_MS =
+      Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
+
   /** The progress of restoring the member's copies on other nodes. */
   public enum Phase {
     /** The absence is shorter than {@code node.absence_timeout_ms}. */

@@ -1,18 +1,25 @@
 package dev.weir.core.ring;
 
-import java.util.Optional;
-import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.net.NodeId;
 import java.util.List;
-import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
  * The part of a view that concerns absent members. It stays empty until the feature gate opens.
  *
  * @param actions the latest ones, oldest first
+ * @param purgeHeld whether a restore may still bring values that expired writes have replaced
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record AbsenceState(List<Absence> absences, List<AutomaticAction> actions) {
-  public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of());
+public record AbsenceState(
+    List<Absence> absences,
+    List<AutomaticAction> actions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean purgeHeld) {
+  public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of(), false);
 
   /** Every view update carries the actions. */
   private static final int MAX_ACTION_COUNT = 16;
@@ -25,6 +32,13 @@ public record AbsenceState(List<Absence> absences, List<AutomaticAction> actions
 
   public Optional<Absence> findAbsence(NodeId node) {
     return absences.stream().filter(absence -> absence.node().equals(node)).findFirst();
+  }
+
+  Set<NodeId> listOverdueNodes() {
+    return absences.stream()
+        .filter(absence -> absence.phase() != Absence.Phase.WAITING)
+        .map(Absence::node)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public boolean hasPhase(NodeId node, Absence.Phase phase) {

@@ -1,8 +1,9 @@
 package dev.weir.core.ring;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.weir.core.net.NodeId;
 import java.util.Locale;
-import com.fasterxml.jackson.annotation.JsonValue;
+
 /**
  * What the metadata leader did about an absent member without an operator.
  *

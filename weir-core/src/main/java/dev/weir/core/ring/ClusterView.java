@@ -30,6 +30,7 @@ public final class ClusterView {
   private final ControlState control;
   private final Placement[] placements;
   private final int slotShift;
+  private final Set<NodeId> overdueNodes;
   private final Map<NodeId, NodeShare> shareCache = new ConcurrentHashMap<>();
   private volatile @Nullable List<Placement> transferringPlacements;
   private volatile @Nullable List<Member> leavingFallbacks;
@@ -57,6 +58,7 @@ public final class ClusterView {
     this.epoch = epoch;
     this.memberList = memberList;
     this.control = control;
+    this.overdueNodes = control.absence().listOverdueNodes();
     this.placements = placements.toArray(new Placement[0]);
     this.slotShift = Integer.numberOfTrailingZeros(Slots.SLOT_COUNT / placements.size());
   }
@@ -109,6 +111,16 @@ public final class ClusterView {
 
   public ControlState getControl() {
     return control;
+  }
+
+  /** Returns the members that have been absent for {@code node.absence_timeout_ms}. */
+  public Set<NodeId> getOverdueNodes() {
+    return overdueNodes;
+  }
+
+  /** Returns whether hints are deleted without a replica, so that a spare copy has no use. */
+  public boolean hasOverdueReplica(Placement placement) {
+    return !overdueNodes.isEmpty() && !Collections.disjoint(overdueNodes, placement.replicas());
   }
 
   public long getClusterId() {

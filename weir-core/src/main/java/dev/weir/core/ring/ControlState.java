@@ -19,7 +19,9 @@ public record ControlState(
     long nextTransferId,
     HangFault hangFault,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> replacementCounts,
-ProtocolState protocol, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lossEpoch, AbsenceState absence) {
+    ProtocolState protocol,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lossEpoch,
+    AbsenceState absence) {
 
   public static final ControlState EMPTY = new ControlState(List.of(), 1, HangFault.NONE);
 
@@ -30,7 +32,7 @@ ProtocolState protocol, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lossE
         Collections.unmodifiableMap(
             new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
     protocol = Objects.requireNonNullElse(protocol, ProtocolState.PREVIOUS);
-absence = Objects.requireNonNullElse(absence, AbsenceState.EMPTY);
+    absence = Objects.requireNonNullElse(absence, AbsenceState.EMPTY);
   }
 
   public ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
@@ -40,7 +42,6 @@ absence = Objects.requireNonNullElse(absence, AbsenceState.EMPTY);
   public ControlState withProtocol(ProtocolState newProtocol) {
     return new ControlState(
         voters, nextTransferId, hangFault, replacementCounts, newProtocol, lossEpoch, absence);
-
   }
 
   public int getReplacementCount(NodeId node) {

@@ -9,14 +9,14 @@ public enum MemberState {
   /** Was removed by force and is banned. It is listed until no placement names it any more. */
   LOST,
   /** Follows {@link #LEAVING}. It takes no hints, and is banned once it holds no data. */
-  DRAINING
-,
-  /** Has been absent for too long, and gives up its partitions. It is not banned, and may return. */
+  DRAINING,
+  /**
+   * Has been absent for too long, and gives up its partitions. It is not banned, and may return.
+   */
   ABSENT;
 
   /** Returns whether an operator has removed the member. */
   public boolean isRemoved() {
     return this != ACTIVE && this != ABSENT;
   }
-
 }

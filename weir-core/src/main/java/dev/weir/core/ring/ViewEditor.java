@@ -27,14 +27,13 @@ public final class ViewEditor {
   private HangFault hangFault;
   private ProtocolState protocol;
   private long lossEpoch;
-private AbsenceState absence;
-
+  private AbsenceState absence;
 
   public ViewEditor(ClusterView base) {
     this.base = base;
     this.protocol = base.getControl().protocol();
     this.lossEpoch = base.getControl().lossEpoch();
-this.absence = base.getControl().absence();
+    this.absence = base.getControl().absence();
     this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
     this.memberList = base.getMemberList();
     this.voters = base.getControl().voters();
@@ -90,7 +89,7 @@ this.absence = base.getControl().absence();
     // The current stamp also passes the losses that other nodes are about to report.
     lossEpoch = Math.max(minLossEpoch, stampMs);
     return true;
-}
+  }
 
   public AbsenceState getAbsence() {
     return absence;
@@ -98,7 +97,6 @@ this.absence = base.getControl().absence();
 
   public void setAbsence(AbsenceState absence) {
     this.absence = absence;
-
   }
 
   public void setVoters(List<Voter> voters) {
@@ -218,7 +216,9 @@ this.absence = base.getControl().absence();
 
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
-var control = new ControlState(voters, nextTransferId, hangFault, replacementCounts, protocol, lossEpoch, absence);
+    var control =
+        new ControlState(
+            voters, nextTransferId, hangFault, replacementCounts, protocol, lossEpoch, absence);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

@@ -232,6 +232,12 @@ public interface Store {
    */
   CompletableFuture<Void> setWatermarkMs(int partitionIndex, long watermarkMs);
 
+  /** Returns the partition's purge time, which is 0 until this process sets one. */
+  long getPurgeTimeMs(int partitionIndex);
+
+  /** Lets the store drop the keys that {@link KeyState#collect} empties at {@code timeMs}. */
+  void setPurgeTimeMs(int partitionIndex, long timeMs);
+
   /** Gives the store the cluster's time, about once a second. It may be lower than the last one. */
   void setExpiryTime(ExpiryTime time);
 

@@ -1,8 +1,8 @@
 package dev.weir.core.transfer;
 
-import dev.weir.core.ring.Absence;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
@@ -37,7 +37,6 @@ public final class TransferPlanner {
       Setting.ofLongOrOff("transfer.stall_timeout_ms", "30000", 1, TimeUnit.DAYS.toMillis(30));
   public static final Setting<Integer> CONCURRENCY =
       Setting.ofInt("transfer.concurrency_per_node", 8, 1, 64);
-  
 
   /** A transfer that is idle for this long gives up its concurrency slot, so it blocks no other. */
   private static final long IDLE_AFTER_MS = 3_000;
@@ -188,9 +187,7 @@ public final class TransferPlanner {
       return;
     }
     var slots = new Slots();
-    editor
-        .getTransferringPlacements()
-        .forEach(placement -> slots.reserveSlots(editor, placement));
+    editor.getTransferringPlacements().forEach(placement -> slots.reserveSlots(editor, placement));
     for (int count = Math.min(pendingPartitions.size(), MAX_PARTITIONS_PER_ROUND);
         count > 0;
         count--) {
@@ -209,7 +206,8 @@ public final class TransferPlanner {
       editor.abortTransfer(transfer.id());
     } else if (isGivenUp(editor, transfer.source()) && !transfer.forced()) {
       editor.forceTransfer(transfer.id());
-    } else if (idleMs >= stallTimeoutMs.orElse(Long.MAX_VALUE) && !editor.awaitsAbsentReplica(placement)) {
+    } else if (idleMs >= stallTimeoutMs.orElse(Long.MAX_VALUE)
+        && !editor.awaitsAbsentReplica(placement)) {
       abortTransfer(editor, placement, "no progress for " + idleMs + " ms");
     }
   }
@@ -225,7 +223,9 @@ public final class TransferPlanner {
       return;
     }
     for (PlacementGoal.Step step : steps) {
-      if (!unreachableNodes.contains(step.target()) && slots.hasFreeSlot(step.target()) && !isRestorationSuspended(editor, step.source())) {
+      if (!unreachableNodes.contains(step.target())
+          && slots.hasFreeSlot(step.target())
+          && !isRestorationSuspended(editor, step.source())) {
         boolean forced = isGivenUp(editor, step.source());
         editor.startTransfer(partitionIndex, step.source(), step.target(), forced);
         slots.reserveSlots(editor, editor.getPlacement(partitionIndex));
@@ -245,7 +245,8 @@ public final class TransferPlanner {
       Transfer transfer = placement.requireTransfer();
       int active = monitor.getIdleMs(transfer) < IDLE_AFTER_MS ? 1 : 0;
       clusterActiveCount += active;
-      totalCounts.merge(transfer.target(), editor.awaitsAbsentReplica(placement) ? active : 1, Integer::sum);
+      totalCounts.merge(
+          transfer.target(), editor.awaitsAbsentReplica(placement) ? active : 1, Integer::sum);
       activeCounts.merge(transfer.target(), active, Integer::sum);
     }
 

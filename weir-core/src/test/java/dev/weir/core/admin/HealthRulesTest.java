@@ -107,7 +107,9 @@ class HealthRulesTest {
             members.get(0).descriptor(),
             0,
             transfers,
-            new QuorumStatus(hasQuorum, false, null, List.of(), 0, null), List.of(), /* stampMs= */ 0);
+            new QuorumStatus(hasQuorum, false, null, List.of(), 0, null),
+            List.of(),
+            /* stampMs= */ 0);
   }
 
   private void assertOnlyCheck(

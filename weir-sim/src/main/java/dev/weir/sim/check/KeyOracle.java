@@ -60,6 +60,9 @@ public final class KeyOracle {
   /** The values that such a disk was seen to hold. */
   private final Set<String> orphans = new HashSet<>();
 
+  /** The writes that had no {@code OK} while a member was overdue. */
+  private final Set<String> writesBeforePurge = new HashSet<>();
+
   /** The values of writers that Weir has returned without their writer. */
   private final Set<String> preservedValues = new HashSet<>();
 
@@ -112,9 +115,22 @@ public final class KeyOracle {
     return Optional.empty();
   }
 
-  /** An old disk brings back an unacknowledged value once the key has forgotten its successor. */
+  /** Records that a member is overdue, so that replicas may purge the key without its writes. */
+  public void recordOverdueMember() {
+    attemptsByName.forEach(
+        (name, sends) -> {
+          if (sends.stream().noneMatch(it -> it.outcome == WriteOutcome.OK)) {
+            writesBeforePurge.add(name);
+          }
+        });
+  }
+
+  /**
+   * An old disk brings back an unacknowledged value once the key has forgotten its successor. So
+   * does an overdue member, for a value that no quorum has.
+   */
   private boolean mayOutlast(WriteRecord write, WriteRecord successor, RequestInterval read) {
-    return orphans.contains(write.name())
+    return (orphans.contains(write.name()) || writesBeforePurge.contains(write.name()))
         && successor.followsInSequence(write)
         && !isPermanent(successor)
         && read.endNanos - getAttempts(successor.name()).get(0).interval.startNanos

@@ -10,6 +10,7 @@ import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
+import dev.weir.core.store.PurgeRule;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
@@ -24,6 +25,7 @@ import dev.weir.core.version.Version;
 import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -50,6 +52,7 @@ public final class MemoryStore implements Store {
 
   private final EventLoop loop;
   private final SimulatedDisk disk;
+  private final Map<Integer, Long> purgeTimesMs = new HashMap<>();
   private final DiskImage image;
   private final SimulatedDisk.Log log;
   private final LogPosition recoveredPosition;
@@ -354,6 +357,16 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public long getPurgeTimeMs(int partitionIndex) {
+    return purgeTimesMs.getOrDefault(partitionIndex, 0L);
+  }
+
+  @Override
+  public void setPurgeTimeMs(int partitionIndex, long timeMs) {
+    purgeTimesMs.put(partitionIndex, timeMs);
+  }
+
+  @Override
   public long getWatermarkMs(int partitionIndex) {
     MemoryPartition partition = partitions.get(partitionIndex);
     return partition == null ? 0 : partition.watermarkMs;
@@ -407,11 +420,18 @@ public final class MemoryStore implements Store {
 
   private void collectGarbage(int partitionIndex, MemoryPartition partition) {
     long watermarkMs = partition.watermarkMs;
+    long purgeTimeMs = getPurgeTimeMs(partitionIndex);
     for (Key key : List.copyOf(partition.states.keySet())) {
       ToLongFunction<Version> uptimes = partition.getStoredUptimes(key);
-      if (partition.getState(key).getCollectionTimeMs() < watermarkMs) {
-        long limitMs = expiryTime.limitWatermark(partition.getState(key), watermarkMs, uptimes);
-        pruneKey(partitionIndex, key, state -> state.collect(limitMs));
+      if (partition.getState(key).getCollectionTimeMs() < Math.max(watermarkMs, purgeTimeMs)) {
+        pruneKey(
+            partitionIndex,
+            key,
+            state ->
+                PurgeRule.collectOrPurge(
+                    timeMs -> state.collect(expiryTime.limitWatermark(state, timeMs, uptimes)),
+                    watermarkMs,
+                    purgeTimeMs));
       }
       KeyState state = partition.getState(key);
       if (state.versions().stream()
@@ -455,7 +475,9 @@ public final class MemoryStore implements Store {
     }
     long freeBytes = disk.getCondition() == SimulatedDisk.Condition.FULL ? 0 : disk.freeBytes;
     return new StoreStatus(
-        keyCount, disk.usedBytes, freeBytes,
+        keyCount,
+        disk.usedBytes,
+        freeBytes,
         log.getSyncCount(),
         corruptionCount,
         log.getOldestPendingSyncMs(),

@@ -54,8 +54,8 @@ public final class SimulatedDisk {
   private KeyLimits keyLimits = KeyLimits.DEFAULT;
   private @Nullable String stalledBlobPrefix;
   long usedBytes;
-long freeBytes = 1L << 40;
-private Condition condition = Condition.HEALTHY;
+  long freeBytes = 1L << 40;
+  private Condition condition = Condition.HEALTHY;
   private long syncLatencyNanos = HEALTHY_SYNC_LATENCY.toNanos();
 
   public SimulatedDisk(SplittableRandom random) {

@@ -1,9 +1,9 @@
 package dev.weir.sim.random;
 
-import dev.weir.core.ring.AutomaticAction;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.AutomaticAction;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
@@ -44,7 +44,7 @@ final class FaultInjector {
   private final HostFaults hostFaults;
   private final DataLossFaults dataLossFaults;
   private final Set<Transfer> seenTransferSteps = new HashSet<>();
-private final Set<AutomaticAction> seenActions = new HashSet<>();
+  private final Set<AutomaticAction> seenActions = new HashSet<>();
 
   /** Whether the end of a fault may start others at once, before repair can use the gap. */
   private final boolean chainsFaults;
@@ -52,7 +52,7 @@ private final Set<AutomaticAction> seenActions = new HashSet<>();
   private Runnable onChange = () -> {};
   private boolean isActive;
   private boolean hasRemovedNode;
-private int absenceCount;
+  private int absenceCount;
   private long outageEndNanos;
 
   FaultInjector(
@@ -73,7 +73,7 @@ private int absenceCount;
     dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
     chainsFaults = random.nextBoolean();
     cluster.addViewListener(this::injectTransferFaults);
-cluster.addViewListener(this::countAutomaticActions);
+    cluster.addViewListener(this::countAutomaticActions);
     cluster.getHosts().forEach(dataLossFaults::takeBackup);
   }
 
@@ -88,7 +88,7 @@ cluster.addViewListener(this::countAutomaticActions);
     onChange = changeListener;
     isActive = true;
     hasRemovedNode = false;
-absenceCount = 0;
+    absenceCount = 0;
     long endNanos = simulator.getNanos() + duration.toNanos();
     while (simulator.getNanos() < endNanos) {
       cluster.runFor(Duration.ofNanos(random.nextLong(2 * meanIntervalMs * 1_000_000)));
@@ -223,7 +223,7 @@ absenceCount = 0;
       case ABORT_TRANSFER, FORCE_TRANSFER -> tryEndTransfer(fault == Fault.FORCE_TRANSFER);
       case REPLICA_SET_OUTAGE -> tryDisableReplicas();
       case LONG_ABSENCE -> tryStartAbsence(host);
-case STALLED_BLOB -> tryStallBlob(host);
+      case STALLED_BLOB -> tryStallBlob(host);
       case EMPTY_DISK -> dataLossFaults.tryEmptyDisk(host);
       case ROLLED_BACK_DISK -> dataLossFaults.tryRollBackDisk(host);
       case RESTORED_UNIQUE_WRITES -> dataLossFaults.tryRestoreUniqueWrites(host);

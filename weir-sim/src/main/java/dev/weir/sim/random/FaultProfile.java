@@ -39,6 +39,13 @@ public enum FaultProfile {
       Fault.SHORT_LIVED_KEY,
       Fault.DELAYED_COLLECTION),
   ABSENCES(true, Fault.LONG_ABSENCE, Fault.CRASH, Fault.STALE_VIEW, Fault.ISOLATED_PAIR_LOSS),
+  PURGES(
+      true,
+      Fault.LONG_ABSENCE,
+      Fault.FALLING_SEQUENCE,
+      Fault.LATE_RETRY,
+      Fault.SHORT_LIVED_KEY,
+      Fault.OLD_CONTEXT),
   LARGE_VALUES(true, Fault.LARGE_VALUE, Fault.DELAYED_COLLECTION);
 
   /** Whether rounds and faults must outlast the short grace period several times. */

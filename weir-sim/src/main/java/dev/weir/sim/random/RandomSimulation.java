@@ -60,7 +60,11 @@ public final class RandomSimulation {
         SimulatedCluster.builder()
             .seed(random.nextLong())
             .nodeCount(drawNodeCount(profile))
-.setting("node.absence_timeout_ms", faults.isEnabled(Fault.LONG_ABSENCE) ? String.valueOf(2_000 + seed % 3 * 1_000) : "600000")
+            .setting(
+                "node.absence_timeout_ms",
+                faults.isEnabled(Fault.LONG_ABSENCE)
+                    ? String.valueOf(2_000 + seed % 3 * 1_000)
+                    : "600000")
             .partitionCount(1 << random.nextInt(1, hasLongRounds ? 3 : 4))
             .setting("transfer.stall_timeout_ms", random.nextBoolean() ? "3000" : "10000")
             .setting("tombstone.grace_ms", String.valueOf(gracePeriod.toMillis()))

@@ -83,6 +83,14 @@ final class Workload {
       addKey();
     }
     dataLosses.addOldDiskListener(this::recordOldDisk);
+    recordOverdueMembers();
+  }
+
+  private void recordOverdueMembers() {
+    if (!cluster.getView().getOverdueNodes().isEmpty()) {
+      keys.forEach(tracked -> tracked.oracle.recordOverdueMember());
+    }
+    simulator.scheduleMillis(1_000, this::recordOverdueMembers);
   }
 
   private void recordOldDisk(DiskImage image) {

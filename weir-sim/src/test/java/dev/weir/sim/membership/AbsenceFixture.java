@@ -1,13 +1,14 @@
 package dev.weir.sim.membership;
 
-import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.SimulatedCluster;
-import java.util.function.Predicate;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.time.Duration;
 import dev.weir.core.admin.ClusterStatus;
 import dev.weir.core.ring.Absence;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
 /** A cluster with a short absence timeout and a short grace period. */
 final class AbsenceFixture {
   static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -55,7 +56,14 @@ final class AbsenceFixture {
 
   private void waitForAbsence(SimulatedHost host, Predicate<Absence> condition) {
     cluster.runUntil(
-        () -> cluster.getView().getControl().absence().findAbsence(host.getId()).filter(condition).isPresent(),
+        () ->
+            cluster
+                .getView()
+                .getControl()
+                .absence()
+                .findAbsence(host.getId())
+                .filter(condition)
+                .isPresent(),
         ClusterDriver.TIMEOUT);
   }
 }

@@ -1,25 +1,26 @@
 package dev.weir.sim.membership;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.weir.core.ring.Transfer;
-import org.junit.jupiter.api.Test;
-import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.disk.SimulatedDisk;
-import dev.weir.sim.SimulatedCluster;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import dev.weir.core.admin.HealthCode;
-import java.time.Duration;
-import dev.weir.sim.disk.DiskImage;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.weir.core.ring.AutomaticAction;
 import static dev.weir.core.ring.AutomaticAction.Kind.NODE_READMITTED;
 import static dev.weir.core.ring.AutomaticAction.Kind.RESTORATION_FINISHED;
 import static dev.weir.core.ring.AutomaticAction.Kind.RESTORATION_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.admin.HealthCode;
 import dev.weir.core.ring.Absence.Obstacle;
 import dev.weir.core.ring.Absence.Phase;
+import dev.weir.core.ring.AutomaticAction;
+import dev.weir.core.ring.Transfer;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AbsenceTest {
   private static final int KEY_COUNT = 100;
@@ -30,7 +31,8 @@ class AbsenceTest {
     var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(9));
     fixture.driver.writeKeys(KEY_COUNT, "value");
     List<SimulatedHost> dead = fixture.getHosts(1, 4);
-    assertThat(fixture.cluster.getView().getPeers(dead.get(0).getId())).doesNotContain(dead.get(1).getId());
+    assertThat(fixture.cluster.getView().getPeers(dead.get(0).getId()))
+        .doesNotContain(dead.get(1).getId());
 
     dead.forEach(SimulatedHost::cutPower);
     fixture.cluster.runFor(TIMEOUT.minusSeconds(1));
@@ -41,10 +43,13 @@ class AbsenceTest {
       String key = "key" + i;
       assertThat(fixture.cluster.getReplicas(key))
           .doesNotContainAnyElementsOf(dead)
-          .allSatisfy(host -> assertThat(fixture.cluster.getDurableValues(host, key)).containsExactly("value"));
+          .allSatisfy(
+              host ->
+                  assertThat(fixture.cluster.getDurableValues(host, key)).containsExactly("value"));
     }
     fixture.cluster.runFor(TIMEOUT);
-    assertThat(fixture.getStatus().health()).extracting(HealthCheck::code)
+    assertThat(fixture.getStatus().health())
+        .extracting(HealthCheck::code)
         .containsExactly(HealthCode.NODE_ABSENT, HealthCode.NODE_ABSENT);
   }
 
@@ -67,7 +72,8 @@ class AbsenceTest {
     assertThat(fixture.cluster.getView().getOwnedPartitions(host.getId())).hasSizeGreaterThan(15);
     fixture.cluster.runFor(TIMEOUT);
     assertThat(fixture.getStatus().health()).isEmpty();
-    assertThat(fixture.getStatus().automaticActions()).extracting(AutomaticAction::kind)
+    assertThat(fixture.getStatus().automaticActions())
+        .extracting(AutomaticAction::kind)
         .containsExactly(RESTORATION_STARTED, RESTORATION_FINISHED, NODE_READMITTED);
   }
 
@@ -110,7 +116,8 @@ class AbsenceTest {
       fixture.cluster.runFor(Duration.ofSeconds(2));
     }
 
-    assertThat(fixture.getStatus().automaticActions()).extracting(AutomaticAction::kind)
+    assertThat(fixture.getStatus().automaticActions())
+        .extracting(AutomaticAction::kind)
         .containsExactly(RESTORATION_STARTED, RESTORATION_FINISHED);
   }
 
@@ -135,7 +142,8 @@ class AbsenceTest {
     List<SimulatedHost> zone = fixture.getHosts(1, 6);
     zone.forEach(SimulatedHost::cutPower);
     fixture.waitForObstacle(zone.get(0), Obstacle.ZONE_ABSENT);
-    assertThat(fixture.getStatus().health()).anyMatch(check -> check.message().contains("suspended because a whole zone is absent"));
+    assertThat(fixture.getStatus().health())
+        .anyMatch(check -> check.message().contains("suspended because a whole zone is absent"));
 
     zone.get(1).start();
     fixture.waitForObstacle(zone.get(0), Obstacle.RECENT_OUTAGE);
@@ -183,7 +191,8 @@ class AbsenceTest {
     cluster.runFor(Duration.ofSeconds(45));
 
     assertThat(cluster.getPlacement("key0").transfer()).isEqualTo(transfer);
-    assertThat(cluster.getDurableValues(cluster.getHost(transfer.target()), "key0")).containsExactly("value");
+    assertThat(cluster.getDurableValues(cluster.getHost(transfer.target()), "key0"))
+        .containsExactly("value");
 
     replicas.get(0).start();
     fixture.waitForPhase(replicas.get(1), Phase.RESTORED);

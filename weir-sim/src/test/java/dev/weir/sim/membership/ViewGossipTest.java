@@ -51,7 +51,8 @@ class ViewGossipTest {
                   ClusterView view, NodeDescriptor successor) {
                 throw new AssertionError("no node is moved");
               }
-            }, view -> new CompletableFuture<>());
+            },
+            view -> new CompletableFuture<>());
     membership.start();
     operations.start();
     return new GossipNode(process, membership, operations);

@@ -14,7 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Outages that cost more than the promises allow. Each test is a known issue. */
 class OutageLimitsTest extends SingleKeyScenario {
   OutageLimitsTest() {
-    super(5);
+    super(SimulatedCluster.builder().setting("node.absence_timeout_ms", "10000"));
   }
 
   @Test
@@ -70,7 +70,6 @@ class OutageLimitsTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("TI-9: the watermark waits for every member")
   void expiredKeyIsCollectedWhileAnotherMemberIsDown() {
     fallbacks.get(0).crash();
     putSequence(first, 1, 1).getResult();

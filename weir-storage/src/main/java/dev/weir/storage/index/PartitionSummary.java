@@ -70,6 +70,7 @@ public final class PartitionSummary {
   private long keyCount;
   private long watermarkMs;
   private long durableWatermarkMs;
+  private long purgeTimeMs;
   private long firstListedBucket;
   private long checkpointedEndMs;
   private boolean hasDroppedVersions;
@@ -207,6 +208,19 @@ public final class PartitionSummary {
     return Math.min(watermarkMs, durableWatermarkMs);
   }
 
+  public long getPurgeTimeMs() {
+    return purgeTimeMs;
+  }
+
+  public void setPurgeTimeMs(long timeMs) {
+    purgeTimeMs = timeMs;
+  }
+
+  /** Returns the time below which a key may have something to collect or to purge. */
+  public long getDueTimeMs() {
+    return Math.max(getCollectionWatermarkMs(), purgeTimeMs);
+  }
+
   /** Spares older versions their write-time rows, which a watermark of {@code timeMs} deletes. */
   public void stopListingBefore(long timeMs) {
     firstListedBucket = Math.max(firstListedBucket, Rows.getBucket(timeMs));
@@ -231,7 +245,7 @@ public final class PartitionSummary {
 
   /** Counts the keys that the collection watermark has passed, but for the most recent few. */
   public long countDueKeys() {
-    return dueCounts.countDueKeys(getCollectionWatermarkMs());
+    return dueCounts.countDueKeys(getDueTimeMs());
   }
 
   public long getFirstDueTimeMs() {

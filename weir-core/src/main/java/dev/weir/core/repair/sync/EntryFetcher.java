@@ -13,6 +13,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.PurgeRule;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
@@ -162,7 +163,11 @@ final class EntryFetcher {
   KeyState collectState(Target target, KeyState state) {
     ExpiryTime time = context.node().stamps().getAges().createExpiryTime(0, 0);
     long watermarkMs = store.getWatermarkMs(target.partitionIndex());
-    return state.collect(time.limitWatermark(state, watermarkMs, version -> ExpiryRange.NO_UPTIME));
+    return PurgeRule.collectOrPurge(
+        timeMs ->
+            state.collect(time.limitWatermark(state, timeMs, version -> ExpiryRange.NO_UPTIME)),
+        watermarkMs,
+        store.getPurgeTimeMs(target.partitionIndex()));
   }
 
   CompletableFuture<Void> fetchEntries(Target target, List<KeyEntry> entries) {

@@ -141,6 +141,10 @@ final class SyncProtocol {
                   Wire.readVarLong(input),
                   KEYS.decode(input)));
 
+  /** A copy must not count with a lower horizon floor than the sources that have filled it. */
+  private static final MessageSafety RESPONSE_SAFETY =
+      new MessageSafety(MessageSafety.REPAIR.address(), StampRule.REQUIRED);
+
   static final RpcMethod<DescribeRequest, Description> DESCRIBE =
       createMethod(
           50,
@@ -279,7 +283,7 @@ final class SyncProtocol {
         name,
         TrafficClass.BACKGROUND,
         requestSafety,
-        MessageSafety.REPAIR,
+        RESPONSE_SAFETY,
         requestCodec,
         responseCodec);
   }

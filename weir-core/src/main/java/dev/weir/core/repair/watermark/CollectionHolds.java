@@ -33,7 +33,7 @@ public final class CollectionHolds {
     deadlinesNanos.put(holdId, loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(durationMs));
   }
 
-  boolean hasHold() {
+  public boolean hasHold() {
     deadlinesNanos.values().removeIf(deadlineNanos -> loop.getNanos() - deadlineNanos >= 0);
     return !deadlinesNanos.isEmpty();
   }

@@ -90,6 +90,11 @@ final class HorizonAggregator {
             });
   }
 
+  /** The store has merged every write that this node accepted below the result. */
+  long getSavedHorizonFloorMs() {
+    return savedState == null ? 0 : savedState.horizonFloorMs();
+  }
+
   @Nullable Floors getClusterFloors() {
     return clusterFloors;
   }
@@ -137,7 +142,8 @@ final class HorizonAggregator {
             .thenAccept(
                 saved -> {
                   savedState = saved;
-                  awaitDelivery(saved.horizonFloorMs());
+                  // A purge raises the floor above the bounds of an absent pair's lagging writes.
+                  awaitDelivery(Math.min(saved.horizonFloorMs(), saved.horizonMs()));
                 })
             .whenComplete((result, failure) -> isSaving = false));
   }

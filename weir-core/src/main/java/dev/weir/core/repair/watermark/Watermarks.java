@@ -64,6 +64,7 @@ public final class Watermarks {
   private final PartitionSync sync;
   private final CatchUp catchUp;
   private final HorizonAggregator aggregator;
+  private final Purger purger;
   private final long roundIntervalMs;
 
   /** Complete times are multiples of this, and so of the width of a time bucket. */
@@ -82,6 +83,7 @@ public final class Watermarks {
     this.roundIntervalMs =
         Math.max(MIN_ROUND_INTERVAL_MS, Math.min(MAX_ROUND_INTERVAL_MS, graceMs / 20));
     this.stepMs = (graceMs / 4) & -HashTree.BUCKET_WIDTH_MS;
+    this.purger = new Purger(context, sync, catchUp, roundIntervalMs, stepMs);
     partitions.addResetListener(ownerships::remove);
   }
 
@@ -135,6 +137,7 @@ public final class Watermarks {
       for (int partitionIndex : context.getOwnedPartitions()) {
         advancePartition(view, getOwnership(view, partitionIndex));
       }
+      purger.runRound(view, aggregator.getSavedHorizonFloorMs());
     }
   }
 
@@ -188,7 +191,7 @@ public final class Watermarks {
                 .thenAccept(result -> checkSource(source, result, ownership.placement())));
   }
 
-  private static void checkSource(NodeId source, SyncResult result, Placement placement) {
+  static void checkSource(NodeId source, SyncResult result, Placement placement) {
     if (!result.wasSourceCaughtUp() || result.sourcePlacementEpoch() != placement.epoch()) {
       throw new OperationException(
           "node %s is not caught up at placementEpoch=%d of partitionIndex=%d"

@@ -1,0 +1,115 @@
+package dev.weir.core.repair.watermark;
+
+import dev.weir.core.clock.StampClock;
+import dev.weir.core.durability.CatchUp;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.PartitionSync;
+import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.repair.sync.SyncOptions;
+import dev.weir.core.ring.Absence;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.scheduler.WorkClass;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * Lets the store drop the keys of which everything has expired, while an overdue member stops the
+ * watermark. See journal/purge.md and model/purge.pml.
+ *
+ * <p>Invariant: below the purge time of a partition, this node durably refuses new writes, and its
+ * copy has merged every write that got {@code OK}. So no purged marker covers a write that this
+ * node accepts later, and none had a value of a quorum left to replace.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class Purger {
+  private final RepairContext context;
+  private final PartitionSync sync;
+  private final CatchUp catchUp;
+  private final OptionalLong timeoutMs;
+  private final long stepMs;
+
+  /** Every running member has raised its horizon by then, so the floor refuses no write. */
+  private final long floorDelayMs;
+
+  private final Set<Integer> syncingPartitions = new HashSet<>();
+
+  Purger(
+      RepairContext context,
+      PartitionSync sync,
+      CatchUp catchUp,
+      long roundIntervalMs,
+      long stepMs) {
+    this.stepMs = stepMs;
+    this.context = context;
+    this.sync = sync;
+    this.catchUp = catchUp;
+    this.timeoutMs = context.node().settings().get(Absence.TIMEOUT_MS);
+    this.floorDelayMs = 2 * (roundIntervalMs + StampClock.FLOOR_LAG_MS);
+    context.partitions().addResetListener(index -> context.store().setPurgeTimeMs(index, 0));
+  }
+
+  /** The store has merged every write that this node accepted below {@code savedFloorMs}. */
+  void runRound(ClusterView view, long savedFloorMs) {
+    if (timeoutMs.isEmpty() || !context.node().features().isOpen()) {
+      return;
+    }
+    StampClock stamps = context.node().stamps();
+    long horizonMs =
+        stamps.getMillis()
+            - stamps.getLag().lagMs()
+            - StampClock.FLOOR_LAG_MS
+            - timeoutMs.getAsLong();
+    // This needs no view, so that no floor refuses the writes of a node whose view is late.
+    stamps.raiseWriteHorizon(horizonMs);
+    if (view.getOverdueNodes().isEmpty() || view.getControl().absence().purgeHeld()) {
+      return;
+    }
+    stamps.raiseHorizonFloor((horizonMs - floorDelayMs) / stepMs * stepMs);
+    long purgeTimeMs = savedFloorMs / stepMs * stepMs;
+    for (int partitionIndex : context.getOwnedPartitions()) {
+      if (purgeTimeMs > context.store().getPurgeTimeMs(partitionIndex)
+          && canPurge(partitionIndex)) {
+        advancePartition(view, partitionIndex, purgeTimeMs);
+      }
+    }
+  }
+
+  /** After a data loss, a restore may bring values that the expired writes have replaced. */
+  private boolean canPurge(int partitionIndex) {
+    return catchUp.isCaughtUp(partitionIndex) && !catchUp.getLossRecords().hasLoss(partitionIndex);
+  }
+
+  private void advancePartition(ClusterView view, int partitionIndex, long timeMs) {
+    List<NodeId> sources =
+        context.getOtherReplicas(partitionIndex).stream()
+            .filter(node -> !view.getOverdueNodes().contains(node))
+            .toList();
+    if (sources.isEmpty() || !syncingPartitions.add(partitionIndex)) {
+      return;
+    }
+    Placement placement = view.getPlacement(partitionIndex);
+    long generation = context.partitions().getGeneration(partitionIndex);
+    Futures.detachFuture(
+        context.loop(),
+        Futures.forEachItem(
+                context.loop(),
+                sources,
+                1,
+                source ->
+                    sync.syncFrom(partitionIndex, source, SyncOptions.of(WorkClass.WATERMARK))
+                        .thenAccept(result -> Watermarks.checkSource(source, result, placement)))
+            .thenRun(
+                () -> {
+                  if (context.partitions().getGeneration(partitionIndex) == generation
+                      && canPurge(partitionIndex)) {
+                    context.store().setPurgeTimeMs(partitionIndex, timeMs);
+                  }
+                })
+            .whenComplete((result, failure) -> syncingPartitions.remove(partitionIndex)));
+  }
+}

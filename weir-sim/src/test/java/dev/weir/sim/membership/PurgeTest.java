@@ -1,0 +1,128 @@
+package dev.weir.sim.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One of three zones is absent, so that no copy moves and no watermark advances. */
+class PurgeTest {
+  private static final String KEY = "key";
+
+  private final AbsenceFixture fixture =
+      new AbsenceFixture(SimulatedCluster.builder().nodeCount(6).zoneCount(3));
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final SimulatedHost coordinator = cluster.getHost(0);
+  private final List<SimulatedHost> zone = fixture.getHosts(2, 5);
+  private final List<SimulatedHost> survivors = fixture.getHosts(0, 1, 3, 4);
+
+  @Test
+  void keyCountStaysFlatAndHintsAreDeleted() {
+    zone.forEach(SimulatedHost::cutPower);
+    List<Long> keyCounts = new ArrayList<>();
+    for (int second = 0; second < 150; second++) {
+      putSequence(coordinator, "history" + second, 1, 5);
+      cluster.runFor(Duration.ofSeconds(1));
+      keyCounts.add(countKeys());
+    }
+    fixture.driver.writeKeys(50, "value");
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(keyCounts.subList(70, 150)).allMatch(count -> count <= keyCounts.get(70) + 10);
+    assertThat(survivors)
+        .allMatch(host -> host.getNode().getAdmin().getNodeReport().hintKeyCount() == 0);
+    zone.forEach(SimulatedHost::start);
+    fixture.driver.verifyKeys(50, "value");
+  }
+
+  @Test
+  void returningMarkerDoesNotReplaceARestartedSequence() {
+    putSequence(coordinator, KEY, 100, 5);
+    cluster.runFor(Duration.ofSeconds(1));
+    zone.forEach(SimulatedHost::cutPower);
+    waitUntilPurged();
+    assertThat(putSequence(coordinator, KEY, 1, 0)).isEqualTo(WriteOutcome.OK);
+
+    zone.forEach(SimulatedHost::start);
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("1");
+  }
+
+  @Test
+  void expiredWriteOfAnIsolatedZoneStillReplacesItsPredecessor() {
+    fixture.isolateHosts(zone);
+    putSequence(coordinator, KEY, 5, 0);
+    putSequence(zone.get(0), KEY, 6, 1);
+    cluster.runFor(Duration.ofSeconds(90));
+
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
+  }
+
+  @Test
+  void isolatedZoneKeepsWritingAndLosesNothing() {
+    fixture.isolateHosts(zone);
+    putSequence(coordinator, "history", 1, 1);
+    waitUntilPurged();
+    assertThat(putSequence(zone.get(0), KEY, 1, 600)).isEqualTo(WriteOutcome.HINTED);
+
+    cluster.getNetwork().heal();
+    putSequence(zone.get(0), "other", 1, 0);
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("1");
+  }
+
+  /**
+   * The bound of sequence 2 is below the purge time, and below the horizon of sequence 1. That
+   * looks like a restart of the sequence, so both stay.
+   */
+  @Test
+  void valueOfARebootedZoneLastsItsTtl() {
+    fixture.isolateHosts(zone);
+    zone.forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(150));
+    putSequence(coordinator, KEY, 1, 60);
+    zone.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    putSequence(zone.get(0), KEY, 2, 60);
+
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(50));
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("2", "1");
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
+  }
+
+  private void waitUntilPurged() {
+    assertThat(countKeys()).isPositive();
+    cluster.runUntil(() -> countKeys() == 0, ClusterDriver.TIMEOUT);
+  }
+
+  private long countKeys() {
+    return survivors.stream().mapToLong(host -> host.getStore().getStatus().keyCount()).sum();
+  }
+
+  private WriteOutcome putSequence(SimulatedHost host, String key, long sequence, long ttlSeconds) {
+    var request =
+        new WriteRequest(
+            Key.of(key),
+            String.valueOf(sequence).getBytes(UTF_8),
+            "writer".getBytes(UTF_8),
+            sequence,
+            null,
+            ttlSeconds);
+    return cluster.waitForResponse(cluster.submitWrite(host, request)).getResult();
+  }
+}
