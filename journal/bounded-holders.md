@@ -1,6 +1,6 @@
 # Fencing an absent member by proof
 
-Status: modelled in `model/holders.pml`, and not built yet.
+Status: modelled in `model/holders.pml`. The [fence](#what-is-built) is built in `FenceProof`. The bound on the holders is not built.
 
 ## Problem
 
@@ -44,6 +44,23 @@ The fallbacks give each of the replicas' zones a second holder on another host, 
 - A partition's holders span up to 22 ring positions. Below about 40 nodes, nearly any two are therefore listed together, and only successive losses are fenced.
 - A disk that is rolled back to before a release has an old view. If it reaches only the released node, the two can acknowledge a write that the others do not wait for. To both, that equals a reboot
   in an isolated zone, which must write. The write is merged like any old disk's. The search `OLD_VIEW_ACKNOWLEDGES` shows it.
+
+## What is built
+
+The code is the model's special case in which every member is a holder of every partition. A member stops being one when its copies are restored, and the release is the phase `FENCED`.
+
+| Model | Code |
+|---|---|
+| A reply's placement epoch | `WriteReply.fenceEpoch`. The leader publishes it only after all other members have saved that view, so it delays no write of theirs. |
+| The reports | The leader's poll, and `LastCopyTracker.isReplicatedWithout` |
+
+Two things do not use the fence:
+
+- A context's floor stays at the watermark from before it, until the member returns or is removed. Otherwise it could cover the write in the last limit above, and one rolled-back disk would lose a value.
+- After a reboot of all other hosts, the stamp clocks stay unconfirmed. The fenced node may have kept running, and its return would then hide values early.
+
+Bounding the holders needs a list of former holders in `Placement`, a second holder in each zone, and `FallbackSelector` without its search. Until then, a cluster in which some host is always down fences
+none, and relies on the purge.
 
 ## Bounds of the model
 

@@ -51,6 +51,20 @@ Three more errors were outside the model:
 | The watermark followed the raised floor. | `PurgeTest.valueOfARebootedZoneLastsItsTtl`: a value with a TTL of 60 s was hidden after 10 s. | A node reports deliveries only up to the cluster's horizon. |
 | A node raised its minimum horizon only when its view showed an overdue member. | Two random seeds: the floor refused writes without a writer, which cannot always be stamped again. | Every node raises it, whatever its view. |
 
+## Measured
+
+`tools/reproducers/absent_nodes_fill_disks.py` runs 9 processes on a busy machine, with 2,000 new keys a second. The TTL, the grace period and the timeout are 10 s each, and the outage lasts 4 minutes. Each row is one run.
+The figures are sums over the running nodes, in the last two thirds of the outage.
+
+| Absent | Build | Keys | Hints | Disk |
+|---|---|---|---|---|
+| Two unrelated nodes | 0.3.0 | Rising to 1,562,000 | Rising to 329,000 | Rising to 332 MB |
+| | With the purge | 148,000 to 224,000 | At most 19 | 222 to 248 MB |
+| One of three zones | 0.3.0 | Rising to 1,545,000 | Rising to 489,000 | Rising to 315 MB |
+| | With the purge | 131,000 to 213,000 | At most 97 | 198 to 226 MB |
+
+No write failed. The second row's generator was short of CPU time, and averaged about 1,200 keys a second; the fourth's about 1,800.
+
 ## Limits that any purge has
 
 - **A lower sequence that no replica has seen.** The absent zone holds the only copies of a `HINTED` value with sequence 5 and no TTL. Sequence 6, with a TTL, is written to the others and purged.

@@ -43,15 +43,15 @@ class StatusCommandsTest {
   }
 
   @Test
-  void everyCodeExceptAnExpiringCertificateBlocksARestart() {
+  void everyCodeExceptAnExpiringCertificateAndARestoredNodeBlocksARestart() {
     ObjectNode status = JsonNodeFactory.instance.objectNode();
     for (HealthCode code : HealthCode.values()) {
       status.withArray("health").addObject().put("code", code.name());
     }
 
     assertThat(StatusCommands.Status.listBlockingCodes(status, 0))
-        .hasSize(HealthCode.values().length - 1)
-        .doesNotContain("CERTIFICATE_EXPIRING");
+        .hasSize(HealthCode.values().length - 2)
+        .doesNotContain("CERTIFICATE_EXPIRING", "NODE_ABSENT");
   }
 
   /** The first reply has a lag of 9 s, which the nodes' own checks tolerate. */

@@ -51,12 +51,14 @@ public final class AbsenceSupervisor {
   private final long timeoutMs;
   private final long presencePeriodMs;
   private final PresenceTracker presence;
+private final FenceProof fenceProof;
   private @Nullable Long lastOutageMs;
 
   public AbsenceSupervisor(
-      NodeContext context, MemberPoll poll, Supplier<ClusterView> committedView) {
+      NodeContext context, MemberPoll poll, ReplicationCheck check, Supplier<ClusterView> committedView) {
     this.context = context;
     this.poll = poll;
+this.fenceProof = new FenceProof(context.loop(), check);
     this.committedView = committedView;
     this.timeoutMs = context.settings().get(Absence.TIMEOUT_MS).orElse(Long.MAX_VALUE);
     this.presencePeriodMs = Math.min(MAX_PRESENCE_PERIOD_MS, timeoutMs / 4);
@@ -70,19 +72,24 @@ public final class AbsenceSupervisor {
         .loop()
         .delayMillis(presencePeriodMs / 10 + POLL_DELAY_MS_PER_MEMBER * memberCount)
         .thenCompose(elapsed -> poll.pollMembers(committedView.get()))
-        .thenCompose(result -> new Round(committedView.get(), result).planChange());
+        .thenCompose(result -> {
+ ClusterView view = committedView.get();
+ return fenceProof.advanceProof(view, result.reports()).thenCompose(fence -> new Round(view, result, fence).planChange());
+});
   }
 
   /** The decisions that follow one poll. */
   private final class Round {
     private final long nowMs = context.stamps().getMillis();
     private final ClusterView view;
+private final FenceProof.Progress fence;
     private final Map<NodeId, MemberReport> reports;
     private final List<Absence> absences;
     private final Set<NodeId> absentNodes;
     private final @Nullable Obstacle outage;
 
-    Round(ClusterView view, MemberPoll.Result result) {
+    Round(ClusterView view, MemberPoll.Result result, FenceProof.Progress fence) {
+this.fence = fence;
       this.view = view;
       reports = result.reports();
       absences = presence.updateAbsences(view, result, nowMs);
@@ -176,7 +183,7 @@ public final class AbsenceSupervisor {
       boolean isPurgeHeld =
           !updated.isEmpty() && reports.values().stream().anyMatch(MemberReport::restoring);
       return new AbsenceChange(
-          view, memberList, goal, new AbsenceState(updated, actions, isPurgeHeld));
+          view, memberList, goal, new AbsenceState(updated, actions, isPurgeHeld, fence.fenceEpoch()));
     }
 
     /** A leaving member gives up its partitions on the operator's command, whatever the outage. */
@@ -185,6 +192,12 @@ public final class AbsenceSupervisor {
       NodeId node = absence.node();
       if (memberList.hasState(node, MemberState.ACTIVE)) {
         return obstacle != null && isDue(absence) ? absence.withObstacle(obstacle) : absence;
+      }
+      if (view.getFences().fencedNodes().contains(node)) {
+        return absence;
+      }
+      if (fence.fencedNodes().contains(node)) {
+        return absence.withFence(reports.values().stream().mapToLong(MemberReport::watermarkMs).max().orElse(0));
       }
       if (absence.phase() == Phase.WAITING && !isDue(absence)) {
         return absence;
@@ -203,7 +216,8 @@ public final class AbsenceSupervisor {
       case SUSPENDED -> Kind.RESTORATION_SUSPENDED;
       case RESTORING -> Kind.RESTORATION_STARTED;
       case RESTORED -> Kind.RESTORATION_FINISHED;
-      case WAITING -> throw new IllegalArgumentException("no action leads to phase=" + phase);
+      case FENCED -> Kind.NODE_FENCED;
+case WAITING -> throw new IllegalArgumentException("no action leads to phase=" + phase);
     };
   }
 

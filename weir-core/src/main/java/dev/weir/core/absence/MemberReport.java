@@ -5,6 +5,7 @@ package dev.weir.core.absence;
  *
  * @param working whether the process is the member, and its disk syncs or is merely full
  * @param restoring whether a restore holds collection on this node
+ * @param watermarkMs the highest of its partitions
  */
 public record MemberReport(
-    boolean working, long diskBytes, long freeDiskBytes, boolean diskLow, boolean restoring) {}
+    boolean working, long diskBytes, long freeDiskBytes, boolean diskLow, boolean restoring, long durableEpoch, long watermarkMs) {}

@@ -38,7 +38,7 @@ public record AbsenceStatus(String node, long absentMs, String phase, @Nullable 
                   case SUSPENDED ->
                       ", whose restoration on other nodes is suspended because "
                           + describeObstacle(absence);
-                  case WAITING, RESTORED -> "";
+                  case WAITING, RESTORED, FENCED -> "";
                 })
         .orElse("");
   }

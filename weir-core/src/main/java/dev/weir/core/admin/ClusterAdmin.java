@@ -1,5 +1,6 @@
 package dev.weir.core.admin;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -255,13 +256,13 @@ public final class ClusterAdmin {
 
   private CompletableFuture<Verification> verifyView(ClusterView view, long timeoutMs) {
     // A node that is down decides the result; asking first avoids waiting timeoutMs for it.
-    return collectReports(view)
-        .thenCompose(
+    Set<NodeId> fencedNodes = view.getFences().fencedNodes();
+return collectReports(view).thenApply(reports -> reports.omitNodes(fencedNodes)).thenCompose(
             reports ->
                 reports.unreachableNodes().isEmpty()
                     ? fanOut
                         .callMembers(view, VERIFY, new VerifyRequest(timeoutMs), timeoutMs)
-                        .thenApply(ClusterAdmin::listProblems)
+                        .thenApply(result -> listProblems(result.omitNodes(fencedNodes)))
                     : completedFuture(listErrors(reports)))
         .thenApply(Verification::of);
   }

@@ -1,5 +1,8 @@
 package dev.weir.core.admin;
 
+import java.util.Set;
+import dev.weir.core.net.NodeId;
+import java.util.HashSet;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.durability.copies.DataLossSummary;
 import dev.weir.core.ring.ClusterView;
@@ -75,7 +78,9 @@ final class CopyChecks {
       }
       lagMs = Math.max(lagMs, Math.max(syncLagMs, hintAgeMs));
     }
-    return reports.size() == view.getMembers().size() ? Optional.of(lagMs) : Optional.empty();
+    Set<NodeId> coveredNodes = new HashSet<>(view.getFences().fencedNodes());
+    reports.forEach(report -> coveredNodes.add(new NodeId(report.name())));
+    return coveredNodes.size() == view.getMembers().size() ? Optional.of(lagMs) : Optional.empty();
   }
 
   private static boolean isLagging(@Nullable Long ageMs) {

@@ -1,5 +1,6 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.ring.ClusterView;
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 
 import dev.weir.core.clock.StampState;
@@ -384,6 +385,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
             isOwner(attempt)
                 && checkEpoch(attempt, reply.epoch())
                 && (laggingOwnerMask & placement.getOwnerBit(attempt.peer.getId())) == 0;
+        attempt.fenceEpoch = reply.fenceEpoch();
+        if (reply.fenceEpoch() > view.getEpoch()) {
+          dispatcher.topology.onEpochMismatch(attempt.peer.getId());
+        }
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
         if (isSpareCopyDue && refusal == null && placement.isReplica(attempt.peer.getId())) {
           isSpareCopyDue = false;
@@ -823,7 +828,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private boolean hasTwoCopies() {
     NodeId first = null;
     for (int i = 0; i < attempts.size(); i++) {
-      if (isDurable(attempts.get(i))) {
+      if (isDurable(attempts.get(i)) && isOutsideFences(attempts.get(i))) {
         NodeId node = attempts.get(i).peer.getId();
         if (first == null) {
           first = node;
@@ -833,6 +838,13 @@ final class WriteOperation extends Operation<WriteOutcome> {
       }
     }
     return false;
+  }
+
+  /** Uses the latest view, so that a write can finish once that has arrived. */
+  private boolean isOutsideFences(Attempt attempt) {
+    ClusterView latest = Objects.requireNonNull(dispatcher.topology.getView());
+    return attempt.fenceEpoch <= latest.getEpoch()
+        && !latest.getFences().restoredNodes().contains(attempt.peer.getId());
   }
 
   private boolean sendToNextNode(long nowNanos) {

@@ -91,7 +91,7 @@ final class CommandServer {
       leader = null;
     }
     if (leader == null && log != null && log.getRole() == RaftRole.LEADER) {
-      leader = new MetadataLeader(context, views, log, monitor, poll);
+      leader = new MetadataLeader(context, views, log, monitor, poll, lossCheck);
       leader.start();
     }
   }

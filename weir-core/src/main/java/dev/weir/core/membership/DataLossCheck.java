@@ -1,5 +1,6 @@
 package dev.weir.core.membership;
 
+import dev.weir.core.absence.ReplicationCheck;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -7,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds out whether a member's disk may hold the last copy of an acknowledged write. */
-public interface DataLossCheck {
+public interface DataLossCheck extends ReplicationCheck {
   /** Returns, for the operator, each reason why it may. It needs no reply from {@code node}. */
   CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node);
 

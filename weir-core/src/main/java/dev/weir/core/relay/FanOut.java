@@ -1,5 +1,6 @@
 package dev.weir.core.relay;
 
+import java.util.stream.Collectors;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
@@ -44,7 +45,17 @@ public final class FanOut {
    * @param failedNodes those of them to which a call failed; the others may not have been called
    */
   public record Result<R>(
-      Map<NodeId, R> responses, List<NodeId> unreachableNodes, Set<NodeId> failedNodes) {}
+      Map<NodeId, R> responses, List<NodeId> unreachableNodes, Set<NodeId> failedNodes) {
+
+    public Result<R> omitNodes(Set<NodeId> nodes) {
+      Map<NodeId, R> retained = new TreeMap<>(responses);
+      retained.keySet().removeAll(nodes);
+      return new Result<>(
+          retained,
+          unreachableNodes.stream().filter(node -> !nodes.contains(node)).toList(),
+          failedNodes.stream().filter(node -> !nodes.contains(node)).collect(Collectors.toSet()));
+    }
+  }
 
   private final NodeContext context;
   private final Topology topology;

@@ -231,7 +231,7 @@ public final class Replica {
               ReplicaProtocol.NO_EPOCH,
               ApplyResult.FAILED,
               CopyEffect.NONE,
-              context.stamps().getState());
+              context.stamps().getState(), /* fenceEpoch= */ 0);
       context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
       return;
     }
@@ -398,7 +398,9 @@ public final class Replica {
         result.countsForQuorum() && sentEffect == effect
             ? getQuorumEpoch(partitionIndex)
             : ReplicaProtocol.NO_EPOCH;
-    var reply = new WriteReply(requestId, epoch, result, sentEffect, null);
+    ClusterView view = topology.getView();
+long fenceEpoch = view == null ? 0 : view.getControl().absence().fenceEpoch();
+var reply = new WriteReply(requestId, epoch, result, sentEffect, null, fenceEpoch);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 

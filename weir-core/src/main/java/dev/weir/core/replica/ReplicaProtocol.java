@@ -66,19 +66,22 @@ public final class ReplicaProtocol {
    *
    * @param epoch the replica's durable placement epoch when the write became durable
    * @param stamps null unless the node refused the write for its stamp or horizon
+   * @param fenceEpoch the copy counts only in a view of at least this epoch
    */
   public record WriteReply(
       long requestId,
       long epoch,
       ApplyResult result,
       CopyEffect effect,
-      @Nullable StampState stamps) {
+      @Nullable StampState stamps, long fenceEpoch) {
+private static final int HAS_FENCE_EPOCH = 0x80;
     private static final List<CopyEffect> EFFECTS = List.of(CopyEffect.values());
 
     private void encode(ByteBuf output) {
       encodeResult(result, output.writeLong(requestId).writeLong(epoch));
       // Release 0.3.0 reads this byte as a boolean.
-      output.writeByte(effect.ordinal() << 1 | (stamps == null ? 0 : 1));
+      output.writeByte(effect.ordinal() << 1 | (stamps == null ? 0 : 1) | (fenceEpoch == 0 ? 0 : HAS_FENCE_EPOCH));
+if (fenceEpoch != 0) { Wire.writeVarLong(output, fenceEpoch); }
       if (stamps != null) {
         StampState.CODEC.encode(stamps, output);
       }
@@ -89,11 +92,13 @@ public final class ReplicaProtocol {
       long epoch = input.readLong();
       ApplyResult result = decodeResult(input);
       int flags = input.readUnsignedByte();
-      if (flags >> 1 >= EFFECTS.size()) {
+      long fenceEpoch = (flags & HAS_FENCE_EPOCH) == 0 ? 0 : Wire.readVarLong(input);
+flags &= ~HAS_FENCE_EPOCH;
+if (flags >> 1 >= EFFECTS.size()) {
         throw new IllegalArgumentException("a write reply has unknown flags=" + flags);
       }
       StampState stamps = (flags & 1) == 0 ? null : StampState.CODEC.decode(input);
-      return new WriteReply(requestId, epoch, result, EFFECTS.get(flags >> 1), stamps);
+      return new WriteReply(requestId, epoch, result, EFFECTS.get(flags >> 1), stamps, fenceEpoch);
     }
   }
 

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sinceMs the leader's stamp clock when the member first failed to answer
  * @param obstacle null unless {@code phase} is {@link Phase#SUSPENDED}
+ * @param watermarkMs in {@link Phase#FENCED}: a watermark that the member has reported for
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Absence(NodeId node, long sinceMs, Phase phase, @Nullable Obstacle obstacle) {
+public record Absence(NodeId node, long sinceMs, Phase phase, @Nullable Obstacle obstacle, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkMs) {
   public static final Setting<OptionalLong> TIMEOUT_MS =
       Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
 
@@ -24,7 +25,9 @@ public record Absence(NodeId node, long sinceMs, Phase phase, @Nullable Obstacle
     WAITING,
     SUSPENDED,
     RESTORING,
-    RESTORED
+    RESTORED,
+    /** The member provably holds no last copy of a write, so nothing waits for it. */
+    FENCED
   }
 
   /** Why no further copy of the member is being restored. */
@@ -47,10 +50,14 @@ public record Absence(NodeId node, long sinceMs, Phase phase, @Nullable Obstacle
   }
 
   public Absence withPhase(Phase newPhase) {
-    return new Absence(node, sinceMs, newPhase, null);
+    return new Absence(node, sinceMs, newPhase, null, 0);
   }
 
   public Absence withObstacle(Obstacle newObstacle) {
-    return new Absence(node, sinceMs, Phase.SUSPENDED, newObstacle);
+    return new Absence(node, sinceMs, Phase.SUSPENDED, newObstacle, 0);
+  }
+
+  public Absence withFence(long currentWatermarkMs) {
+    return new Absence(node, sinceMs, Phase.FENCED, null, currentWatermarkMs);
   }
 }

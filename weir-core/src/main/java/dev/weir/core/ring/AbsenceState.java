@@ -13,13 +13,14 @@ import java.util.stream.Collectors;
  *
  * @param actions the latest ones, oldest first
  * @param purgeHeld whether a restore may still bring values that expired writes have replaced
+ * @param fenceEpoch a coordinator with an older view counts no copy on a node with this one
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record AbsenceState(
     List<Absence> absences,
     List<AutomaticAction> actions,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean purgeHeld) {
-  public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of(), false);
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean purgeHeld, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fenceEpoch) {
+  public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of(), false, 0);
 
   /** Every view update carries the actions. */
   private static final int MAX_ACTION_COUNT = 16;

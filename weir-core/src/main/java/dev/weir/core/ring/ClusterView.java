@@ -35,7 +35,9 @@ public final class ClusterView {
   private volatile @Nullable List<Placement> transferringPlacements;
   private volatile @Nullable List<Member> leavingFallbacks;
 
-  private record NodeShare(List<Integer> partitionIndexes, List<NodeId> peers) {}
+  private volatile @Nullable Fences fences;
+
+private record NodeShare(List<Integer> partitionIndexes, List<NodeId> peers) {}
 
   /** Creates a view. {@code placements} is ordered by index, and its size is a power of two. */
   public ClusterView(
@@ -121,6 +123,15 @@ public final class ClusterView {
   /** Returns whether hints are deleted without a replica, so that a spare copy has no use. */
   public boolean hasOverdueReplica(Placement placement) {
     return !overdueNodes.isEmpty() && !Collections.disjoint(overdueNodes, placement.replicas());
+  }
+
+  public Fences getFences() {
+    Fences cached = fences;
+    if (cached == null) {
+      cached = Fences.of(memberList, control.absence());
+      fences = cached;
+    }
+    return cached;
   }
 
   public long getClusterId() {

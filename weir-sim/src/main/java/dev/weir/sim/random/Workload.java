@@ -1,5 +1,6 @@
 package dev.weir.sim.random;
 
+import dev.weir.core.net.NodeId;
 import static dev.weir.sim.random.KeyClients.getValueNames;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
@@ -89,6 +90,9 @@ final class Workload {
   private void recordOverdueMembers() {
     if (!cluster.getView().getOverdueNodes().isEmpty()) {
       keys.forEach(tracked -> tracked.oracle.recordOverdueMember());
+    }
+    for (NodeId node : cluster.getView().getFences().fencedNodes()) {
+      recordOldDisk(cluster.getHost(node).getDisk().getImage());
     }
     simulator.scheduleMillis(1_000, this::recordOverdueMembers);
   }

@@ -46,8 +46,9 @@ final class AbsenceFixture {
     }
   }
 
-  void waitForPhase(SimulatedHost host, Absence.Phase phase) {
-    waitForAbsence(host, absence -> absence.phase() == phase);
+  /** Runs until the absence has reached or passed {@code phase}. */
+void waitForPhase(SimulatedHost host, Absence.Phase phase) {
+    waitForAbsence(host, absence -> absence.phase().compareTo(phase) >= 0);
   }
 
   void waitForObstacle(SimulatedHost host, Absence.Obstacle obstacle) {

@@ -1,5 +1,6 @@
 package dev.weir.sim.membership;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.membership.ClusterOperations;
@@ -41,6 +42,12 @@ class ViewGossipTest {
             process.context(),
             membership,
             new DataLossCheck() {
+@Override
+public CompletableFuture<Boolean> isReplicatedWithout(ClusterView view, Set<NodeId> silentNodes, long checkId) {
+  throw new AssertionError("no node is fenced");
+}
+
+
               @Override
               public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
                 throw new AssertionError("no node is removed");

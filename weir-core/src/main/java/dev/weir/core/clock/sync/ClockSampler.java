@@ -258,8 +258,7 @@ public final class ClockSampler {
   private void sampleMembersAfterJump() {
     ClusterView view = topology.getView();
     if (view != null) {
-      view.getMemberList().getSortedUnbannedIds().stream()
-          .filter(context.stamps()::awaitsSampleAfterJump)
+      view.getFences().requiredNodes().stream().filter(context.stamps()::awaitsSampleAfterJump)
           .filter(pendingSources::add)
           .toList()
           .forEach(this::sampleSource);

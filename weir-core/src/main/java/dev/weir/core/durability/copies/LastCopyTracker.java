@@ -189,23 +189,46 @@ public final class LastCopyTracker implements DataLossCheck {
     if (view == null || current == null) {
       return List.of();
     }
-    return view.getMembers().stream()
-        .map(Member::id)
-        .filter(node -> !view.isBanned(node) && !current.confirmedNodes.contains(node))
+    return view.getFences().requiredNodes().stream().filter(node -> !current.confirmedNodes.contains(node))
         .toList();
   }
 
   @Override
   public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
+    if (view.getFences().fencedNodes().contains(node)) {
+      return completedFuture(List.of());
+    }
+    return callRequiredNodes(view, GET_RISKS, node, Set.of()).thenApply(result -> describeRisks(node, result));
+  }
+
+  /** The risks come last, so that they include a disk that was lost before its delivery. */
+  @Override
+  public CompletableFuture<Boolean> isReplicatedWithout(ClusterView view, Set<NodeId> silentNodes, long checkId) {
+    CompletableFuture<Boolean> isReplicated =
+        callRequiredNodes(view, LIST_HOLDERS, checkId, silentNodes)
+            .thenApply(result -> result.unreachableNodes().isEmpty()
+                && listConfirmedNodes(view, result.responses()).containsAll(result.responses().keySet()));
+    for (NodeId node : silentNodes) {
+      isReplicated =
+          isReplicated.thenCompose(
+              holds -> holds
+                  ? callRequiredNodes(view, GET_RISKS, node, silentNodes).thenApply(result -> describeRisks(node, result).isEmpty())
+                  : completedFuture(false));
+    }
+    return isReplicated;
+  }
+
+  /** The result omits the fenced members and {@code ignoredNodes}. */
+  private <Q, R> CompletableFuture<FanOut.Result<R>> callRequiredNodes(
+      ClusterView view, Command<Q, R> command, Q argument, Set<NodeId> ignoredNodes) {
     return fanOut
-        .callMembers(view, GET_RISKS, node, QUERY_TIMEOUT_MS)
-        .thenApply(result -> describeRisks(node, result));
+        .callMembers(view, command, argument, QUERY_TIMEOUT_MS)
+        .thenApply(result -> result.omitNodes(view.getFences().fencedNodes()).omitNodes(ignoredNodes));
   }
 
   @Override
   public CompletableFuture<List<String>> listMoveRisks(ClusterView view, NodeDescriptor successor) {
-    return fanOut
-        .callMembers(view, GET_POSITIONS, successor.id(), QUERY_TIMEOUT_MS)
+    return callRequiredNodes(view, GET_POSITIONS, successor.id(), Set.of())
         .thenCombine(
             listRisks(view, successor.id()),
             (positions, risks) ->
@@ -434,15 +457,21 @@ public final class LastCopyTracker implements DataLossCheck {
     }
     return context.loop().getNanos() - tracked.nanos < CatchUp.IN_FLIGHT_NANOS
         ? completedFuture(null)
-        : fanOut
-            .callMembers(view, LIST_HOLDERS, tracked.id, QUERY_TIMEOUT_MS)
+        : callRequiredNodes(view, LIST_HOLDERS, tracked.id, Set.of())
             .thenAccept(result -> recordHolders(view, tracked, result.responses()));
   }
 
   private void recordHolders(ClusterView view, Loss tracked, Map<NodeId, Holders> responses) {
+    tracked.confirmedNodes.addAll(listConfirmedNodes(view, responses));
+    if (listUnconfirmedNodes().isEmpty()) {
+      loss = null;
+      blob.requestWrite();
+    }
+  }
+
+  private static Set<NodeId> listConfirmedNodes(ClusterView view, Map<NodeId, Holders> responses) {
     // With different views, a member or one of its partitions may be in no response.
-    if (responses.values().stream().anyMatch(it -> it.viewEpoch() != view.getEpoch())) {
-      return;
+    if (responses.values().stream().anyMatch(it -> it.viewEpoch() != view.getEpoch())) { return Set.of();
     }
     Set<NodeId> confirmed = new HashSet<>(responses.keySet());
     responses.values().forEach(holders -> holders.nodes().forEach(confirmed::remove));
@@ -452,10 +481,6 @@ public final class LastCopyTracker implements DataLossCheck {
         placement.replicas().forEach(confirmed::remove);
       }
     }
-    tracked.confirmedNodes.addAll(confirmed);
-    if (listUnconfirmedNodes().isEmpty()) {
-      loss = null;
-      blob.requestWrite();
-    }
+    return confirmed;
   }
 }

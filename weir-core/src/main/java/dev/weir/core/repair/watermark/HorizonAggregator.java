@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the {@link Floors} of the whole cluster.
  *
- * <p>The sorted unbanned members form a tree. Each node reports its subtree's floors to its parent,
+ * <p>The sorted members that are neither banned nor fenced form a tree. Each node reports its subtree's floors to its parent,
  * whose answer carries the root's result, so traffic per node is constant. A node that is down
  * stops the result from advancing, as it must: it may hold hints.
  *
@@ -106,7 +106,7 @@ final class HorizonAggregator {
       return;
     }
     // The horizon would end the report of a hidden pause before it is compared with a second one.
-    if (view.getMemberList().getSortedUnbannedIds().stream()
+    if (view.getFences().requiredNodes().stream()
         .anyMatch(stamps::awaitsSampleAfterJump)) {
       return;
     }
@@ -171,7 +171,7 @@ final class HorizonAggregator {
   }
 
   private CompletableFuture<Void> reportSubtree(ClusterView view, Floors local) {
-    List<NodeId> members = view.getMemberList().getSortedUnbannedIds();
+    List<NodeId> members = view.getFences().requiredNodes();
     int selfIndex = Collections.binarySearch(members, context.node().selfId());
     if (selfIndex < 0) {
       return CompletableFuture.completedFuture(null);
@@ -215,7 +215,8 @@ final class HorizonAggregator {
   private void acceptClusterFloors(@Nullable Floors floors) {
     if (floors != null) {
       clusterFloors = floors;
-      stamps.recordClusterFloor(floors.stampFloorMs());
+      ClusterView view = Objects.requireNonNull(context.topology().getView());
+stamps.recordClusterFloor(floors.stampFloorMs(), view.getFences().restoredNodes().isEmpty());
 
       context
           .loop()
