@@ -40,7 +40,8 @@ class RandomSimulationTest {
             "transfer FENCED",
             "restoration_finished",
             "restoration_suspended",
-            "node_readmitted", "node_fenced",
+            "node_readmitted",
+            "node_fenced",
             "accepted abort transfer",
             "accepted force transfer")) {
       assertThat(summary.counters().get(outcome)).as(outcome).isPositive();

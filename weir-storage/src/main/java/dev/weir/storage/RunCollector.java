@@ -53,7 +53,7 @@ final class RunCollector {
     int partitionIndex = stored.scope.partitionIndex();
     if (stored.isRetired()
         || stored.scope.lastCollectionMs()
-            >= index.getOrCreateSummary(partitionIndex).getCollectionWatermarkMs()) {
+            >= index.getOrCreateSummary(partitionIndex).getDueTimeMs()) {
       return false;
     }
     KeyIndex.TreeRebuild rebuild = index.rebuilds.get(partitionIndex);

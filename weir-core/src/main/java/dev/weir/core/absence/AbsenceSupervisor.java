@@ -51,14 +51,17 @@ public final class AbsenceSupervisor {
   private final long timeoutMs;
   private final long presencePeriodMs;
   private final PresenceTracker presence;
-private final FenceProof fenceProof;
+  private final FenceProof fenceProof;
   private @Nullable Long lastOutageMs;
 
   public AbsenceSupervisor(
-      NodeContext context, MemberPoll poll, ReplicationCheck check, Supplier<ClusterView> committedView) {
+      NodeContext context,
+      MemberPoll poll,
+      ReplicationCheck check,
+      Supplier<ClusterView> committedView) {
     this.context = context;
     this.poll = poll;
-this.fenceProof = new FenceProof(context.loop(), check);
+    this.fenceProof = new FenceProof(context.loop(), check);
     this.committedView = committedView;
     this.timeoutMs = context.settings().get(Absence.TIMEOUT_MS).orElse(Long.MAX_VALUE);
     this.presencePeriodMs = Math.min(MAX_PRESENCE_PERIOD_MS, timeoutMs / 4);
@@ -72,24 +75,27 @@ this.fenceProof = new FenceProof(context.loop(), check);
         .loop()
         .delayMillis(presencePeriodMs / 10 + POLL_DELAY_MS_PER_MEMBER * memberCount)
         .thenCompose(elapsed -> poll.pollMembers(committedView.get()))
-        .thenCompose(result -> {
- ClusterView view = committedView.get();
- return fenceProof.advanceProof(view, result.reports()).thenCompose(fence -> new Round(view, result, fence).planChange());
-});
+        .thenCompose(
+            result -> {
+              ClusterView view = committedView.get();
+              return fenceProof
+                  .advanceProof(view, result.reports())
+                  .thenCompose(fence -> new Round(view, result, fence).planChange());
+            });
   }
 
   /** The decisions that follow one poll. */
   private final class Round {
     private final long nowMs = context.stamps().getMillis();
     private final ClusterView view;
-private final FenceProof.Progress fence;
+    private final FenceProof.Progress fence;
     private final Map<NodeId, MemberReport> reports;
     private final List<Absence> absences;
     private final Set<NodeId> absentNodes;
     private final @Nullable Obstacle outage;
 
     Round(ClusterView view, MemberPoll.Result result, FenceProof.Progress fence) {
-this.fence = fence;
+      this.fence = fence;
       this.view = view;
       reports = result.reports();
       absences = presence.updateAbsences(view, result, nowMs);
@@ -183,7 +189,10 @@ this.fence = fence;
       boolean isPurgeHeld =
           !updated.isEmpty() && reports.values().stream().anyMatch(MemberReport::restoring);
       return new AbsenceChange(
-          view, memberList, goal, new AbsenceState(updated, actions, isPurgeHeld, fence.fenceEpoch()));
+          view,
+          memberList,
+          goal,
+          new AbsenceState(updated, actions, isPurgeHeld, fence.fenceEpoch()));
     }
 
     /** A leaving member gives up its partitions on the operator's command, whatever the outage. */
@@ -197,7 +206,8 @@ this.fence = fence;
         return absence;
       }
       if (fence.fencedNodes().contains(node)) {
-        return absence.withFence(reports.values().stream().mapToLong(MemberReport::watermarkMs).max().orElse(0));
+        return absence.withFence(
+            reports.values().stream().mapToLong(MemberReport::watermarkMs).max().orElse(0));
       }
       if (absence.phase() == Phase.WAITING && !isDue(absence)) {
         return absence;
@@ -217,7 +227,7 @@ this.fence = fence;
       case RESTORING -> Kind.RESTORATION_STARTED;
       case RESTORED -> Kind.RESTORATION_FINISHED;
       case FENCED -> Kind.NODE_FENCED;
-case WAITING -> throw new IllegalArgumentException("no action leads to phase=" + phase);
+      case WAITING -> throw new IllegalArgumentException("no action leads to phase=" + phase);
     };
   }
 

@@ -1,16 +1,17 @@
 package dev.weir.core.absence;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.weir.core.net.NodeId;
-import java.util.Map;
-import dev.weir.core.runtime.EventLoop;
-import java.util.concurrent.CompletableFuture;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.EventLoop;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Proves, on the metadata leader, that the restored members of one host hold no last copy of a
- * write and can acknowledge no more. Each write that they acknowledged has its other copy on another
- * host. See journal/bounded-holders.md and model/holders.pml.
+ * write and can acknowledge no more. Each write that they acknowledged has its other copy on
+ * another host. See journal/bounded-holders.md and model/holders.pml.
  *
  * <ol>
  *   <li>All other members save a view in which the candidates are restored.

@@ -8,4 +8,10 @@ package dev.weir.core.absence;
  * @param watermarkMs the highest of its partitions
  */
 public record MemberReport(
-    boolean working, long diskBytes, long freeDiskBytes, boolean diskLow, boolean restoring, long durableEpoch, long watermarkMs) {}
+    boolean working,
+    long diskBytes,
+    long freeDiskBytes,
+    boolean diskLow,
+    boolean restoring,
+    long durableEpoch,
+    long watermarkMs) {}

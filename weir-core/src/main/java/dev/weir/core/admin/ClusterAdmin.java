@@ -1,6 +1,5 @@
 package dev.weir.core.admin;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -22,6 +21,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -257,7 +257,9 @@ public final class ClusterAdmin {
   private CompletableFuture<Verification> verifyView(ClusterView view, long timeoutMs) {
     // A node that is down decides the result; asking first avoids waiting timeoutMs for it.
     Set<NodeId> fencedNodes = view.getFences().fencedNodes();
-return collectReports(view).thenApply(reports -> reports.omitNodes(fencedNodes)).thenCompose(
+    return collectReports(view)
+        .thenApply(reports -> reports.omitNodes(fencedNodes))
+        .thenCompose(
             reports ->
                 reports.unreachableNodes().isEmpty()
                     ? fanOut

@@ -1,15 +1,15 @@
 package dev.weir.core.admin;
 
-import java.util.Set;
-import dev.weir.core.net.NodeId;
-import java.util.HashSet;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.durability.copies.DataLossSummary;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

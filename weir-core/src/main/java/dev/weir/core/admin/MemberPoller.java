@@ -43,19 +43,28 @@ public final class MemberPoller implements MemberPoll {
   }
 
   private long findMaxWatermarkMs(ClusterView view) {
-    return view.getOwnedPartitions(context.selfId()).stream().mapToLong(context.store()::getWatermarkMs).max().orElse(0);
+    return view.getOwnedPartitions(context.selfId()).stream()
+        .mapToLong(context.store()::getWatermarkMs)
+        .max()
+        .orElse(0);
   }
 
   private MemberReport createReport() {
     ClusterView view = topology.getView();
     ClusterView durableView = topology.getDurableView();
-StoreStatus store = context.store().getStatus();
+    StoreStatus store = context.store().getStatus();
     boolean isWorking =
         view != null
             && !view.hasAddressConflict(context.self())
             && (store.error() == null || store.hasFullDisk())
             && store.oldestPendingSyncMs() < STALLED_SYNC_MS;
     return new MemberReport(
-        isWorking, store.diskBytes(), store.freeDiskBytes(), store.diskLow(), holds.hasHold(), durableView == null ? 0 : durableView.getEpoch(), view == null ? 0 : findMaxWatermarkMs(view));
+        isWorking,
+        store.diskBytes(),
+        store.freeDiskBytes(),
+        store.diskLow(),
+        holds.hasHold(),
+        durableView == null ? 0 : durableView.getEpoch(),
+        view == null ? 0 : findMaxWatermarkMs(view));
   }
 }

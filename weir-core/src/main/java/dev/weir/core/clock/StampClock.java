@@ -573,8 +573,11 @@ public final class StampClock {
     }
   }
 
-  /** {@code timeMs} is at most the stamp floor that each unfenced member has saved and reported. Only all members confirm this clock, because a fenced one may have kept running. */
-public void recordClusterFloor(long timeMs, boolean coversAllMembers) {
+  /**
+   * {@code timeMs} is at most the stamp floor that each unfenced member has saved and reported.
+   * Only all members confirm this clock, because a fenced one may have kept running.
+   */
+  public void recordClusterFloor(long timeMs, boolean coversAllMembers) {
     wallClock.detectStep();
     raiseHorizon(Math.min(timeMs, getMillis()));
     if (coversAllMembers && timeMs > timelineStartMs) {

@@ -19,8 +19,8 @@ final class Attempt extends RequestWindow.Slot {
   final Operation<?> operation;
   Result result = Result.NONE;
 
-/** That of a write's reply. */
-long fenceEpoch;
+  /** That of a write's reply. */
+  long fenceEpoch;
 
   /** A delayed attempt counts as pending since {@link #delayStartNanos}, but is in no window. */
   private boolean isDelayed;

@@ -18,7 +18,13 @@ public record ContextIssuer(NodeContext node, Topology topology) {
   byte[] createToken(Key key, KeyState state, long watermarkMs, ReadTime time) {
     ClusterOrigin floorOrigin = topology.isReplayingViews() ? null : getView().getGeneratedOrigin();
     return createToken(
-        key, ReadContext.createContext(state, Math.min(watermarkMs, getView().getFences().maxFloorMs()), time, node.keyLimits(), floorOrigin));
+        key,
+        ReadContext.createContext(
+            state,
+            Math.min(watermarkMs, getView().getFences().maxFloorMs()),
+            time,
+            node.keyLimits(),
+            floorOrigin));
   }
 
   byte[] createToken(Key key, VersionVector context) {

@@ -1,6 +1,5 @@
 package dev.weir.core.coordinator;
 
-import dev.weir.core.ring.ClusterView;
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 
 import dev.weir.core.clock.StampState;
@@ -8,6 +7,7 @@ import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;

@@ -66,7 +66,8 @@ final class MetadataLeader {
       ViewStore views,
       MetadataLog log,
       TransferMonitor monitor,
-      MemberPoll poll, DataLossCheck lossCheck) {
+      MemberPoll poll,
+      DataLossCheck lossCheck) {
     this.context = context;
     this.views = views;
     this.log = log;

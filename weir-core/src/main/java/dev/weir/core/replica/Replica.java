@@ -231,7 +231,8 @@ public final class Replica {
               ReplicaProtocol.NO_EPOCH,
               ApplyResult.FAILED,
               CopyEffect.NONE,
-              context.stamps().getState(), /* fenceEpoch= */ 0);
+              context.stamps().getState(),
+              /* fenceEpoch= */ 0);
       context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
       return;
     }
@@ -399,8 +400,8 @@ public final class Replica {
             ? getQuorumEpoch(partitionIndex)
             : ReplicaProtocol.NO_EPOCH;
     ClusterView view = topology.getView();
-long fenceEpoch = view == null ? 0 : view.getControl().absence().fenceEpoch();
-var reply = new WriteReply(requestId, epoch, result, sentEffect, null, fenceEpoch);
+    long fenceEpoch = view == null ? 0 : view.getControl().absence().fenceEpoch();
+    var reply = new WriteReply(requestId, epoch, result, sentEffect, null, fenceEpoch);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 

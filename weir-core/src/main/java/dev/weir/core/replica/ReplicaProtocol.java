@@ -73,15 +73,21 @@ public final class ReplicaProtocol {
       long epoch,
       ApplyResult result,
       CopyEffect effect,
-      @Nullable StampState stamps, long fenceEpoch) {
-private static final int HAS_FENCE_EPOCH = 0x80;
+      @Nullable StampState stamps,
+      long fenceEpoch) {
+    private static final int HAS_FENCE_EPOCH = 0x80;
     private static final List<CopyEffect> EFFECTS = List.of(CopyEffect.values());
 
     private void encode(ByteBuf output) {
       encodeResult(result, output.writeLong(requestId).writeLong(epoch));
       // Release 0.3.0 reads this byte as a boolean.
-      output.writeByte(effect.ordinal() << 1 | (stamps == null ? 0 : 1) | (fenceEpoch == 0 ? 0 : HAS_FENCE_EPOCH));
-if (fenceEpoch != 0) { Wire.writeVarLong(output, fenceEpoch); }
+      output.writeByte(
+          effect.ordinal() << 1
+              | (stamps == null ? 0 : 1)
+              | (fenceEpoch == 0 ? 0 : HAS_FENCE_EPOCH));
+      if (fenceEpoch != 0) {
+        Wire.writeVarLong(output, fenceEpoch);
+      }
       if (stamps != null) {
         StampState.CODEC.encode(stamps, output);
       }
@@ -93,8 +99,8 @@ if (fenceEpoch != 0) { Wire.writeVarLong(output, fenceEpoch); }
       ApplyResult result = decodeResult(input);
       int flags = input.readUnsignedByte();
       long fenceEpoch = (flags & HAS_FENCE_EPOCH) == 0 ? 0 : Wire.readVarLong(input);
-flags &= ~HAS_FENCE_EPOCH;
-if (flags >> 1 >= EFFECTS.size()) {
+      flags &= ~HAS_FENCE_EPOCH;
+      if (flags >> 1 >= EFFECTS.size()) {
         throw new IllegalArgumentException("a write reply has unknown flags=" + flags);
       }
       StampState stamps = (flags & 1) == 0 ? null : StampState.CODEC.decode(input);

@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param watermarkMs in {@link Phase#FENCED}: a watermark that the member has reported for
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Absence(NodeId node, long sinceMs, Phase phase, @Nullable Obstacle obstacle, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkMs) {
+public record Absence(
+    NodeId node,
+    long sinceMs,
+    Phase phase,
+    @Nullable Obstacle obstacle,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkMs) {
   public static final Setting<OptionalLong> TIMEOUT_MS =
       Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
 

@@ -19,7 +19,8 @@ import java.util.stream.Collectors;
 public record AbsenceState(
     List<Absence> absences,
     List<AutomaticAction> actions,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean purgeHeld, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fenceEpoch) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean purgeHeld,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fenceEpoch) {
   public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of(), false, 0);
 
   /** Every view update carries the actions. */

@@ -15,7 +15,7 @@ public record AutomaticAction(long timeMs, NodeId node, Kind kind) {
     RESTORATION_STARTED,
     RESTORATION_SUSPENDED,
     RESTORATION_FINISHED,
-NODE_FENCED,
+    NODE_FENCED,
     NODE_READMITTED;
 
     @JsonValue

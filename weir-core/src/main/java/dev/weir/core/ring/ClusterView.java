@@ -37,7 +37,7 @@ public final class ClusterView {
 
   private volatile @Nullable Fences fences;
 
-private record NodeShare(List<Integer> partitionIndexes, List<NodeId> peers) {}
+  private record NodeShare(List<Integer> partitionIndexes, List<NodeId> peers) {}
 
   /** Creates a view. {@code placements} is ordered by index, and its size is a power of two. */
   public ClusterView(

@@ -1,10 +1,11 @@
 package dev.weir.core.ring;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.weir.core.net.NodeId;
-import java.util.List;
 import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
 /**
  * What one view says about the members whose copies have been restored elsewhere. Immutable. See
  * journal/bounded-holders.md.
@@ -15,7 +16,11 @@ import java.util.Collections;
  * @param maxFloorMs no context's floor may pass it. A fenced member and a disk that is rolled back
  *     to before the fence can still acknowledge a write, but none with a lower horizon.
  */
-public record Fences(Set<NodeId> restoredNodes, Set<NodeId> fencedNodes, List<NodeId> requiredNodes, long maxFloorMs) {
+public record Fences(
+    Set<NodeId> restoredNodes,
+    Set<NodeId> fencedNodes,
+    List<NodeId> requiredNodes,
+    long maxFloorMs) {
 
   static Fences of(MemberList memberList, AbsenceState state) {
     Set<NodeId> restored = new TreeSet<>();

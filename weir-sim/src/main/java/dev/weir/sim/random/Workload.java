@@ -1,10 +1,10 @@
 package dev.weir.sim.random;
 
-import dev.weir.core.net.NodeId;
 import static dev.weir.sim.random.KeyClients.getValueNames;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
 import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;

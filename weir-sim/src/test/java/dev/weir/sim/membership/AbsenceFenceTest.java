@@ -1,23 +1,25 @@
 package dev.weir.sim.membership;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.SimulatedCluster;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import dev.weir.core.admin.HealthCode;
-import java.time.Duration;
-import dev.weir.sim.disk.DiskImage;
 import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.admin.HealthCode;
 import dev.weir.core.ring.Absence.Phase;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AbsenceFenceTest {
   private static final String KEY = "key0";
 
-  private final AbsenceFixture fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(8));
+  private final AbsenceFixture fixture =
+      new AbsenceFixture(SimulatedCluster.builder().nodeCount(8));
   private final SimulatedCluster cluster = fixture.cluster;
   private final SimulatedHost replica = cluster.getReplicas(KEY).get(0);
   private final SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
@@ -35,9 +37,17 @@ class AbsenceFenceTest {
     rebooted.start();
     cluster.runFor(Duration.ofSeconds(30));
 
-    assertThat(rebooted.getStore().getWatermarkMs(cluster.getPlacement(KEY).partitionIndex())).isGreaterThan(fenceTimeMs);
-    assertThat(fixture.getStatus().health()).extracting(HealthCheck::code).containsOnly(HealthCode.NODE_ABSENT);
-    assertThat(cluster.callNode(rebooted, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000)).problems()).isEmpty();
+    assertThat(rebooted.getStore().getWatermarkMs(cluster.getPlacement(KEY).partitionIndex()))
+        .isGreaterThan(fenceTimeMs);
+    assertThat(fixture.getStatus().health())
+        .extracting(HealthCheck::code)
+        .containsOnly(HealthCode.NODE_ABSENT);
+    assertThat(
+            cluster
+                .callNode(
+                    rebooted, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000))
+                .problems())
+        .isEmpty();
     for (SimulatedHost host : List.of(replica, fallback)) {
       fixture.driver.runOperation(it -> it.removeNode(host.getId(), true, false));
       fixture.driver.waitUntilDeleted(host);
@@ -53,7 +63,8 @@ class AbsenceFenceTest {
 
     SimulatedHost moved = cluster.startClone(replica, replica.getDisk().getImage().copy());
 
-    cluster.runUntil(() -> !cluster.getView().hasAddressConflict(moved.getDescriptor()), ClusterDriver.TIMEOUT);
+    cluster.runUntil(
+        () -> !cluster.getView().hasAddressConflict(moved.getDescriptor()), ClusterDriver.TIMEOUT);
   }
 
   @Test

@@ -47,7 +47,7 @@ final class AbsenceFixture {
   }
 
   /** Runs until the absence has reached or passed {@code phase}. */
-void waitForPhase(SimulatedHost host, Absence.Phase phase) {
+  void waitForPhase(SimulatedHost host, Absence.Phase phase) {
     waitForAbsence(host, absence -> absence.phase().compareTo(phase) >= 0);
   }
 

@@ -60,7 +60,8 @@ class AbsenceTest {
     SimulatedHost host = fixture.cluster.getHost(1);
     fixture.driver.writeKeys(KEY_COUNT, "old");
     host.cutPower();
-    fixture.waitForPhase(host, Phase.FENCED); fixture.driver.writeKeys(KEY_COUNT, "new");
+    fixture.waitForPhase(host, Phase.FENCED);
+    fixture.driver.writeKeys(KEY_COUNT, "new");
 
     if (hasEmptyDisk) {
       host.replaceDisk(new DiskImage());
@@ -73,7 +74,11 @@ class AbsenceTest {
     assertThat(fixture.getStatus().health()).isEmpty();
     assertThat(fixture.getStatus().automaticActions())
         .extracting(AutomaticAction::kind)
-        .containsExactly(RESTORATION_STARTED, RESTORATION_FINISHED, AutomaticAction.Kind.NODE_FENCED, NODE_READMITTED);
+        .containsExactly(
+            RESTORATION_STARTED,
+            RESTORATION_FINISHED,
+            AutomaticAction.Kind.NODE_FENCED,
+            NODE_READMITTED);
   }
 
   @Test
@@ -117,7 +122,8 @@ class AbsenceTest {
 
     assertThat(fixture.getStatus().automaticActions())
         .extracting(AutomaticAction::kind)
-        .containsExactly(RESTORATION_STARTED, RESTORATION_FINISHED, AutomaticAction.Kind.NODE_FENCED);
+        .containsExactly(
+            RESTORATION_STARTED, RESTORATION_FINISHED, AutomaticAction.Kind.NODE_FENCED);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.weir.sim.membership;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.membership.ClusterOperations;
@@ -18,6 +17,7 @@ import dev.weir.sim.runtime.SimulatedNetwork;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,11 +42,11 @@ class ViewGossipTest {
             process.context(),
             membership,
             new DataLossCheck() {
-@Override
-public CompletableFuture<Boolean> isReplicatedWithout(ClusterView view, Set<NodeId> silentNodes, long checkId) {
-  throw new AssertionError("no node is fenced");
-}
-
+              @Override
+              public CompletableFuture<Boolean> isReplicatedWithout(
+                  ClusterView view, Set<NodeId> silentNodes, long checkId) {
+                throw new AssertionError("no node is fenced");
+              }
 
               @Override
               public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {

@@ -258,7 +258,8 @@ public final class ClockSampler {
   private void sampleMembersAfterJump() {
     ClusterView view = topology.getView();
     if (view != null) {
-      view.getFences().requiredNodes().stream().filter(context.stamps()::awaitsSampleAfterJump)
+      view.getFences().requiredNodes().stream()
+          .filter(context.stamps()::awaitsSampleAfterJump)
           .filter(pendingSources::add)
           .toList()
           .forEach(this::sampleSource);

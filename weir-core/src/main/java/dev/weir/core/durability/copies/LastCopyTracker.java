@@ -18,7 +18,6 @@ import dev.weir.core.relay.FanOut.Command;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
@@ -189,7 +188,8 @@ public final class LastCopyTracker implements DataLossCheck {
     if (view == null || current == null) {
       return List.of();
     }
-    return view.getFences().requiredNodes().stream().filter(node -> !current.confirmedNodes.contains(node))
+    return view.getFences().requiredNodes().stream()
+        .filter(node -> !current.confirmedNodes.contains(node))
         .toList();
   }
 
@@ -198,22 +198,29 @@ public final class LastCopyTracker implements DataLossCheck {
     if (view.getFences().fencedNodes().contains(node)) {
       return completedFuture(List.of());
     }
-    return callRequiredNodes(view, GET_RISKS, node, Set.of()).thenApply(result -> describeRisks(node, result));
+    return callRequiredNodes(view, GET_RISKS, node, Set.of())
+        .thenApply(result -> describeRisks(node, result));
   }
 
   /** The risks come last, so that they include a disk that was lost before its delivery. */
   @Override
-  public CompletableFuture<Boolean> isReplicatedWithout(ClusterView view, Set<NodeId> silentNodes, long checkId) {
+  public CompletableFuture<Boolean> isReplicatedWithout(
+      ClusterView view, Set<NodeId> silentNodes, long checkId) {
     CompletableFuture<Boolean> isReplicated =
         callRequiredNodes(view, LIST_HOLDERS, checkId, silentNodes)
-            .thenApply(result -> result.unreachableNodes().isEmpty()
-                && listConfirmedNodes(view, result.responses()).containsAll(result.responses().keySet()));
+            .thenApply(
+                result ->
+                    result.unreachableNodes().isEmpty()
+                        && listConfirmedNodes(view, result.responses())
+                            .containsAll(result.responses().keySet()));
     for (NodeId node : silentNodes) {
       isReplicated =
           isReplicated.thenCompose(
-              holds -> holds
-                  ? callRequiredNodes(view, GET_RISKS, node, silentNodes).thenApply(result -> describeRisks(node, result).isEmpty())
-                  : completedFuture(false));
+              holds ->
+                  holds
+                      ? callRequiredNodes(view, GET_RISKS, node, silentNodes)
+                          .thenApply(result -> describeRisks(node, result).isEmpty())
+                      : completedFuture(false));
     }
     return isReplicated;
   }
@@ -223,7 +230,8 @@ public final class LastCopyTracker implements DataLossCheck {
       ClusterView view, Command<Q, R> command, Q argument, Set<NodeId> ignoredNodes) {
     return fanOut
         .callMembers(view, command, argument, QUERY_TIMEOUT_MS)
-        .thenApply(result -> result.omitNodes(view.getFences().fencedNodes()).omitNodes(ignoredNodes));
+        .thenApply(
+            result -> result.omitNodes(view.getFences().fencedNodes()).omitNodes(ignoredNodes));
   }
 
   @Override
@@ -471,7 +479,8 @@ public final class LastCopyTracker implements DataLossCheck {
 
   private static Set<NodeId> listConfirmedNodes(ClusterView view, Map<NodeId, Holders> responses) {
     // With different views, a member or one of its partitions may be in no response.
-    if (responses.values().stream().anyMatch(it -> it.viewEpoch() != view.getEpoch())) { return Set.of();
+    if (responses.values().stream().anyMatch(it -> it.viewEpoch() != view.getEpoch())) {
+      return Set.of();
     }
     Set<NodeId> confirmed = new HashSet<>(responses.keySet());
     responses.values().forEach(holders -> holders.nodes().forEach(confirmed::remove));

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the {@link Floors} of the whole cluster.
  *
- * <p>The sorted members that are neither banned nor fenced form a tree. Each node reports its subtree's floors to its parent,
- * whose answer carries the root's result, so traffic per node is constant. A node that is down
- * stops the result from advancing, as it must: it may hold hints.
+ * <p>The sorted members that are neither banned nor fenced form a tree. Each node reports its
+ * subtree's floors to its parent, whose answer carries the root's result, so traffic per node is
+ * constant. A node that is down stops the result from advancing, as it must: it may hold hints.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -106,8 +106,7 @@ final class HorizonAggregator {
       return;
     }
     // The horizon would end the report of a hidden pause before it is compared with a second one.
-    if (view.getFences().requiredNodes().stream()
-        .anyMatch(stamps::awaitsSampleAfterJump)) {
+    if (view.getFences().requiredNodes().stream().anyMatch(stamps::awaitsSampleAfterJump)) {
       return;
     }
     isReporting = true;
@@ -216,7 +215,7 @@ final class HorizonAggregator {
     if (floors != null) {
       clusterFloors = floors;
       ClusterView view = Objects.requireNonNull(context.topology().getView());
-stamps.recordClusterFloor(floors.stampFloorMs(), view.getFences().restoredNodes().isEmpty());
+      stamps.recordClusterFloor(floors.stampFloorMs(), view.getFences().restoredNodes().isEmpty());
 
       context
           .loop()
