@@ -396,7 +396,7 @@ final class HealthRules {
             lagMs ->
                 addCheck(
                     HealthCode.WATERMARK_STALLED,
-                    "the watermark on %s is up to %d minutes old, so the metadata of expired keys accumulates."
+                    "the watermark on %s is up to %d minutes old, so keys that are in use keep their old metadata."
                         + " Next: start or remove every member that is down, let the hints drain, and resolve any DATA_LOSS",
                     DataLossSummary.formatList(stalled.stream().map(NodeReport::name).toList()),
                     TimeUnit.MILLISECONDS.toMinutes(lagMs)));
