@@ -27,7 +27,8 @@ It does the same if the peer is gone, so an actor changes when a peer fails, not
 | One node resumes, and its session's peer is down | No loss | No loss (`GeneratedDotTest`) |
 | The coordinator and its session's peer both resume from before the same exchange | No loss up to 64 writes | **Loss is possible**, as in 0.3.0 |
 
-The last row is two rolled-back disks, which promise 1 excludes. The two nodes equal two that have paused, so no check between them can help. The older defences remain for it:
+The last row first counted as a limit, since two disks are rolled back. That was wrong: neither need be a disk of the lost write, so promise 1 covers it, and it is [open](bugs/VE-16.md).
+The two nodes equal two that have paused, so no check between them can help. The older defences remain for it:
 a running node refuses a stamp that lags by 2.5 s, and a replica that holds the dot says so. Either renews all actors.
 
 ## Cost

@@ -68,9 +68,10 @@ No write failed. The second row's generator was short of CPU time, and averaged 
 ## Limits that any purge has
 
 - **A lower sequence that no replica has seen.** The absent zone holds the only copies of a `HINTED` value with sequence 5 and no TTL. Sequence 6, with a TTL, is written to the others and purged.
-  When the zone returns, 5 appears. The others saw exactly what they see of any history key, so they either keep all such keys or this happens. No value is lost. The search `HINTED_LOWER_SEQUENCE` shows it.
+  When the zone returns, 5 appears. The others saw exactly what they see of any history key, so they either keep all such keys or this happens. No value is lost. The search `HINTED_LOWER_SEQUENCE` and `PurgeTest.hintedValueOfAnIsolatedZoneOutlastsItsPurgedSuccessor` show it.
 - **A higher sequence with a lagging stamp.** Two nodes reboot after an outage longer than the TTL, the grace period and the timeout together, and acknowledge a write before they reach the others. Its bound
   is below the horizon of its predecessor, which stays as a sibling until the writer's next write.
+  In the equal history, the two reboot at once with wall clocks that are fast by that outage, acknowledge the write, and are paused with both clocks for as long. The lower sequence is then a restart, and must stay.
 
 ## Bounds of the model
 

@@ -10,6 +10,8 @@ The first proof also covers a key whose pins overflowed under 0.3.0, where Weir 
 The standby's import entry proves the delete only against the start of the earlier backup, which a version does not record. Its write time would remove a `HINTED` write that the later backup lacked.
 `LegacyImportTest.thirdClusterAppliesLaterImportEntryAtOnce` is the expected failure. Release 0.3.0 kept that time, so this is new.
 
+The undetected loss is open too. Its proof holds, but a restore without `--new-origin` skips the value, which is the unsafe side. `RestoreRuleTest.floorOfItsOwnClusterSparesLostValue` is the expected failure.
+
 ## Up to 0.3.0
 
 The backup documentation of 0.2.0 mentioned it. `restore_drops_value_under_generated_floor.py` lost 500 of 500 values in a new cluster, and 11 of 11 after a data loss.

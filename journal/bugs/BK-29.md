@@ -1,11 +1,14 @@
 # BK-29: A restore drops a sequence that restarted in another cluster
 
-Status: fixed, with a documented limit
+Status: partly fixed
 
 **In 0.4.0.** [Origins](../origins.md) replace the rules below. Both expected failures pass, and `OriginModelTest` has the restarting writer.
 
 **Why no fix is possible** for the rest. A lower sequence that was written before the higher one expired equals a restart under wall clocks that are that much slower, because two clusters share no other clock.
-Weir hides it and frees nothing: `RestoreRuleTest.slowWallClockHidesRestartWithoutFreeingIt`. A restart below a lost value that has not expired needs the loss of two disks, and equals a delayed lower sequence.
+Weir hides it and frees nothing: `RestoreRuleTest.slowWallClockHidesRestartWithoutFreeingIt`.
+
+**Open.** A restart below a lost value that has not expired needs the loss of two disks, and equals a delayed lower sequence. It is no limit, because the restore frees the acknowledged restart.
+`RestoreRuleTest.lostSequenceFreesNoRestartThatFollowedItsBackup` is the expected failure.
 
 ## Up to 0.3.0
 

@@ -49,5 +49,7 @@ This supersedes the fix above. [An old disk's writes are merged](../orphaned-wri
 Collection leaves nothing of a key, and the snapshot equals B's disk in history 2. When A's first directory returns, all nodes therefore hold the same of this key in both histories.
 One needs W and the other its absence. Keeping W is the side that a client can undo. History 2 needs one disk fault and history 1 two, so 0.3.0 was right in the more likely one.
 
+W also appears if no node has rebooted. History 1 then needs B to resume from a recent memory snapshot, which [equals a pause](VE-16.md#why-the-stale-read-is-a-limit).
+
 **Tests.** `RemountedVolumeTest.acknowledgedWriteReturnsWithOneVolumeAfterAnUnobservedRollbackOfTheOther` and `unobserved_rollback_discards_writes.py --unrecorded` have history 1.
 `orphanWhoseSuccessorIsForgottenStaysUntilItsWriterReplacesIt` and `old_directory_returns_orphans.py` have history 2.

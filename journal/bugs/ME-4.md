@@ -1,6 +1,6 @@
 # ME-4: Cloned directories form a second replica set
 
-Status: fixed, with a documented limit
+Status: partly fixed
 
 **Found by.** The membership tester and the tester of public reports (models).
 
@@ -33,7 +33,9 @@ The first of two replacements is refused as well, because the appointments of mo
 **Rejected by reasoning.** A record of a clean stop proves nothing, since the original can start again after the copy.
 
 **Limit.** A stopped original and one behind a partition are both silent, and the proof above shows that the originals cannot notice their replacement. So the flag is the operator's statement that they are stopped.
-Originals that share no partition are not checked, so that the nodes of one host can still move by themselves. Two of them can answer `HINTED`.
+
+**Open.** Originals that share no partition are not checked, so that the nodes of one host can still move by themselves. Two of them can answer `HINTED`, and no read shows those writes.
+The proof does not cover this, because the move could be refused as for peers. `ClonedDiskTest.clonesOfTwoOriginalsThatAreNoPeersLoseNoHintedWrite` is the expected failure.
 
 **Tests.** `ClonedDiskTest.clonesOfTwoOriginalsBehindAPartitionDoNotReplaceThem` has the refusal. `originalsThatWereReplacedByForceKeepTheirWrites` shows that nothing is freed.
 

@@ -51,7 +51,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-13](VE-13.md) | After fast clocks are corrected, a key without siblings refuses a 65th | fixed |
 | [VE-14](VE-14.md) | A made-up context hides later writes, or stops nodes | fixed |
 | [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | fixed, with a documented limit |
-| [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | fixed, with a documented limit |
+| [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | partly fixed |
 | [VE-17](VE-17.md) | One bad horizon spreads, is saved and blocks every write | fixed |
 | [VE-18](VE-18.md) | `repair verify` fails although no write is missing | fixed |
 | [VE-19](VE-19.md) | At the metadata limit, a known writer cannot delete its value | fixed |
@@ -110,7 +110,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-26](BK-26.md) | A restore revives the lower sequence of a writer that moved between clusters | fixed, with a documented limit |
 | [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | fixed, with a documented limit |
 | [BK-28](BK-28.md) | A restore fails on an expired version whose marker a higher sequence outlasts | fixed |
-| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | fixed, with a documented limit |
+| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | partly fixed |
 | [BK-30](BK-30.md) | `repair verify` fails after the upgrade from 0.1.0 | fixed |
 | [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | fixed |
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
@@ -119,7 +119,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
-| [ME-4](ME-4.md) | Cloned directories form a second replica set | fixed, with a documented limit |
+| [ME-4](ME-4.md) | Cloned directories form a second replica set | partly fixed |
 | [ME-5](ME-5.md) | A paused original counts beside a clone at its address | fixed |
 | [ME-6](ME-6.md) | A leader crash during a rebalance makes keys unreadable | fixed |
 | [ME-7](ME-7.md) | One restart of an empty node hides DATA_LOSS | fixed |
@@ -149,6 +149,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-34](ME-34.md) | A candidate with a failed disk blocks all voter changes | fixed |
 | [ME-35](ME-35.md) | A large read's second round accepts the reply of an unrecorded process | fixed |
 | [ME-36](ME-36.md) | A wrong clock at an earlier reboot makes a later rollback raise a false DATA_LOSS | fixed |
+| [ME-37](ME-37.md) | Two nodes that move to one new machine count as two hosts | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |

@@ -74,6 +74,7 @@ public final class Coordinator {
   private final StartupQueue waitingReads;
   final RequestMetrics writeMetrics;
   final RequestMetrics readMetrics;
+  private final DotTokenService dotTokens;
   private final long startNanos;
   private final long timeoutNanos;
   final boolean sendsSpareCopy;
@@ -82,6 +83,7 @@ public final class Coordinator {
     this.context = context;
     this.topology = topology;
     dispatcher = new Dispatcher(context, topology, health);
+    dotTokens = new DotTokenService(context);
     deltaFactory = new DeltaFactory(context, topology);
     readBudget = new ReadBudget(context.loop(), context.store().getValueBudget());
     readRepair = new ReadRepair(context, health);
@@ -106,7 +108,7 @@ public final class Coordinator {
 
   public void start() {
     dispatcher.start();
-    new DotTokenService(context).start();
+    dotTokens.start();
     context.loop().scheduleRepeating(ADMISSION_INTERVAL_MS, this::adaptAdmission);
     context
         .loop()

@@ -315,6 +315,37 @@ class RestoreRuleTest {
   }
 
   @Test
+  @ExpectedToFail("BK-13: after an undetected loss, a floor covers older values that it never saw")
+  void floorOfItsOwnClusterSparesLostValue() {
+    clusterId = source.clusterId();
+
+    floorOfRewrittenKeySparesRestoredValue();
+  }
+
+  @Test
+  @ExpectedToFail("BK-29: the restored marker has the origin of the restarted sequence")
+  void lostSequenceFreesNoRestartThatFollowedItsBackup() {
+    clusterId = source.clusterId();
+    KeyState lost = createWrite(createValue(WRITER, 100, START_MS, NEVER));
+    Version restarted = createValue(WRITER, 1, NOW_MS - 1, NEVER);
+
+    assertThat(restoreState(createWrite(restarted), lost).versions()).contains(restarted);
+  }
+
+  @Test
+  void markerWithoutExpiryTimeSparesLowerSequenceOfClusterThatIsAhead() {
+    Version lower = createValue(WRITER, 2, NOW_MS - 20, NEVER);
+    long stampMs = NOW_MS - 10 + BEHIND.offsetMs();
+    Version higher =
+        createValue(WRITER, 3, NOW_MS - 10, NOW_MS + HOUR_MS).withStamp(stampMs, stampMs);
+    KeyState standby = deleteValues(KeyState.ofWrite(higher, VersionVector.EMPTY));
+
+    KeyState state = restoreBackup(BEHIND, NOW_MS, standby, PRIMARY, createWrite(lower));
+
+    assertThat(listLiveDots(state.collect(FAR_FUTURE_MS))).containsExactly(lower.dot());
+  }
+
+  @Test
   void newOriginRestoresValueBelowFloorAfterAnUnrecordedLoss() {
     clusterId = source.clusterId();
     source = source.withNewOrigin();

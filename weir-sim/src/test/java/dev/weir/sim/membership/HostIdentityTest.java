@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes have distinct addresses, and the first two run on one machine. */
 class HostIdentityTest {
@@ -65,6 +66,17 @@ class HostIdentityTest {
     restartNode(cluster.getHost(1), cluster.getHost(0).getDescriptor().hostIdentity());
 
     assertThat(cluster.getView().countHosts()).isEqualTo(5);
+    assertPairAcknowledgesNoWrite();
+  }
+
+  @Test
+  @ExpectedToFail("ME-37: no node compares its unrecorded boot id with that of the other holder")
+  void twoNodesOnOneNewMachineAreOneCopyBeforeThatIsRecorded() {
+    cluster.getHosts().subList(2, 5).forEach(SimulatedHost::crash);
+    getPair().forEach(SimulatedHost::cutPower);
+
+    getPair().forEach(host -> restartNode(host, KERNEL));
+
     assertPairAcknowledgesNoWrite();
   }
 

@@ -70,6 +70,20 @@ class PurgeTest {
     assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
   }
 
+  /** A limit (journal/purge.md): the other replicas equal those of a key that was never written. */
+  @Test
+  void hintedValueOfAnIsolatedZoneOutlastsItsPurgedSuccessor() {
+    fixture.isolateHosts(zone);
+    assertThat(putSequence(zone.get(0), KEY, 5, 0)).isEqualTo(WriteOutcome.HINTED);
+    putSequence(coordinator, KEY, 6, 1);
+    waitUntilPurged();
+
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("5");
+  }
+
   @Test
   void isolatedZoneKeepsWritingAndLosesNothing() {
     fixture.isolateHosts(zone);

@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClonedDiskTest {
   private static final String KEY = "key";
@@ -424,6 +425,27 @@ class ClonedDiskTest {
     large.runFor(TIMEOUT);
 
     assertThat(large.getView().hasAddressConflict(replica.getDescriptor())).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("ME-4: a move is checked only against the moves of replication peers")
+  void clonesOfTwoOriginalsThatAreNoPeersLoseNoHintedWrite() {
+    SimulatedCluster large = SimulatedCluster.builder().nodeCount(6).partitionCount(2).build();
+    List<SimulatedHost> originals =
+        List.of(large.getReplicas(KEY).get(0), large.getFallbacks(KEY).get(0));
+    SimulatedHost reader = large.getReplicas(KEY).get(1);
+    large.runFor(Duration.ofSeconds(10));
+    originals.forEach(host -> large.startClone(host, host.getDisk().getImage().copy()));
+    originals.forEach(large::isolateHost);
+    large.getNetwork().unblockLink(originals.get(0).getAddress(), originals.get(1).getAddress());
+    large.getNetwork().unblockLink(originals.get(1).getAddress(), originals.get(0).getAddress());
+    large.runFor(TIMEOUT);
+    assertThat(large.writeValue(originals.get(0), KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+
+    large.getNetwork().heal();
+    large.runFor(Duration.ofSeconds(60));
+
+    assertThat(large.readValues(reader, KEY)).containsExactly("value");
   }
 
   @Test

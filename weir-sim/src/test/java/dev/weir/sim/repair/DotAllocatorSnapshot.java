@@ -13,9 +13,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A memory snapshot of all that determines a node's generated dots: sessions, actors, counters. */
+/** A memory snapshot of a node's dot sessions, actors and counters, and of its issued tokens. */
 final class DotAllocatorSnapshot {
-  private static final Set<String> CAPTURED_CLASS_NAMES = Set.of("DotAllocator", "DotGenerator");
+  private static final Set<String> CAPTURED_CLASS_NAMES =
+      Set.of("DotAllocator", "DotGenerator", "DotTokenService");
 
   private record FieldValue(Object owner, Field field, @Nullable Object value) {}
 
@@ -25,6 +26,7 @@ final class DotAllocatorSnapshot {
 
   DotAllocatorSnapshot(SimulatedHost host) throws ReflectiveOperationException {
     captureObject(readField(readField(host.getNode().getCoordinator(), "dispatcher"), "dots"));
+    captureObject(readField(host.getNode().getCoordinator(), "dotTokens"));
   }
 
   void restoreMemory() throws ReflectiveOperationException {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes without a writer, through a coordinator that is no replica and may be rolled back. */
 class GeneratedDotTest extends SingleKeyScenario {
@@ -38,9 +39,25 @@ class GeneratedDotTest extends SingleKeyScenario {
   })
   void resumedCoordinatorLosesNoWrite(int writeCount, long ttlSeconds, boolean reachesIssuer)
       throws ReflectiveOperationException {
-    SimulatedHost issuer = reachesIssuer ? third : first;
-    startSession(issuer, ttlSeconds);
-    var snapshot = new DotAllocatorSnapshot(coordinator);
+    startSession(reachesIssuer ? third : first, ttlSeconds);
+
+    assertSnapshotsLoseNoWrite(
+        List.of(new DotAllocatorSnapshot(coordinator)), writeCount, ttlSeconds);
+  }
+
+  /** Neither resumed node stored the write, so both of its disks are intact. */
+  @Test
+  @ExpectedToFail("VE-16: the resumed issuer redeems a spent token")
+  void resumedCoordinatorAndIssuerLoseNoWrite() throws ReflectiveOperationException {
+    startSession(third, 0);
+
+    assertSnapshotsLoseNoWrite(
+        List.of(new DotAllocatorSnapshot(coordinator), new DotAllocatorSnapshot(third)), 1, 0);
+  }
+
+  private void assertSnapshotsLoseNoWrite(
+      List<DotAllocatorSnapshot> snapshots, int writeCount, long ttlSeconds)
+      throws ReflectiveOperationException {
     List<SimulatedHost> holders = List.of(first, second);
     cluster
         .getNetwork()
@@ -55,7 +72,9 @@ class GeneratedDotTest extends SingleKeyScenario {
     holders.forEach(SimulatedHost::crash);
     cluster.getNetwork().heal();
 
-    snapshot.restoreMemory();
+    for (DotAllocatorSnapshot snapshot : snapshots) {
+      snapshot.restoreMemory();
+    }
     writeKey(coordinator, null, 0, "after", null, ttlSeconds).getResult();
 
     holders.forEach(SimulatedHost::start);
