@@ -62,7 +62,7 @@ final class Checkpointer {
   private static final int FLUSH_HEAP_DIVISOR = 16;
 
   /** If merges are this far behind in a partition, more runs would make its reads too slow. */
-  private static final int MAX_UNMERGED_RUN_COUNT = 96;
+  private static final int MAX_UNMERGED_RUN_COUNT = 256;
 
   final MergePlanner mergePlanner;
   private final long maxFlushBytes;
@@ -138,6 +138,11 @@ final class Checkpointer {
             (double) index.cache.getRunCandidates().getByteCount() / maxFlushBytes),
         (index.cache.getActiveBytes() - repairedBytes) / maxCacheBytes
             + repairedBytes / maxRepairedBytes);
+  }
+
+  /** Rises from 0 when a flush is due to 1 before its values exceed what it can borrow. */
+  double getFlushBacklog() {
+    return 4 * ((double) index.cache.getRunCandidates().getByteCount() / maxFlushBytes - 1);
   }
 
   void startIfLarge() {

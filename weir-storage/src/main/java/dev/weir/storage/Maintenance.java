@@ -21,6 +21,7 @@ final class Maintenance {
   private final DataLossTracker dataLoss;
   private final SegmentCleaner cleaner;
   private final RunMerger merger;
+  private final Checkpointer checkpointer;
   private final TombstoneCollector collector;
   private final List<LongFunction<CompletableFuture<Long>>> jobs;
   private int nextJobIndex;
@@ -41,6 +42,7 @@ final class Maintenance {
       RunCollector runCollector,
       ValueRelocator relocator) {
     this.merger = merger;
+    this.checkpointer = checkpointer;
     this.filters = filters;
     this.writer = writer;
     this.dataLoss = dataLoss;
@@ -94,7 +96,7 @@ final class Maintenance {
   double getBacklog() {
     double backlog = Math.max(cleaner.getPressure() - 1, collectionBacklog);
     backlog = Math.max(backlog, needsFilterRebuild ? FILTER_BACKLOG : 0);
-    backlog = Math.max(backlog, merger.getBacklog());
+    backlog = Math.max(backlog, Math.max(merger.getBacklog(), checkpointer.getFlushBacklog()));
     boolean hasWork = backlog > 0 || !dataLoss.damagedSegmentIds.isEmpty();
     return hasWork ? Math.min(1, Math.max(PENDING_BACKLOG, backlog)) : 0;
   }

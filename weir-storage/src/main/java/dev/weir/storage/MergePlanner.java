@@ -100,6 +100,10 @@ final class MergePlanner {
     flushed.runs.forEach(run -> lastFlushByWindow.put(run.stored().scope.window(), flush));
   }
 
+  long getCheckpointCount() {
+    return checkpointCount;
+  }
+
   /** Returns whether a window has become idle since the last call. */
   boolean updateIdleWindows() {
     return lastFlushByWindow

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the merges of {@link MergePlanner} as maintenance. Event loop only; one step at a time. */
 final class RunMerger {
-  /** Merges that have waited this long have the highest backlog. */
-  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  /** After this many checkpoints, the next merges are due. */
+  private static final int FULL_BACKLOG_CHECKPOINT_COUNT = 16;
 
-  /** Just below the backlog that holds recovery back. */
-  private static final double MAX_BACKLOG = 0.49;
+  /** A busy node runs few steps, so they grow with the backlog, up to this factor. */
+  private static final int MAX_STEP_FACTOR = 16;
 
   private static final long LOW_DISK_PLAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -40,6 +40,7 @@ final class RunMerger {
   private boolean isRewriting;
 
   private long plannedRevision = -1;
+  private long plannedCheckpointCount;
   private long plannedNanos = System.nanoTime();
 
   RunMerger(
@@ -56,9 +57,10 @@ final class RunMerger {
   }
 
   double getBacklog() {
-    return job == null
+    double checkpointCount = planner.getCheckpointCount() - plannedCheckpointCount + 1.0;
+    return job == null && queue.isEmpty()
         ? 0
-        : MAX_BACKLOG * Math.min(1, (System.nanoTime() - plannedNanos + 1.0) / MAX_WAIT_NANOS);
+        : Math.min(1, checkpointCount / FULL_BACKLOG_CHECKPOINT_COUNT);
   }
 
   boolean isFreeingSpace() {
@@ -94,9 +96,10 @@ final class RunMerger {
       return abortJob(running).thenApply(unused -> 0L);
     }
 
+    long stepBytes = (long) (maxBytes * Math.pow(MAX_STEP_FACTOR, getBacklog()));
     return resources
         .mergeThread
-        .call(() -> running.writeEntries(maxBytes))
+        .call(() -> running.writeEntries(stepBytes))
         .thenCompose(
             byteCount -> {
               diskSpace.setUnwrittenMergeBytes(running.estimateUnwrittenBytes());
@@ -160,6 +163,7 @@ final class RunMerger {
       return;
     }
     plannedRevision = resources.runs.getRevision();
+    plannedCheckpointCount = planner.getCheckpointCount();
     plannedNanos = System.nanoTime();
     damagedIds.removeIf(segmentId -> !resources.segments.hasSegment(segmentId));
     if (!damagedIds.isEmpty()) {

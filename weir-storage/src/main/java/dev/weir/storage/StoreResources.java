@@ -88,7 +88,10 @@ final class StoreResources implements AutoCloseable {
 
   final IoExecutor checkpointThread;
   final IoExecutor compactionThread;
+
+  /** The scheduler limits its rate. At a low priority, a busy host would starve it. */
   final IoExecutor mergeThread;
+
   final IoExecutor fileThread;
   final IndexDatabase database;
   final RunTable runs;
@@ -148,7 +151,8 @@ final class StoreResources implements AutoCloseable {
     repairReaders = createBackgroundExecutor("repair", 12);
     checkpointThread = createExecutor("checkpoint", 1);
     compactionThread = createExecutor("compaction", 1);
-    mergeThread = createBackgroundExecutor("merge", 1);
+    mergeThread =
+        createExecutor("merge", 1, ThreadClass.NORMAL, backgroundMailbox, errors::recordReadError);
     BlockCodec.loadNativeLibrary();
     fileThread = createExecutor("files", 2);
     database =

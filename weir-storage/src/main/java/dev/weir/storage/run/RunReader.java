@@ -13,8 +13,6 @@ import java.util.function.LongSupplier;
 
 /** Reads the live entries of a store's runs. Blocking and thread-safe. */
 public final class RunReader {
-  /** So few key blocks cost less than the filters would, which are therefore not loaded. */
-  private static final int MAX_UNFILTERED_RUN_COUNT = 2;
 
   /** Reads some runs. It starts again if they are replaced meanwhile. */
   public interface Query<T> {
@@ -87,7 +85,7 @@ public final class RunReader {
         candidates.add(run);
       }
     }
-    boolean shouldLoadFilter = candidates.size() > MAX_UNFILTERED_RUN_COUNT;
+    boolean shouldLoadFilter = true;
     var range = new KeyRange(KeyBound.below(key), KeyBound.above(key), false);
     for (Run run : candidates) {
       var cursor = new RunCursor(run, range, blocks);
