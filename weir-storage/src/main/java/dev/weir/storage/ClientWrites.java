@@ -210,7 +210,7 @@ final class ClientWrites {
     for (int i = 0; i < keys.size(); i++) {
       if (i == states.size()
           || !index.cache.isReadCurrent(generation)
-          || resources.runs.isStale(states.get(i))) {
+          || (resources.runs.isStale(states.get(i)) && index.getCachedState(keys.get(i)) == null)) {
         lookUpKeys(keys.subList(i, keys.size()));
         break;
       }

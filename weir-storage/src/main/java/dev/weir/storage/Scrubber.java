@@ -246,7 +246,18 @@ final class Scrubber {
         return segment.id();
       }
     }
-    position = new ScrubPosition(0, segments.stream().mapToInt(Segment::id).max().orElse(0));
+    // New ids of the log are below those of all runs, so one pass over both would never end.
+    boolean isRunPass =
+        !Addresses.isRunSegment(position.endId())
+            && segments.stream().anyMatch(segment -> Addresses.isRunSegment(segment.id()));
+    position =
+        new ScrubPosition(
+            isRunPass ? Addresses.MIN_RUN_SEGMENT_ID : 0,
+            segments.stream()
+                .mapToInt(Segment::id)
+                .filter(id -> Addresses.isRunSegment(id) == isRunPass)
+                .max()
+                .orElse(0));
     return 0;
   }
 }

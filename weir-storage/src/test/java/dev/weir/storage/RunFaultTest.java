@@ -107,6 +107,26 @@ class RunFaultTest extends RunTestBase {
   }
 
   @Test
+  void scrubReachesRunsWhileTheLogGrows() throws IOException {
+    flushReports(1, 2);
+    fixture.settings.put("storage.segment_kib", "64");
+    restartWithDamage(
+        getFile(listRuns().get(0).getLayout().valueShares().get(0)), Damage.FLIPPED_BYTES);
+    int[] keyCount = {0};
+
+    StoreFixture.waitUntil(
+        () -> {
+          if (fixture.runMaintenance() > 0) {
+            fixture.writeKeys(keyCount[0], keyCount[0] + 200, StoreTestBase::createFirstPut);
+            keyCount[0] += 200;
+            fixture.writeCheckpoint();
+          }
+          return damagedPartitions.contains(0);
+        });
+    assertThat(fixture.read(0, expected.firstKey())).isEqualTo(KeyState.EMPTY);
+  }
+
+  @Test
   void readOfCorruptValueReportsTheLoss() throws IOException {
     flushReports(1, 20);
     restartWithDamage(

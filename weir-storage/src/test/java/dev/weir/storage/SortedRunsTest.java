@@ -2,10 +2,12 @@ package dev.weir.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.tree.HashTree;
@@ -94,6 +96,23 @@ class SortedRunsTest extends RunTestBase {
     assertThat(fixture.scanByTime(0, FIRST_MS + 3000, FIRST_MS + 4000))
         .hasSize(VEHICLE_COUNT - 2)
         .containsKey(getReportKey(0, 3));
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
+  void writeFinishesIfItsKeyIsUnpinnedDuringItsLookup() throws IOException {
+    flushReports(1, 1);
+    changeReports(0, 0);
+    emptyCaches();
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.lookupThread, 1);
+    CompletableFuture<ApplyResult> result =
+        fixture.startApply(0, getReportKey(0, 0), createReport(501, 900), Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(1);
+    fixture.runMaintenance();
+    release.complete(null);
+
+    assertThat(fixture.loop.await(result)).isEqualTo(ApplyResult.DURABLE);
+    expected.merge(getReportKey(0, 0), createReport(501, 900), KeyState::merge);
     verifyAcrossPowerLoss();
   }
 
