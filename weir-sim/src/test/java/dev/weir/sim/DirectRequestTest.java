@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DirectRequestTest {
   private static final String KEY = "vehicle";
   private static final int CHECK_RESTART_MESSAGE_ID = 12;
+  private static final int DESCRIBE_MESSAGE_ID = 50;
 
   private final SimulatedCluster cluster = SimulatedCluster.builder().build();
   private final DirectClient client = new DirectClient(cluster.getSimulator(), () -> 200_000);
@@ -239,8 +240,18 @@ class DirectRequestTest {
 
   @Test
   void transferTargetStoresAForwardedWriteWithoutARestartCheck() {
+    var messageIds = new HashSet<Integer>();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> {
+              messageIds.add(id);
+              // A target that has finished a sync checks no write.
+              return id != DESCRIBE_MESSAGE_ID;
+            });
     SimulatedHost target = cluster.addHost();
-    cluster.runFor(Duration.ofSeconds(3));
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(first.getNode().getContext().stamps().getWriteTime().horizonMs()).isPositive();
     cluster.callNode(first, node -> node.getOperations().hangTransfers(null, Integer.MAX_VALUE));
     cluster.callNode(first, node -> node.getOperations().addNodes(List.of(target.getId()), false));
     cluster.runFor(Duration.ofSeconds(3));
@@ -250,14 +261,6 @@ class DirectRequestTest {
             .filter(each -> cluster.getPlacement(each).isTransferTarget(target.getId()))
             .findFirst()
             .orElseThrow();
-    var messageIds = new HashSet<Integer>();
-    cluster
-        .getNetwork()
-        .setFrameFilter(
-            (sender, receiver, id) -> {
-              messageIds.add(id);
-              return true;
-            });
     pollClocks();
 
     var request =
