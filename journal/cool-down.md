@@ -40,3 +40,22 @@ Both stay. A full window is the only bound on the requests that wait for a stall
 third of the peers are already cooled. The cool-down keeps handoff, reads and optional writes off the sick host.
 
 Running two clusters on one disk doubled the number of runs, and was a mistake for the comparison: each failure hit both.
+
+## Detection with direct writes
+
+`benchmarks/run` reported 1.1 to 1.6 s until the last node had cooled a slow disk. **Most of that was an error of the benchmark.** Of six nodes, one shares no partition with the
+slow node and does not monitor it. The benchmark now counts only replication peers, and the unchanged server had 521, 391 and 427 ms. The search found two real delays:
+
+- Direct writes leave a peer only its probes as samples. A probe that took over 85 ms cost an interval without a sample, which did not count. A pending probe that is
+  older than the limit now makes its interval slow, and a suspect is probed in every interval.
+- With five tracked nodes, the cap is one. A peer that had recovered held it for up to 4 s. A failing peer now replaces it, so the cap still holds.
+  Not counting the recovered peer was rejected, because intermittent peers could then exceed the cap.
+
+| Time until all peers have cooled the node, ms | Before | After |
+|---|---|---|
+| Simulator, syncs of 50 ms, five seeds | 340 to 500 | 320 to 400 |
+| Syncs of 70 ms | 540 to 680 | 320 to 400 |
+| Syncs of 20 ms on average | 320 to 1,080 | The same |
+| The triple fault on an idle machine, three alternating runs | 521, 391, 427 | 399, 376, 386 |
+
+A simulated sync of 20 ms takes 10 to 30 ms, so some probes are under the limit of 15 ms.

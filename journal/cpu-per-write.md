@@ -1,7 +1,7 @@
 # CPU per write, and why the peak varies
 
 This entry continues [saturation.md](saturation.md). The targets are 20 µs of server CPU per overwrite, 35 µs per new key, the release's CPU at the
-fleet's rate, and 12 times Cassandra's peak. **The two saturated targets and the peak are still missed.**
+fleet's rate, and 12 times Cassandra's peak. **The two saturated targets and the peak are still missed.** [fault-cpu.md](fault-cpu.md) has later measurements at the fleet's rate.
 
 ## Method
 
