@@ -36,8 +36,8 @@ class ClusterClient(redis.RedisCluster):
 
 
 @contextlib.contextmanager
-def open_client(address):
-    """Yields a client of the node at `address`. A failure ends the program with its cause."""
+def open_client(address, client_class=ClusterClient):
+    """Yields a client of the node or proxy at `address`. A failure ends the program with its cause."""
     trust_file = os.environ.get("WEIR_TRUST_FILE")
     url = f"{'rediss' if trust_file else 'redis'}://{address}"
     options = {"password": os.environ.get("WEIR_PASSWORD"), "socket_timeout": 2}
@@ -46,6 +46,6 @@ def open_client(address):
     try:
         # A plain client names the cause of a failed connection, and the cluster client does not.
         redis.Redis.from_url(url, **options).ping()
-        yield ClusterClient.from_url(url, decode_responses=True, **options)
+        yield client_class.from_url(url, decode_responses=True, **options)
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         sys.exit(f"{address}: {error}")

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weir.cli.Programs.Result;
 import dev.weir.cli.local.Ports;
+import dev.weir.client.RangeQuery;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
 import dev.weir.server.ServerOptions;
@@ -34,18 +35,19 @@ class ExamplesIT {
   private static final String PASSWORD = "client-password";
   private static final String JOBS_KEY = "vehicle:{0}:jobs";
 
-  private final int basePort = Ports.findBasePort(4);
+  private final int basePort = Ports.findBasePort(5);
   private final String address = getAddress(0);
   private final List<WeirServer> servers = new ArrayList<>();
   private Path directory;
   private WeirClient client;
+  private Process proxy;
 
   private String getAddress(int nodeIndex) {
     return "127.0.0.1:" + (basePort + 10 * nodeIndex);
   }
 
   @BeforeAll
-  void startCluster(@TempDir Path releaseDirectory) {
+  void startCluster(@TempDir Path releaseDirectory) throws IOException {
     assumeTrue(Programs.isInstalled("openssl"));
     directory = releaseDirectory;
     runScript(0, "tar -xzf \"$OLDPWD\"/target/weir-*.tar.gz --strip-components=1");
@@ -64,6 +66,15 @@ class ExamplesIT {
                   .build()));
     }
     runScript(0, "bin/weir cluster init --expect-nodes 3 --partitions 8 --host " + address);
+    proxy =
+        Programs.startProxy(
+            Map.of("WEIR_PASSWORD", PASSWORD),
+            directory.resolve("proxy.log"),
+            "--listen=" + getAddress(4),
+            "--host=" + address,
+            "--trust-file=" + directory.resolve("node.pem"),
+            "--set=" + overrides.get(0),
+            "--set=" + overrides.get(1));
     client =
         WeirClient.builder()
             .seeds(address)
@@ -76,6 +87,9 @@ class ExamplesIT {
   void stopCluster() {
     if (client != null) {
       client.close();
+    }
+    if (proxy != null) {
+      proxy.destroy();
     }
     servers.forEach(WeirServer::close);
   }
@@ -102,6 +116,18 @@ class ExamplesIT {
         .contains("vehicle " + vehicleId + ": driving", "vehicle 3: no status")
         .contains(history.replace('\t', ' '), String.join(", ", jobs));
     assertThat(runWeir("range 0 --limit 1 --json")).as("the jobs").containsOnlyOnce("timestamp_ms");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"python, 600", "node, 700"})
+  void storeReportsInPipelinesThroughTheProxy(String language, int vehicleCount) {
+    long startMs = System.currentTimeMillis();
+    runScript(0, getCommand(language, "Gateway") + getAddress(4) + " reports " + vehicleCount);
+    for (int vehicleId = 0; vehicleId < vehicleCount; vehicleId++) {
+      String prefix = "vehicle:{" + vehicleId + "}:report:";
+      RangeQuery query = RangeQuery.ofTag("" + vehicleId).prefix(prefix).from(prefix + startMs);
+      assertThat(client.getRange(query).join().entries()).as(prefix).hasSize(1);
+    }
   }
 
   @ParameterizedTest
@@ -166,6 +192,10 @@ class ExamplesIT {
 
   /** The locale ar_EG has digits other than ASCII, which must not reach a key. */
   private static String getCommand(String language, String name) {
+    if (language.equals("node")) {
+      return "NODE_PATH='%s' node examples/node/gateway.js "
+          .formatted(StockClient.findNodeModules());
+    }
     return language.equals("python")
         ? "%s examples/python/%s.py "
             .formatted(StockClient.findPython(), name.toLowerCase(Locale.ROOT))

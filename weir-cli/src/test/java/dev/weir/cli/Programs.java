@@ -3,6 +3,7 @@ package dev.weir.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.cli.api.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -59,6 +60,22 @@ final class Programs {
             + " -addext subjectAltName=IP:127.0.0.1 -keyout \"$0.key\" -out \"$0.pem\"";
     assertThat(runProgram(Map.of(), List.of("sh", "-c", script, basePath.toString())).exitStatus())
         .isZero();
+  }
+
+  /** Starts {@code weir proxy}, and returns once it listens. The caller destroys the process. */
+  static Process startProxy(Map<String, String> environment, Path logFile, String... arguments)
+      throws IOException {
+    List<String> command =
+        Stream.concat(Stream.of(LAUNCHER.toString(), "proxy"), Stream.of(arguments)).toList();
+    ProcessBuilder builder = new ProcessBuilder(command).redirectError(logFile.toFile());
+    builder.environment().put("WEIR_NO_BUILD", "1");
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    while (!Files.readString(logFile).contains("is listening")) {
+      assertThat(process.isAlive()).as(Files.readString(logFile)).isTrue();
+      Polling.sleep(Duration.ofMillis(50));
+    }
+    return process;
   }
 
   static boolean isInstalled(String program) {

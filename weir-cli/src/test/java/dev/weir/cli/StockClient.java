@@ -59,7 +59,7 @@ record StockClient(Caller caller, Runnable closer) {
       case LETTUCE -> connectLettuce(isCluster, port);
       case REDIS_PY -> startScript(findPython(), "redis_py_client.py", mode, port);
       case IOREDIS -> {
-        assumeTrue(Files.exists(SCRIPTS.resolve("node_modules")), "npm install in " + SCRIPTS);
+        findNodeModules();
         yield startScript("node", "ioredis-client.js", mode, port);
       }
       case REDIS_CLI -> {
@@ -67,6 +67,13 @@ record StockClient(Caller caller, Runnable closer) {
         yield startProcess("redis-cli", isCluster ? "-c" : "-2", "-p", Integer.toString(port));
       }
     };
+  }
+
+  /** Skips the test if ioredis is not installed. */
+  static Path findNodeModules() {
+    Path directory = SCRIPTS.resolve("node_modules").toAbsolutePath();
+    assumeTrue(Files.exists(directory), "npm install in " + SCRIPTS);
+    return directory;
   }
 
   /** Returns an interpreter that has redis-py. Debian installs it for its own interpreter only. */

@@ -46,22 +46,33 @@ class StockClientsIT {
     }
   }
 
-  private final int port = Ports.findBasePort(3);
+  private final int port = Ports.findBasePort(4);
+  private final int proxyPort = port + 30;
   private final Map<Setup, StockClient> clients = new HashMap<>();
   private LocalCluster cluster;
+  private Process proxy;
 
   @BeforeAll
-  void startCluster(@TempDir Path directory) {
+  void startCluster(@TempDir Path directory) throws IOException {
     cluster = new LocalCluster(directory, RECOVERY_TIMEOUT, null, true);
     runProgram(
         Programs.LAUNCHER.toString(),
         "cluster start --small --nodes 3 --partitions 16 --base-port " + port + " --dir",
         directory.toString());
+    proxy =
+        Programs.startProxy(
+            StockClient.ENVIRONMENT,
+            directory.resolve("proxy.log"),
+            "--listen=127.0.0.1:" + proxyPort,
+            "--host=127.0.0.1:" + port);
   }
 
   @AfterAll
   void destroyCluster() {
     clients.values().forEach(client -> client.closer().run());
+    if (proxy != null) {
+      proxy.destroy();
+    }
     cluster.destroy();
   }
 
@@ -110,6 +121,24 @@ class StockClientsIT {
   void redisBenchmarkRunsAfterANodeIsKilled() {
     killNode();
     runRedisBenchmark("degraded");
+  }
+
+  @Order(6)
+  @ParameterizedTest
+  @MethodSource("listSetups")
+  void needsNoRetryThroughTheProxyAfterANodeIsKilled(Setup setup) throws IOException {
+    killNode();
+    StockClient client = StockClient.connect(setup.library(), setup.isCluster(), proxyPort);
+    try {
+      for (int index = 0; index < KEY_COUNT; index++) {
+        String key = "proxy:" + setup.getKey(index);
+        assertThat(client.caller().callCommand("KV.PUT", key, "third", "WRITER", "w", "SEQ", "3"))
+            .isEqualTo("OK");
+        assertThat(client.caller().callCommand("GET", key)).isEqualTo("third");
+      }
+    } finally {
+      client.closer().run();
+    }
   }
 
   private void killNode() {
