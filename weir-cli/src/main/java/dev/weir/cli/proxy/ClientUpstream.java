@@ -29,7 +29,9 @@ final class ClientUpstream implements Upstream {
   /** Lets each connection use the full depth of a pipeline. The client paces each node. */
   private static final int ADMISSION_LIMIT = 8_192;
 
-  private static final int READ_BACKLOG_COUNT = 1_024;
+  /** The size of a result is unknown until it arrives. This many values of 1 MiB fit the heap. */
+  private static final int READ_BACKLOG_COUNT = 256;
+
   private static final String NO_COPY_MESSAGE =
       "a proxy stores no copy; send this command to a node";
 
@@ -141,7 +143,7 @@ final class ClientUpstream implements Upstream {
 
   @Override
   public boolean hasReadBacklog() {
-    return reads.getCount() >= READ_BACKLOG_COUNT;
+    return reads.getActiveCount() >= READ_BACKLOG_COUNT;
   }
 
   @Override

@@ -31,15 +31,16 @@ final class PendingRequests {
   /** A tick is scheduled exactly while this is not empty. It removes the finished requests. */
   private final ArrayDeque<Request<?>> requests = new ArrayDeque<>();
 
-  private int pendingCount;
+  private int activeCount;
 
   PendingRequests(EventLoop loop, long timeoutNanos) {
     this.loop = loop;
     this.timeoutNanos = timeoutNanos;
   }
 
-  int getCount() {
-    return pendingCount;
+  /** Returns the number of requests that have neither finished nor stalled. */
+  int getActiveCount() {
+    return activeCount;
   }
 
   /** With less than a tenth of its timeout left, a request would only get an unknown outcome. */
@@ -63,7 +64,7 @@ final class PendingRequests {
     }
     var request = new Request<>(callback, nowNanos, deadlineStartNanos);
     requests.add(request);
-    pendingCount++;
+    activeCount++;
     Futures.startAction(sender)
         .whenComplete(
             (result, failure) -> loop.execute(() -> request.finishRequest(result, failure)));
@@ -109,6 +110,7 @@ final class PendingRequests {
             "no result within proxy.timeout_ms=" + NANOSECONDS.toMillis(timeoutNanos));
       } else if (!isStalled && nowNanos - startedNanos > timeoutNanos / 5) {
         isStalled = true;
+        activeCount--;
         receiver.onStalled();
       }
     }
@@ -131,7 +133,7 @@ final class PendingRequests {
 
     private void releaseCallback() {
       callback = null;
-      pendingCount--;
+      activeCount -= isStalled ? 0 : 1;
     }
   }
 

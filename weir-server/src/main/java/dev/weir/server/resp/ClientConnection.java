@@ -324,10 +324,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void serializeWrites() {
-    session.sequencer.serializeWrites();
-  }
-
   boolean isAuthenticated() {
     return session.isAuthenticated();
   }

@@ -57,7 +57,15 @@ final class DataCommands {
   private final EventLoop loop;
   private final DataBackend backend;
 
+  /** Null if {@link #backend} keeps the order of the writes to a key. */
+  private final @Nullable WriterQueues writerQueues;
+
   DataCommands(EventLoop loop, DataBackend backend) {
+    this(loop, backend, null);
+  }
+
+  DataCommands(EventLoop loop, DataBackend backend, @Nullable WriterQueues writerQueues) {
+    this.writerQueues = writerQueues;
     this.loop = loop;
     this.backend = backend;
   }
@@ -177,7 +185,7 @@ final class DataCommands {
     return new WriteArguments(values[0], values[1], values[2], values[3], values[4]);
   }
 
-  private final class Write extends KeySequencer.Operation implements ResultCallback<WriteOutcome> {
+  private final class Write extends KeySequencer.Operation implements WriterQueues.Write {
     private final Session session;
     private final Call call;
     private final WriteRequest request;
@@ -193,10 +201,29 @@ final class DataCommands {
 
     @Override
     void start() {
+      if (writerQueues == null || request.writer() == null) {
+        recordStart();
+        sendRequest(this);
+      } else {
+        writerQueues.submitWrite(session.id, this);
+      }
+    }
+
+    @Override
+    public WriteRequest getRequest() {
+      return request;
+    }
+
+    @Override
+    public void recordStart() {
       startedNanos = loop.getNanos();
       call.startedNanos = startedNanos;
+    }
+
+    @Override
+    public void sendRequest(ResultCallback<WriteOutcome> callback) {
       backend.write(
-          request, call.receipt.receivedNanos(), session.getDeadlineStartNanos(call), this);
+          request, call.receipt.receivedNanos(), session.getDeadlineStartNanos(call), callback);
     }
 
     @Override

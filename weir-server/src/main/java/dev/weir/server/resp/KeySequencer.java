@@ -120,7 +120,6 @@ final class KeySequencer {
   private int turnReadStartCount;
   private boolean isStarting;
   private boolean doReadsHoldLocks = true;
-  private boolean doWritesShareLocks = true;
 
   /** {@code turnRequester} schedules a call of {@link #startTurn}. */
   KeySequencer(
@@ -136,14 +135,6 @@ final class KeySequencer {
    */
   void allowWritesToPassReads() {
     doReadsHoldLocks = false;
-  }
-
-  /**
-   * Makes a write wait for the earlier writes to its key, for a backend that can reorder them. A
-   * writer's rising sequences would otherwise get {@code SUPERSEDED}.
-   */
-  void serializeWrites() {
-    doWritesShareLocks = false;
   }
 
   /** Returns the number of waiting and running operations, without the stalled reads. */
@@ -175,8 +166,7 @@ final class KeySequencer {
   /** Returns whether a write to this key would start at once. */
   boolean canStartWrite(long keyHash) {
     KeyLock lock = locks.get(keyHash);
-    return lock == null
-        || (doWritesShareLocks && lock.isWrite && (lock.waiters == null || lock.waiters.isEmpty()));
+    return lock == null || (lock.isWrite && (lock.waiters == null || lock.waiters.isEmpty()));
   }
 
   void submitOperation(Operation operation) {
@@ -340,9 +330,8 @@ final class KeySequencer {
                 && runningReadCount * expectedResultBytes < READ_WINDOW_BYTES));
   }
 
-  private boolean canGrant(KeyLock lock, Operation operation) {
-    return lock.holderCount == 0
-        || (lock.isWrite == operation.isWrite && (doWritesShareLocks || !lock.isWrite));
+  private static boolean canGrant(KeyLock lock, Operation operation) {
+    return lock.holderCount == 0 || lock.isWrite == operation.isWrite;
   }
 
   private void grantLock(KeyLock lock, Operation operation) {

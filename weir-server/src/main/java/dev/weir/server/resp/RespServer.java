@@ -63,7 +63,6 @@ public final class RespServer {
   private record Commands(DataCommands data, EndpointCommands endpoint, ClusterCommands cluster) {}
 
   private final NettyEventLoop loop;
-  private final boolean serializesWrites;
   private final ConnectionResources resources;
   private final EvictingChannelSet refusedChannels;
   private final InputScheduler scheduler;
@@ -87,12 +86,11 @@ public final class RespServer {
         service,
         new Commands(data, new NodeCommands(context.loop(), service, data, cluster), cluster),
         DirectMemoryLimits.of(settings),
-        settings.get(Coordinator.TIMEOUT_MS),
-        /* serializesWrites= */ false);
+        settings.get(Coordinator.TIMEOUT_MS));
   }
 
   public static RespServer createForProxy(Context context, Upstream upstream, long timeoutMs) {
-    var data = new DataCommands(context.loop(), upstream);
+    var data = new DataCommands(context.loop(), upstream, new WriterQueues(context.loop()));
     var cluster =
         new ProxyClusterCommands(
             context.self(), upstream, context.loop(), Tls.isEnabled(context.settings()));
@@ -101,8 +99,7 @@ public final class RespServer {
         upstream,
         new Commands(data, new ProxyCommands(context.loop(), upstream, data), cluster),
         new DirectMemoryLimits(PlatformDependent.maxDirectMemory()),
-        timeoutMs,
-        /* serializesWrites= */ true);
+        timeoutMs);
   }
 
   private RespServer(
@@ -110,9 +107,7 @@ public final class RespServer {
       DataBackend backend,
       Commands commands,
       DirectMemoryLimits limits,
-      long timeoutMs,
-      boolean serializesWrites) {
-    this.serializesWrites = serializesWrites;
+      long timeoutMs) {
     loop = context.loop();
     Settings settings = context.settings();
     ValueBudget valueBudget = context.valueBudget();
@@ -154,9 +149,6 @@ public final class RespServer {
       return;
     }
     var connection = new ClientConnection(resources, channel, ++lastConnectionId);
-    if (serializesWrites) {
-      connection.serializeWrites();
-    }
     connections.add(connection);
     evictionCandidates.add(connection);
     channel
