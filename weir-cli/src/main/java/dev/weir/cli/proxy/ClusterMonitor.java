@@ -11,27 +11,33 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Derives a proxy's health answers from those of the nodes. Thread-safe.
  *
- * <p>Invariant: the proxy is ready only if a node has answered a recent probe, on the connection
- * that carries the requests, with its own evidence of a write quorum.
+ * <p>Invariant: the proxy is ready only if some node's latest answer, to a recent probe on the
+ * connection that carries the requests, has that node's own evidence of a write quorum.
  */
 final class ClusterMonitor {
   private static final long PROBE_INTERVAL_MS = 500;
   private static final long FRESH_EVIDENCE_NANOS = MILLISECONDS.toNanos(750);
   private static final long MAX_EVIDENCE_AGE_NANOS = MILLISECONDS.toNanos(3_000);
 
+  /** With fewer, one stopping node could revoke all evidence. */
+  private static final int PROBE_COUNT = 2;
+
   /** The number of nodes that are probed at once while the evidence is not fresh. */
   private static final int SEARCH_PROBE_COUNT = 16;
 
-  private record Evidence(long probeStartNanos, ClusterStatus status) {}
+  private record Answer(long probeStartNanos, boolean isReady) {}
 
   private final WeirClient client;
-  private volatile @Nullable Evidence evidence;
+  private final Map<InetSocketAddress, Answer> latestAnswers = new ConcurrentHashMap<>();
+  private volatile ClusterStatus status = ClusterStatus.UNKNOWN;
 
   ClusterMonitor(WeirClient client) {
     this.client = client;
@@ -48,22 +54,24 @@ final class ClusterMonitor {
   }
 
   ClusterStatus getStatus() {
-    Evidence latest = evidence;
-    return latest == null ? ClusterStatus.UNKNOWN : latest.status();
+    return status;
   }
 
   private boolean hasEvidenceWithin(long maxAgeNanos) {
-    Evidence latest = evidence;
-    return latest != null && System.nanoTime() - latest.probeStartNanos() < maxAgeNanos;
+    return latestAnswers.values().stream()
+        .anyMatch(
+            answer ->
+                answer.isReady() && System.nanoTime() - answer.probeStartNanos() < maxAgeNanos);
   }
 
   private CompletableFuture<Void> probeNodes() {
     List<InetSocketAddress> nodes = new ArrayList<>(client.getNodeAddresses());
+    latestAnswers.keySet().retainAll(Set.copyOf(nodes));
     Collections.shuffle(nodes);
     var result = new CompletableFuture<Void>();
     CompletableFuture.allOf(
             nodes.stream()
-                .limit(hasEvidenceWithin(FRESH_EVIDENCE_NANOS) ? 1 : SEARCH_PROBE_COUNT)
+                .limit(hasEvidenceWithin(FRESH_EVIDENCE_NANOS) ? PROBE_COUNT : SEARCH_PROBE_COUNT)
                 .map(node -> probeNode(node, () -> result.complete(null)))
                 .toArray(CompletableFuture<?>[]::new))
         .whenComplete((unused, failure) -> result.complete(null));
@@ -77,18 +85,13 @@ final class ClusterMonitor {
         .thenAcceptBoth(
             client.getClusterInfo(node),
             (info, clusterInfo) -> {
-              if (getField(info, "weir_readiness").equals(Readiness.READY.name())) {
-                recordEvidence(new Evidence(startNanos, parseStatus(info, clusterInfo)));
+              boolean isReady = getField(info, "weir_readiness").equals(Readiness.READY.name());
+              latestAnswers.put(node, new Answer(startNanos, isReady));
+              if (isReady) {
+                status = parseStatus(info, clusterInfo);
                 readyListener.run();
               }
             });
-  }
-
-  private synchronized void recordEvidence(Evidence candidate) {
-    Evidence latest = evidence;
-    if (latest == null || candidate.probeStartNanos() - latest.probeStartNanos() > 0) {
-      evidence = candidate;
-    }
   }
 
   private static ClusterStatus parseStatus(String info, String clusterInfo) {
