@@ -32,6 +32,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,6 +253,30 @@ final class KeyIndex {
    * completes the future.
    */
   CompletableFuture<List<KeyState>> loadStates(List<PartitionKey> keys, IoExecutor readers) {
+    return loadStates(keys, readers, this::getKnownState);
+  }
+
+  /**
+   * As {@link #loadStates}, as background work and without usable locations. Repair mostly compares
+   * recent keys, so it takes those that expire after {@code minExpiryMs} from the cache even if
+   * they have moved to runs.
+   */
+  CompletableFuture<List<KeyState>> loadMetadata(List<PartitionKey> keys, long minExpiryMs) {
+    return loadStates(keys, resources.backgroundReaders, key -> getKnownMetadata(key, minExpiryMs));
+  }
+
+  private @Nullable KeyState getKnownMetadata(PartitionKey key, long minExpiryMs) {
+    KeyState known = getKnownState(key);
+    KeyState flushed = known == null ? cache.getLastState(key.partitionIndex(), key.key()) : null;
+    return flushed != null && flushed.versions().get(0).expiresAtMs() > minExpiryMs
+        ? flushed.toMetadata()
+        : known;
+  }
+
+  private CompletableFuture<List<KeyState>> loadStates(
+      List<PartitionKey> keys,
+      IoExecutor readers,
+      Function<PartitionKey, @Nullable KeyState> knownStates) {
     var states = new ArrayList<KeyState>(keys.size());
     var missingKeys = new ArrayList<PartitionKey>();
     var missingIndexes = new IntArrayList();
@@ -261,7 +286,7 @@ final class KeyIndex {
         cache.prefetchEntries(keys, i);
       }
       PartitionKey key = keys.get(i);
-      KeyState state = getKnownState(key);
+      KeyState state = knownStates.apply(key);
       if (state == null) {
         missingKeys.add(key);
         missingIndexes.add(states.size());

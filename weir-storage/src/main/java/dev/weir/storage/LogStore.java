@@ -388,7 +388,12 @@ public final class LogStore implements Store, AutoCloseable {
     return runReadQuery(
         () ->
             index
-                .loadStates(owners, resources.backgroundReaders)
+                // After a loss, the cache would vouch for keys that their run has dropped.
+                .loadMetadata(
+                    owners,
+                    dataLoss.getCorruptionCount() > 0
+                        ? Long.MAX_VALUE
+                        : checkpointer.getExpiryTime().wallMs())
                 .thenApply(states -> states.stream().map(index::markFreedValues).toList()));
   }
 

@@ -332,6 +332,9 @@ class HistoryModelTest {
         toMap(KeyEntry.listEntries(keys, loaded)),
         keys.stream().collect(Collectors.toMap(key -> key, expected::get)),
         version -> true);
+    List<KeyState> metadata =
+        fixture.loop.call(() -> fixture.store.readMetadata(partitionIndex, keys));
+    assertEquals(loaded, metadata);
     long fromMs = watermarkMs + random.nextLong(2 * ROUND_MS);
     long toMs = fromMs + random.nextLong(ROUND_MS);
     verifySameValues(

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +160,20 @@ class RunFaultTest extends RunTestBase {
     assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
     assertThat(fixture.read(0, expected.firstKey())).isEqualTo(createReport(500, 900));
     fixture.verifySummary(0);
+  }
+
+  @Test
+  void metadataOfRecentKeysNeedsNoReadUntilKeysAreLost() throws IOException {
+    flushReports(1, 20);
+    Supplier<CompletableFuture<List<KeyState>>> read =
+        () -> fixture.store.readMetadata(0, List.of(expected.firstKey()));
+    long readBytes = fixture.disk.readBytes.get();
+    assertThat(fixture.loop.call(read)).containsExactly(expected.firstEntry().getValue());
+    assertThat(fixture.disk.readBytes).hasValue(readBytes);
+
+    fixture.disk.badSectorOffsets.put(getFile(listRuns().get(0).getLayout().keyShare()), 0);
+    assertThat(fixture.read(0, expected.firstKey())).isNull();
+    assertThat(fixture.loop.call(read)).containsExactly(KeyState.EMPTY);
   }
 
   @Test

@@ -99,12 +99,25 @@ public final class StateCache {
 
   /** Returns the key's current state, or null if it is not cached. */
   public @Nullable KeyState getState(int partitionIndex, Key key) {
+    return findState(partitionIndex, key, /* includesFlushed= */ false);
+  }
+
+  /**
+   * As {@link #getState}, but also returns what a checkpoint has written to a run. Such a state has
+   * an obsolete location, and its run may have lost or collected it.
+   */
+  public @Nullable KeyState getLastState(int partitionIndex, Key key) {
+    return findState(partitionIndex, key, /* includesFlushed= */ true);
+  }
+
+  private @Nullable KeyState findState(int partitionIndex, Key key, boolean includesFlushed) {
     int reference = findReference(partitionIndex, key);
     if (reference == SlotTable.NO_REFERENCE) {
       return null;
     }
     Chunk chunk = getChunk(reference);
-    if (chunk.generationNumber <= durableGeneration
+    if (!includesFlushed
+        && chunk.generationNumber <= durableGeneration
         && (chunk.getFlags(Chunk.getOffset(reference)) & Generation.FLUSHED) != 0) {
       return null;
     }
