@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.Store;
@@ -11,6 +12,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.storage.KeyIndex.TreeRebuild;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.StoredStates;
+import dev.weir.storage.run.LostEntriesException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -82,10 +84,21 @@ final class TreeRebuilder {
     if (rebuild == null || rebuild.isDone()) {
       rebuild =
           Futures.repeatUntilDone(
-              resources.loop, () -> runStep(partitionIndex, STALE_TREE_KEY_LIMIT));
+              resources.loop,
+              () ->
+                  runStep(partitionIndex, STALE_TREE_KEY_LIMIT)
+                      .exceptionally(this::handleStepFailure));
       staleTreeRebuilds.put(partitionIndex, rebuild);
     }
     return rebuild.thenCompose(unused -> awaitExactTree(partitionIndex));
+  }
+
+  /** Further damage restarts the rebuild without the entries that it has cost. */
+  private boolean handleStepFailure(Throwable failure) {
+    if (OperationException.unwrap(failure) instanceof LostEntriesException) {
+      return false;
+    }
+    throw resources.translateFailure(failure);
   }
 
   /** Blocks. */

@@ -9,9 +9,11 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.run.RunLayout;
+import dev.weir.storage.run.StoredRun;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -174,6 +176,29 @@ class RunFaultTest extends RunTestBase {
     fixture.disk.badSectorOffsets.put(getFile(listRuns().get(0).getLayout().keyShare()), 0);
     assertThat(fixture.read(0, expected.firstKey())).isNull();
     assertThat(fixture.loop.call(read)).containsExactly(KeyState.EMPTY);
+  }
+
+  @Test
+  void treeIsRebuiltDespiteReadErrorsAndFurtherCorruptKeyBlocks() throws IOException {
+    flushReports(3, 2);
+    for (StoredRun stored : listRuns().subList(0, 2)) {
+      restartWithDamage(getFile(stored.getLayout().keyShare()), Damage.FLIPPED_BYTES);
+    }
+    Key firstKey =
+        expected.keySet().stream()
+            .filter(key -> key.toString().endsWith("00000"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(fixture.read(0, firstKey)).isNull();
+    Supplier<CompletableFuture<long[]>> read =
+        () -> fixture.store.readTree(0, HashTree::copyLeaves);
+    fixture.disk.isReadFailing = true;
+    assertThatThrownBy(() -> fixture.loop.call(read)).hasRootCauseInstanceOf(StoreException.class);
+    fixture.disk.isReadFailing = false;
+
+    fixture.loop.call(read);
+    assertThat(fixture.getStatus().corruptionCount()).isEqualTo(2);
+    fixture.verifySummary(0);
   }
 
   @Test
