@@ -10,6 +10,7 @@ import dev.weir.cli.command.FaultCommand;
 import dev.weir.cli.command.NodeCommand;
 import dev.weir.cli.command.RangeCommand;
 import dev.weir.cli.command.RepairCommand;
+import dev.weir.cli.command.ScanCommands;
 import dev.weir.cli.command.ServerCommand;
 import dev.weir.cli.command.StatusCommands;
 import dev.weir.cli.command.TransferCommand;
@@ -51,6 +52,8 @@ public final class Main {
           DataCommands.Get.class,
           DataCommands.Delete.class,
           RangeCommand.class,
+          ScanCommands.Scan.class,
+          ScanCommands.ExportCommand.class,
           RepairCommand.class,
           NodeCommand.class,
           TransferCommand.class,

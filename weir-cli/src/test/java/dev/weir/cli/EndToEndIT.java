@@ -94,6 +94,12 @@ class EndToEndIT {
     runCommand("delete @truck");
     assertThat(runWeir("get @truck").exitStatus()).isEqualTo(1);
     runCommand("put kept value --writer a --seq 1");
+
+    String line = runCommand("scan --persistent --match k*");
+    assertThat(parseJson(line).at("/siblings/0/value").asText()).isEqualTo("value");
+    Path exportFile = directory.resolve("keys.jsonl");
+    assertThat(runWeir("export", exportFile.toString()).exitStatus()).isZero();
+    assertThat(exportFile).hasContent(line);
   }
 
   @Test

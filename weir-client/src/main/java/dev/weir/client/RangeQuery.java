@@ -2,11 +2,6 @@ package dev.weir.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-
 /**
  * Selects keys that share a hash tag, in the order of their unsigned bytes. Immutable.
  *
@@ -18,16 +13,16 @@ public final class RangeQuery {
   private static final byte[] NAME = "KV.RANGE".getBytes(UTF_8);
 
   final byte[] tag;
-  private final Map<String, byte[]> options;
+  private final PageOptions options;
 
-  private RangeQuery(byte[] tag, Map<String, byte[]> options) {
+  private RangeQuery(byte[] tag, PageOptions options) {
     this.tag = tag;
     this.options = options;
   }
 
   /** Selects all keys with the hash tag {@code tag}, which may be given with its braces. */
   public static RangeQuery ofTag(byte[] tag) {
-    return new RangeQuery(tag.clone(), Map.of());
+    return new RangeQuery(tag.clone(), PageOptions.NONE);
   }
 
   /** As {@link #ofTag(byte[])}, in UTF-8. */
@@ -72,10 +67,7 @@ public final class RangeQuery {
 
   /** Limits each page to {@code keyCount} keys. The server may end a page earlier. */
   public RangeQuery limit(long keyCount) {
-    if (keyCount < 1) {
-      throw new IllegalArgumentException("the limit must be at least 1, got " + keyCount);
-    }
-    return withOption("LIMIT", Long.toString(keyCount).getBytes(UTF_8));
+    return new RangeQuery(tag, options.withLimit(keyCount));
   }
 
   /** Continues after the page of this query that returned {@code cursor}. */
@@ -84,14 +76,10 @@ public final class RangeQuery {
   }
 
   private RangeQuery withOption(String name, byte[] value) {
-    var changedOptions = new LinkedHashMap<>(options);
-    changedOptions.put(name, value.clone());
-    return new RangeQuery(tag, changedOptions);
+    return new RangeQuery(tag, options.withOption(name, value));
   }
 
   Command<RangePage> createCommand() {
-    List<byte[]> arguments = new ArrayList<>(List.of(NAME, tag));
-    options.forEach((name, value) -> arguments.addAll(List.of(name.getBytes(UTF_8), value)));
-    return new QueryCommand<>(arguments, Replies::parseRangePage, false, 0);
+    return options.createCommand(NAME, tag);
   }
 }

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -56,8 +57,8 @@ public final class WeirClient implements AutoCloseable {
   private static final byte[] LOCAL_SEQUENCES = "KV.LOCALSEQ".getBytes(UTF_8);
   private static final byte[] REPLICAS = "KV.REPLICAS".getBytes(UTF_8);
 
-  /** The commands of {@link #forwardQuery}. Each changes no data, and starts with a key. */
-  private static final Set<String> QUERY_NAMES = Set.of("KV.RANGE", "KV.REPLICAS");
+  /** The commands of {@link #forwardQuery}. None changes data. All but KV.SCAN start with a key. */
+  private static final Set<String> QUERY_NAMES = Set.of("KV.RANGE", "KV.REPLICAS", "KV.SCAN");
 
   private final Counters counters = new Counters();
   private final Admission admission;
@@ -206,6 +207,19 @@ public final class WeirClient implements AutoCloseable {
   }
 
   /**
+   * Reads one page of a scan. Its pages reflect every write that was answered {@code OK} before the
+   * first page, and hold no key twice.
+   */
+  public CompletableFuture<RangePage> scan(ScanQuery query) {
+    return submitBySlot(selectScanSlot(), query.createCommand());
+  }
+
+  /** Any node coordinates any page of a scan, so a random slot spreads that work. */
+  private static int selectScanSlot() {
+    return ThreadLocalRandom.current().nextInt(Slots.SLOT_COUNT);
+  }
+
+  /**
    * Reads the copy on {@code node} alone, with no coordination, read repair or failover. An
    * unresolved {@code node} is looked up on the calling thread.
    */
@@ -250,12 +264,14 @@ public final class WeirClient implements AutoCloseable {
    * @throws IllegalArgumentException if the command is not a supported query
    */
   public CompletableFuture<Reply> forwardQuery(List<byte[]> arguments) {
-    if (arguments.size() < 2
-        || !QUERY_NAMES.contains(new String(arguments.get(0), UTF_8).toUpperCase(Locale.ROOT))) {
+    String name =
+        arguments.isEmpty() ? "" : new String(arguments.get(0), UTF_8).toUpperCase(Locale.ROOT);
+    boolean hasKey = !name.equals("KV.SCAN");
+    if (!QUERY_NAMES.contains(name) || (hasKey && arguments.size() < 2)) {
       throw new IllegalArgumentException("arguments must be a command among " + QUERY_NAMES);
     }
     return submitBySlot(
-        Slots.getSlot(arguments.get(1)),
+        hasKey ? Slots.getSlot(arguments.get(1)) : selectScanSlot(),
         new QueryCommand<>(List.copyOf(arguments), Function.identity(), /* isHedged= */ false, 0));
   }
 

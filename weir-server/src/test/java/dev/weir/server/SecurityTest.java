@@ -105,11 +105,18 @@ class SecurityTest {
           assertThat(http.send(method + " /v1/kv/%7Bt%7Dk", "", header).getOutcome())
               .isEqualTo("403 NOAUTH");
         }
-        for (String command : List.of("GET {t}k", "KV.GET {t}k", "KV.MGET {t}k", "KV.RANGE {t}")) {
+        for (String command :
+            List.of(
+                "GET {t}k",
+                "KV.GET {t}k",
+                "KV.MGET {t}k",
+                "KV.RANGE {t}",
+                "KV.SCAN SLOTS 15891 15891")) {
           assertThat(reader.call(command.split(" ")).toString()).contains("stored");
         }
         assertThat(http.get("/v1/kv/%7Bt%7Dk", header).status()).isEqualTo(200);
         assertThat(http.get("/v1/range/t", header).status()).isEqualTo(200);
+        assertThat(http.get("/v1/scan", header).status()).isEqualTo(200);
         assertThat(http.get("/v1/status", header).status()).isEqualTo(401);
 
         Files.writeString(file, "");

@@ -4,6 +4,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
+import dev.weir.core.store.ScanFilter;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
@@ -104,11 +105,20 @@ final class KeyScanner {
                     : readPage(partitionIndex, range, limit, skippedRuns, readers));
   }
 
+  /** No run holds a value without a TTL. A backup, which has no tag or filter, needs every run. */
+  Set<StoredRun> listSkippedRuns(int partitionIndex, KeyRange range) {
+    ScanFilter filter = range.filter();
+    if (filter != null && filter.isPersistentOnly()) {
+      return Set.copyOf(resources.runs.listActiveRuns(partitionIndex));
+    }
+    return filter == null && range.tagKey() == null ? Set.of() : listExpiredRuns(partitionIndex);
+  }
+
   /**
    * Returns the runs that no range read needs. Their values are gone, and every replica holds their
    * writes, so none holds a value that only their markers would hide.
    */
-  Set<StoredRun> listExpiredRuns(int partitionIndex) {
+  private Set<StoredRun> listExpiredRuns(int partitionIndex) {
     long watermarkMs = index.getWatermarkMs(partitionIndex);
     return resources.runs.listActiveRuns(partitionIndex).stream()
         .filter(

@@ -19,11 +19,10 @@ import java.util.concurrent.CompletableFuture;
 record RangeReader(KeyScanner scanner, ValueReader values, IoExecutor readers) {
   CompletableFuture<KeyPage> readRange(
       int partitionIndex, KeyRange range, PageLimit limit, Reservation reservation) {
-    Set<StoredRun> skippedRuns =
-        range.tagKey() == null ? Set.of() : scanner.listExpiredRuns(partitionIndex);
+    Set<StoredRun> skippedRuns = scanner.listSkippedRuns(partitionIndex, range);
     return scanner
         .readPage(partitionIndex, range, limit, skippedRuns, readers)
-        .thenCompose(page -> loadValues(partitionIndex, page, limit, reservation))
+        .thenCompose(page -> loadValues(partitionIndex, range.filterPage(page), limit, reservation))
         .thenCompose(
             loaded ->
                 loaded

@@ -105,6 +105,8 @@ class ProxyTest {
         "KV.RANGE t",
         "kv.range t LIMIT 1 ORDER DESC",
         "KV.RANGE t LIMIT 0",
+        "KV.SCAN SLOTS 15891 15891 LIMIT 1",
+        "KV.SCAN CURSOR 0",
         "KV.REPLICAS k",
         "KV.DEL k",
         "KV.PUT k v WRITER w",

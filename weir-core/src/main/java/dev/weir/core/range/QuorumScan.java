@@ -14,6 +14,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
+import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import java.util.LinkedHashMap;
@@ -134,8 +135,13 @@ final class QuorumScan {
     result.completeExceptionally(
         new RangeException(
             ErrorCode.UNAVAILABLE,
-            "%d of the replicas %s answered and are caught up, which is no quorum: %s"
-                .formatted(responses.size(), placement.replicas(), failures.values())));
+            "%d of the replicas %s answered and are caught up, which is no quorum for slots %d-%d: %s"
+                .formatted(
+                    responses.size(),
+                    placement.replicas(),
+                    getView().getFirstSlot(placement.partitionIndex()),
+                    getView().getFirstSlot(placement.partitionIndex() + 1) - 1,
+                    failures.values())));
   }
 
   /** An early failure leaves the client time to ask a node beyond a network partition. */
@@ -166,7 +172,14 @@ final class QuorumScan {
     var request = new Request(placement.partitionIndex(), placement.epoch(), range, limit);
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
     CompletableFuture<Response> call =
-        dependencies.context().rpc().call(owner, RangeProtocol.READ, request, timeoutMs);
+        dependencies
+            .context()
+            .rpc()
+            .call(
+                owner,
+                range.filter() == null ? RangeProtocol.READ : RangeProtocol.SCAN,
+                request,
+                timeoutMs);
     // A call to a stalled replica would otherwise retain this scan's pages until its timeout.
     result.whenComplete((page, failure) -> call.cancel(false));
     call.handle(
@@ -204,15 +217,38 @@ final class QuorumScan {
             responses.values().stream().map(Response::page).toList(), range.getScanOrder());
     long watermarkMs =
         responses.values().stream().mapToLong(Response::watermarkMs).max().orElseThrow();
-    Key lastKey = page.lastKey();
-    if (responses.values().stream()
-        .noneMatch(
-            response ->
-                response.omitsLastKey() && Objects.equals(response.page().lastKey(), lastKey))) {
+    Key omittedKey = findOmittedKey(page);
+    if (omittedKey == null) {
       return new Result(page, watermarkMs, null);
     }
     List<KeyEntry> entries =
-        page.entries().stream().filter(entry -> !Objects.equals(entry.key(), lastKey)).toList();
-    return new Result(new KeyPage(entries, lastKey), watermarkMs, lastKey);
+        page.entries().stream().takeWhile(entry -> !entry.key().equals(omittedKey)).toList();
+    return new Result(new KeyPage(entries, omittedKey), watermarkMs, omittedKey);
+  }
+
+  /**
+   * Returns the first key of the merged {@code page} whose state a replica may have left out: for
+   * its size, or because a delete or a value with a TTL has replaced its persistent value there.
+   */
+  private @Nullable Key findOmittedKey(KeyPage page) {
+    ScanFilter filter = range.filter();
+    if (filter != null && filter.isPersistentOnly()) {
+      for (int i = 0; i < page.entries().size(); i++) {
+        Key key = page.entries().get(i).key();
+        for (Response response : responses.values()) {
+          List<KeyEntry> listed = response.page().entries();
+          if (i == listed.size() || !listed.get(i).key().equals(key)) {
+            return key;
+          }
+        }
+      }
+    }
+    Key lastKey = page.lastKey();
+    return responses.values().stream()
+            .anyMatch(
+                response ->
+                    response.omitsLastKey() && Objects.equals(response.page().lastKey(), lastKey))
+        ? lastKey
+        : null;
   }
 }

@@ -17,8 +17,9 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * The entry point for range reads. Each key of a page has the guarantees of a quorum read; a page
- * is not a snapshot. Range reads have their own admission, peer connections and disk threads.
+ * The entry point for range reads and scans. Each key of a page has the guarantees of a quorum
+ * read; a page is not a snapshot. Range reads have their own admission, peer connections and disk
+ * threads.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -29,11 +30,15 @@ public final class RangeCoordinator {
   /** Keeps a partition without a quorum from taking all permits. */
   private static final int MAX_RUNNING_COUNT_PER_PARTITION = 4;
 
+  /** Keeps scans, which cross partitions, from taking the permits of range reads. */
+  private static final int MAX_RUNNING_SCAN_COUNT = 8;
+
   private final QuorumScan.Dependencies dependencies;
   private final NodeContext context;
   private final Coordinator coordinator;
   private final long timeoutNanos;
   private final ReadQueue nodeQueue;
+  private final ReadQueue scanQueue;
   private final Map<Integer, ReadQueue> partitionQueues = new HashMap<>();
 
   public RangeCoordinator(
@@ -44,11 +49,11 @@ public final class RangeCoordinator {
     this.coordinator = coordinator;
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS));
     nodeQueue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT);
+    scanQueue = new ReadQueue(context.loop(), MAX_RUNNING_SCAN_COUNT);
   }
 
   /** {@code receivedNanos} is the loop's time at which the request's deadline starts. */
-  public void readRange(
-      RangeQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
+  public void readRange(PageQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
     Futures.detachFuture(
         context.loop(),
         Futures.startAction(() -> admitQuery(query, receivedNanos, callback))
@@ -64,11 +69,14 @@ public final class RangeCoordinator {
   }
 
   private CompletableFuture<RangeResult> admitQuery(
-      RangeQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
+      PageQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
     ClusterView view = dependencies.topology().getView();
     if (view == null || view.isBanned(context.selfId())) {
       throw new RangeException(
           ErrorCode.UNAVAILABLE, "node " + context.selfId() + " is not a member of a cluster");
+    }
+    if (query instanceof ScanQuery scan) {
+      checkScan(scan, view);
     }
     Supplier<CompletableFuture<RangeResult>> read =
         () -> {
@@ -79,13 +87,27 @@ public final class RangeCoordinator {
                   dependencies, coordinator, view, query, receivedNanos, timeoutNanos)
               .readPage();
         };
-    return partitionQueues
-        .computeIfAbsent(
-            view.getPartitionIndex(query.tagKey().getSlot()),
-            unused -> new ReadQueue(context.loop(), MAX_RUNNING_COUNT_PER_PARTITION))
-        .submitRead(
-            getMaxWaitNanos(receivedNanos),
-            () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));
+    ReadQueue queue =
+        query instanceof ScanQuery
+            ? scanQueue
+            : partitionQueues.computeIfAbsent(
+                view.getPartitionIndex(query.getStartSlot()),
+                unused -> new ReadQueue(context.loop(), MAX_RUNNING_COUNT_PER_PARTITION));
+    return queue.submitRead(
+        getMaxWaitNanos(receivedNanos),
+        () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));
+  }
+
+  private void checkScan(ScanQuery scan, ClusterView view) {
+    try {
+      context.features().requireOpen("a scan");
+    } catch (OperationException e) {
+      throw new RangeException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+    }
+    ScanCursor cursor = scan.cursor();
+    if (cursor != null && cursor.clusterId() != view.getClusterId()) {
+      throw new RangeException(ErrorCode.ERR, "CURSOR is invalid: it comes from another cluster");
+    }
   }
 
   /** Leaves half of the remaining time for the read itself. */

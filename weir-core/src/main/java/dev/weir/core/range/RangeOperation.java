@@ -6,6 +6,7 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
@@ -14,7 +15,6 @@ import dev.weir.core.version.ReadTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,14 +29,19 @@ final class RangeOperation {
   private static final int MAX_SCANNED_KEY_COUNT = 512;
 
   private static final int MAX_PAGE_BYTES = 256 << 10;
-  private static final int MAX_SCAN_COUNT = 16;
+
+  /** Limits the scans that end inside a partition. */
+  private static final int MAX_FULL_SCAN_COUNT = 16;
+
+  /** Lets one page list a small cluster that has few keys. */
+  private static final int MAX_SCAN_COUNT = 256;
 
   private final QuorumScan.Dependencies dependencies;
   private final NodeContext context;
   private final Coordinator coordinator;
   private final ClusterView view;
-  private final RangeQuery query;
-  private final byte[] tag;
+  private final PageQuery query;
+  private final int lastPartitionIndex;
   private final long receivedNanos;
   private final long timeoutNanos;
   private final boolean isClockConfirmed;
@@ -44,13 +49,15 @@ final class RangeOperation {
   private final int suspensionCount;
   private final PageLimit.Counter counter;
   private final List<RangeResult.Entry> entries = new ArrayList<>();
+  private int partitionIndex;
   private int scanCount;
+  private int fullScanCount;
 
   RangeOperation(
       QuorumScan.Dependencies dependencies,
       Coordinator coordinator,
       ClusterView view,
-      RangeQuery query,
+      PageQuery query,
       long receivedNanos,
       long timeoutNanos) {
     this.dependencies = dependencies;
@@ -60,7 +67,8 @@ final class RangeOperation {
     this.query = query;
     this.receivedNanos = receivedNanos;
     this.timeoutNanos = timeoutNanos;
-    tag = query.tagKey().getTag();
+    partitionIndex = view.getPartitionIndex(query.getStartSlot());
+    lastPartitionIndex = view.getPartitionIndex(query.getLastSlot());
     isClockConfirmed = context.stamps().canDetectExpiry();
     time = context.stamps().getReadTime();
     suspensionCount = context.stamps().getSuspensionCount();
@@ -70,21 +78,19 @@ final class RangeOperation {
   }
 
   CompletableFuture<RangeResult> readPage() {
-    return scanAfter(null);
+    return scanAfter(query.getPreviousKey());
   }
 
   private CompletableFuture<RangeResult> scanAfter(@Nullable Key key) {
     scanCount++;
-    var limit =
-        new PageLimit(
-            MAX_SCANNED_KEY_COUNT, query.maxKeyCount() - entries.size(), MAX_PAGE_BYTES, time);
-    int partitionIndex = view.getPartitionIndex(query.tagKey().getSlot());
-    return new QuorumScan(
-            dependencies,
-            partitionIndex,
-            query.range().withTagKey(query.tagKey()).startAfter(key),
-            limit,
-            receivedNanos + timeoutNanos)
+    KeyRange range = query.getPartitionRange().startAfter(key);
+    // Replicas count keys before they filter them, so a full scan may have filled nothing.
+    int liveKeyCount =
+        range.filter() != null && fullScanCount > 0
+            ? MAX_SCANNED_KEY_COUNT
+            : query.maxKeyCount() - entries.size();
+    var limit = new PageLimit(MAX_SCANNED_KEY_COUNT, liveKeyCount, MAX_PAGE_BYTES, time);
+    return new QuorumScan(dependencies, partitionIndex, range, limit, receivedNanos + timeoutNanos)
         .start()
         .thenCompose(this::addScan);
   }
@@ -107,11 +113,21 @@ final class RangeOperation {
     if (scan.omittedKey() != null) {
       return counter.isFull()
           ? finishAt(entries.get(entries.size() - 1).key())
-          : finishWithLargeKey(scan.omittedKey());
+          : finishWithOmittedKey(scan.omittedKey());
     }
     Key lastKey = scan.page().lastKey();
+    if (lastKey != null) {
+      fullScanCount++;
+    } else if (partitionIndex == lastPartitionIndex) {
+      return CompletableFuture.completedFuture(new RangeResult(entries, null, null));
+    } else {
+      partitionIndex++;
+    }
     boolean isLate = context.loop().getNanos() - receivedNanos > timeoutNanos / 4;
-    return lastKey == null || counter.isFull() || scanCount == MAX_SCAN_COUNT || isLate
+    return counter.isFull()
+            || fullScanCount == MAX_FULL_SCAN_COUNT
+            || scanCount == MAX_SCAN_COUNT
+            || isLate
         ? finishAt(lastKey)
         : scanAfter(lastKey);
   }
@@ -122,28 +138,19 @@ final class RangeOperation {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
 
-    if (time.hasLiveVersion(state.selectVisibleVersions(watermarkMs)) && hasQueriedTag(key)) {
-      counter.addKey(key, state);
-      entries.add(
-          new RangeResult.Entry(
-              key,
-              ReadResult.of(
-                  coordinator.getContextIssuer(),
-                  key,
-                  state,
-                  watermarkMs,
-                  time,
-                  ReadSource.QUORUM)));
+    if (time.hasLiveVersion(state.selectVisibleVersions(watermarkMs))) {
+      ReadResult result =
+          ReadResult.of(
+              coordinator.getContextIssuer(), key, state, watermarkMs, time, ReadSource.QUORUM);
+      if (query.selectsKey(key, result.siblings())) {
+        counter.addKey(key, state);
+        entries.add(new RangeResult.Entry(key, result));
+      }
     }
   }
 
-  /** Two tags can have one order hash. */
-  private boolean hasQueriedTag(Key key) {
-    return Arrays.equals(key.getTag(), tag);
-  }
-
   /** A read of the key alone is subject to the node's budget for large values. */
-  private CompletableFuture<RangeResult> finishWithLargeKey(Key key) {
+  private CompletableFuture<RangeResult> finishWithOmittedKey(Key key) {
     var page = new CompletableFuture<RangeResult>();
     coordinator.read(
         key,
@@ -152,10 +159,10 @@ final class RangeOperation {
         new ResultCallback<>() {
           @Override
           public void onSuccess(ReadResult result) {
-            if (!result.siblings().isEmpty() && hasQueriedTag(key)) {
+            if (!result.siblings().isEmpty() && query.selectsKey(key, result.siblings())) {
               entries.add(new RangeResult.Entry(key, result));
             }
-            page.complete(new RangeResult(entries, key));
+            page.complete(createResult(key));
           }
 
           @Override
@@ -165,9 +172,12 @@ final class RangeOperation {
             } else if (entries.isEmpty()) {
               String prefix =
                   "at the key with the bytes " + HexFormat.of().formatHex(key.getBytes());
-              page.completeExceptionally(new RangeException(code, prefix + ": " + message));
+              ScanCursor next = createResult(key).scanCursor();
+              String advice = next == null ? "" : "; to skip it, use CURSOR " + next.encodeToken();
+              page.completeExceptionally(
+                  new RangeException(code, prefix + ": " + message + advice));
             } else {
-              page.complete(new RangeResult(entries, entries.get(entries.size() - 1).key()));
+              page.complete(createResult(entries.get(entries.size() - 1).key()));
             }
           }
         });
@@ -175,6 +185,16 @@ final class RangeOperation {
   }
 
   private CompletableFuture<RangeResult> finishAt(@Nullable Key lastKey) {
-    return CompletableFuture.completedFuture(new RangeResult(entries, lastKey));
+    return CompletableFuture.completedFuture(createResult(lastKey));
+  }
+
+  private RangeResult createResult(@Nullable Key lastKey) {
+    return new RangeResult(
+        entries,
+        lastKey,
+        query instanceof ScanQuery scan
+            ? new ScanCursor(
+                view.getClusterId(), scan.filter(), view.getFirstSlot(partitionIndex), lastKey)
+            : null);
   }
 }

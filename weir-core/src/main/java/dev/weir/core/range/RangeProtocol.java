@@ -8,7 +8,12 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
+import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /** The request from a {@link QuorumScan} to a {@link RangeReplica}. */
 final class RangeProtocol {
@@ -22,40 +27,69 @@ final class RangeProtocol {
    */
   record Response(long watermarkMs, KeyPage page, boolean omitsLastKey) {}
 
+  private static final Codec<Response> RESPONSE_CODEC =
+      Codec.of(
+          (response, output) -> {
+            output.writeLong(response.watermarkMs());
+            KeyPage.VALUES_CODEC.encode(response.page(), output);
+            output.writeBoolean(response.omitsLastKey());
+          },
+          input ->
+              new Response(
+                  input.readLong(), KeyPage.VALUES_CODEC.decode(input), input.readBoolean()));
+
   static final RpcMethod<Request, Response> READ =
-      new RpcMethod<>(
+      createMethod(
           112,
           "range.read",
-          TrafficClass.RANGE,
-          MessageSafety.CLIENT_REQUEST,
-          MessageSafety.READ_QUORUM,
-          Codec.of(
-              (request, output) -> {
-                Wire.writeVarLong(output, request.partitionIndex());
-                KeyRange.CODEC.encode(request.range(), output.writeLong(request.placementEpoch()));
-                PageLimit.CODEC.encode(request.limit(), output);
-                Key tagKey = request.range().tagKey();
-                if (tagKey != null) {
-                  Key.CODEC.encode(tagKey, output);
-                }
-              },
-              input -> {
-                int partitionIndex = Wire.readVarInt(input);
-                long placementEpoch = input.readLong();
-                KeyRange range = KeyRange.CODEC.decode(input);
-                PageLimit limit = PageLimit.CODEC.decode(input);
-                Key tagKey = input.isReadable() ? Key.CODEC.decode(input) : null;
-                return new Request(partitionIndex, placementEpoch, range.withTagKey(tagKey), limit);
-              }),
-          Codec.of(
-              (response, output) -> {
-                output.writeLong(response.watermarkMs());
-                KeyPage.VALUES_CODEC.encode(response.page(), output);
-                output.writeBoolean(response.omitsLastKey());
-              },
-              input ->
-                  new Response(
-                      input.readLong(), KeyPage.VALUES_CODEC.decode(input), input.readBoolean())));
+          (range, output) -> {
+            Key tagKey = range.tagKey();
+            if (tagKey != null) {
+              Key.CODEC.encode(tagKey, output);
+            }
+          },
+          (range, input) -> range.withTagKey(input.isReadable() ? Key.CODEC.decode(input) : null));
+
+  /** For a range with a filter. It is sent only while the feature gate is open. */
+  static final RpcMethod<Request, Response> SCAN =
+      createMethod(
+          119,
+          "range.scan",
+          (range, output) ->
+              ScanFilter.CODEC.encode(Objects.requireNonNull(range.filter()), output),
+          (range, input) -> range.withFilter(ScanFilter.CODEC.decode(input)));
 
   private RangeProtocol() {}
+
+  /** A request ends with a suffix, which holds a component that {@link KeyRange#CODEC} omits. */
+  private static RpcMethod<Request, Response> createMethod(
+      int id,
+      String name,
+      BiConsumer<KeyRange, ByteBuf> suffixEncoder,
+      BiFunction<KeyRange, ByteBuf, KeyRange> suffixDecoder) {
+    Codec<Request> requestCodec =
+        Codec.of(
+            (request, output) -> {
+              Wire.writeVarLong(output, request.partitionIndex());
+              KeyRange.CODEC.encode(request.range(), output.writeLong(request.placementEpoch()));
+              PageLimit.CODEC.encode(request.limit(), output);
+              suffixEncoder.accept(request.range(), output);
+            },
+            input -> {
+              int partitionIndex = Wire.readVarInt(input);
+              long placementEpoch = input.readLong();
+              KeyRange range = KeyRange.CODEC.decode(input);
+              PageLimit limit = PageLimit.CODEC.decode(input);
+              return new Request(
+                  partitionIndex, placementEpoch, suffixDecoder.apply(range, input), limit);
+            });
+    return new RpcMethod<>(
+        id,
+        name,
+        TrafficClass.RANGE,
+        MessageSafety.CLIENT_REQUEST,
+        MessageSafety.READ_QUORUM,
+        requestCodec,
+        RESPONSE_CODEC);
+  }
 }

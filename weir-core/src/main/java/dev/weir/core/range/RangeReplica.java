@@ -31,11 +31,14 @@ public final class RangeReplica {
   }
 
   public void start() {
-    context
-        .rpc()
-        .registerQuery(
-            RangeProtocol.READ,
-            (sender, request) -> queue.submitRead(MAX_WAIT_NANOS, () -> readPage(sender, request)));
+    for (var method : List.of(RangeProtocol.READ, RangeProtocol.SCAN)) {
+      context
+          .rpc()
+          .registerQuery(
+              method,
+              (sender, request) ->
+                  queue.submitRead(MAX_WAIT_NANOS, () -> readPage(sender, request)));
+    }
   }
 
   private CompletableFuture<Response> readPage(NodeId sender, Request request) {

@@ -6,10 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a range read: the keys that have a live value, in scan order.
+ * One page of a range read or a scan: the keys that have a live value, in scan order.
  *
- * @param lastKey the key after which the next page starts; null at the end of the range
+ * @param lastKey the key after which the next page starts; null at the end of a partition's range
+ * @param scanCursor where a scan continues; null at its end, and for a range read
  */
-public record RangeResult(List<Entry> entries, @Nullable Key lastKey) {
+public record RangeResult(
+    List<Entry> entries, @Nullable Key lastKey, @Nullable ScanCursor scanCursor) {
   public record Entry(Key key, ReadResult result) {}
 }

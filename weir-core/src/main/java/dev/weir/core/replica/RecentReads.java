@@ -87,14 +87,17 @@ final class RecentReads {
     return addPositions(key, state, finishLookup(key.getHash()), startNumber);
   }
 
-  /** As {@link #startRead}, for any keys with {@code orderHash}, also absent ones. */
-  long startRangeRead(long orderHash) {
-    pendingCounts.addTo(hashRange(orderHash), 1);
+  /**
+   * As {@link #startRead}, for any keys, also absent ones, whose order hash or partition index is
+   * {@code scope}.
+   */
+  long startRangeRead(long scope) {
+    pendingCounts.addTo(hashRange(scope), 1);
     return refusalCount;
   }
 
-  boolean finishRangeRead(long orderHash, List<KeyEntry> entries, long startNumber) {
-    finishLookup(hashRange(orderHash));
+  boolean finishRangeRead(long scope, List<KeyEntry> entries, long startNumber) {
+    finishLookup(hashRange(scope));
     boolean isValid = true;
     for (KeyEntry entry : entries) {
       isValid &= addPositions(entry.key(), entry.state(), /* isFirstRead= */ false, startNumber);
@@ -127,11 +130,14 @@ final class RecentReads {
   }
 
   /** The store has answered the write with {@code dot} with {@code refusal}. */
-  CopyEffect recordRefusal(Key key, Dot dot, ApplyResult refusal) {
+  CopyEffect recordRefusal(int partitionIndex, Key key, Dot dot, ApplyResult refusal) {
     long position = hashPosition(key, dot);
     long rangeHash = hashRange(key.getOrderHash());
+    long partitionHash = hashRange(partitionIndex);
     boolean hasConcurrentRead =
-        pendingCounts.containsKey(key.getHash()) || pendingCounts.containsKey(rangeHash);
+        pendingCounts.containsKey(key.getHash())
+            || pendingCounts.containsKey(rangeHash)
+            || pendingCounts.containsKey(partitionHash);
     if (hasConcurrentRead) {
       current.isIncomplete |= current.refusalNumbers.size() >= MAX_ENTRY_COUNT;
       if (!current.isIncomplete) {
@@ -147,14 +153,15 @@ final class RecentReads {
       }
       hasConcurrentRead |=
           generation.entries.containsKey(rangeHash)
+              || generation.entries.containsKey(partitionHash)
               || (generation.entries.containsKey(key.getHash())
                   && generation.entries.get(higherPosition) == 0);
     }
     return hasConcurrentRead ? CopyEffect.CONCURRENT_READ : CopyEffect.NONE;
   }
 
-  private static long hashRange(long orderHash) {
-    return HASHER.hashLongLongToLong(orderHash, 0);
+  private static long hashRange(long scope) {
+    return HASHER.hashLongLongToLong(scope, 0);
   }
 
   private static long hashPosition(Key key, Dot dot) {

@@ -31,6 +31,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -136,22 +137,23 @@ public final class Replica {
             });
   }
 
-  /** As {@link #readKey}. The keys of {@code range} have one order hash. */
+  /** As {@link #readKey}. */
   public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
     long orderHash = range.lower().orderHash();
-    long startNumber = recentReads.startRangeRead(orderHash);
+    long scope = orderHash == range.upper().orderHash() ? orderHash : partitionIndex;
+    long startNumber = recentReads.startRangeRead(scope);
     return context
         .store()
         .readRange(partitionIndex, range, limit)
         .whenComplete(
             (page, failure) -> {
               if (failure != null) {
-                recentReads.finishRangeRead(orderHash, List.of(), startNumber);
+                recentReads.finishRangeRead(scope, List.of(), startNumber);
               }
             })
         .thenCompose(
             page ->
-                recentReads.finishRangeRead(orderHash, page.entries(), startNumber)
+                recentReads.finishRangeRead(scope, page.entries(), startNumber)
                     ? CompletableFuture.completedFuture(page)
                     : readRange(partitionIndex, range, limit));
   }
@@ -165,7 +167,11 @@ public final class Replica {
     }
     return result.isOutlasted()
         ? CopyEffect.LATER_BOUND
-        : recentReads.recordRefusal(key, dot, result);
+        : recentReads.recordRefusal(
+            Objects.requireNonNull(topology.getView()).getPartitionIndex(key.getSlot()),
+            key,
+            dot,
+            result);
   }
 
   public void countRead() {

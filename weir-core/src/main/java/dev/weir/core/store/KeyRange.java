@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tagKey a key with the hash tag of all keys in the range, if known. A page can then end
  *     between deleted keys of any shape. {@link #CODEC} omits it.
+ * @param filter selects the entries of a page of {@link Store#readRange}. {@link #CODEC} omits it.
  */
-public record KeyRange(KeyBound lower, KeyBound upper, boolean isReversed, @Nullable Key tagKey) {
+public record KeyRange(
+    KeyBound lower,
+    KeyBound upper,
+    boolean isReversed,
+    @Nullable Key tagKey,
+    @Nullable ScanFilter filter) {
   public static final KeyRange ALL = ofHashes(0, -1);
 
   public static final Codec<KeyRange> CODEC =
@@ -26,7 +32,11 @@ public record KeyRange(KeyBound lower, KeyBound upper, boolean isReversed, @Null
                   KeyBound.CODEC.decode(input), KeyBound.CODEC.decode(input), input.readBoolean()));
 
   public KeyRange(KeyBound lower, KeyBound upper, boolean isReversed) {
-    this(lower, upper, isReversed, null);
+    this(lower, upper, isReversed, null, null);
+  }
+
+  public KeyRange(KeyBound lower, KeyBound upper, boolean isReversed, @Nullable Key tagKey) {
+    this(lower, upper, isReversed, tagKey, null);
   }
 
   /** Both order hashes are unsigned and inclusive. */
@@ -41,15 +51,31 @@ public record KeyRange(KeyBound lower, KeyBound upper, boolean isReversed, @Null
   }
 
   public KeyRange withTagKey(@Nullable Key key) {
-    return new KeyRange(lower, upper, isReversed, key);
+    return new KeyRange(lower, upper, isReversed, key, filter);
+  }
+
+  public KeyRange withFilter(ScanFilter newFilter) {
+    return new KeyRange(lower, upper, isReversed, tagKey, newFilter);
+  }
+
+  /** Returns {@code page} without the entries that {@code filter} rejects. Its end is unchanged. */
+  public KeyPage filterPage(KeyPage page) {
+    ScanFilter selector = filter;
+    return selector == null
+        ? page
+        : new KeyPage(
+            page.entries().stream()
+                .filter(entry -> selector.selectsKey(entry.key(), entry.state().versions()))
+                .toList(),
+            page.lastKey());
   }
 
   public KeyRange raiseLower(KeyBound bound) {
-    return lower.isBelow(bound) ? new KeyRange(bound, upper, isReversed, tagKey) : this;
+    return lower.isBelow(bound) ? new KeyRange(bound, upper, isReversed, tagKey, filter) : this;
   }
 
   public KeyRange reduceUpper(KeyBound bound) {
-    return bound.isBelow(upper) ? new KeyRange(lower, bound, isReversed, tagKey) : this;
+    return bound.isBelow(upper) ? new KeyRange(lower, bound, isReversed, tagKey, filter) : this;
   }
 
   /** Returns the part that a scan visits after {@code key}, or the whole range for null. */

@@ -97,8 +97,8 @@ public interface Store {
   /**
    * Reads the first page of {@code range} for a client, without delaying writes or {@link #read}.
    * It has the values that are live at the limit's time, unless {@link PageLimit#isOversized} holds
-   * for their state. With a {@link KeyRange#tagKey}, it may omit a key whose only write has expired
-   * and is below the watermark.
+   * for their state. With a {@link KeyRange#tagKey} or a filter, it may omit a key whose only write
+   * has expired and is below the watermark. {@code limit} may count keys that the filter removes.
    */
   CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit);
 

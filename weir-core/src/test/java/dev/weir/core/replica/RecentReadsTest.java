@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RecentReadsTest {
+  private static final int PARTITION_INDEX = 7;
   private static final Key KEY = Key.of("key");
   private static final Actor WRITER = new Actor(true, new byte[] {1});
 
@@ -55,6 +56,18 @@ class RecentReadsTest {
   }
 
   @Test
+  void scanCountsOnlyForTheKeysOfItsPartition() {
+    reads.finishRangeRead(
+        PARTITION_INDEX + 1, List.of(), reads.startRangeRead(PARTITION_INDEX + 1));
+    assertThat(refuseSequence(5, 9)).isEqualTo(CopyEffect.NONE);
+
+    long startNumber = reads.startRangeRead(PARTITION_INDEX);
+    assertThat(refuseSequence(5, 9)).isEqualTo(CopyEffect.CONCURRENT_READ);
+    reads.finishRangeRead(PARTITION_INDEX, List.of(), startNumber);
+    assertThat(refuseSequence(5, 9)).isEqualTo(CopyEffect.CONCURRENT_READ);
+  }
+
+  @Test
   void rangeReadCountsForAnAbsentKey() {
     reads.finishRangeRead(KEY.getOrderHash(), List.of(), reads.startRangeRead(KEY.getOrderHash()));
 
@@ -76,7 +89,7 @@ class RecentReadsTest {
 
   private CopyEffect refuseSequence(long sequence, long higherSequence) {
     ApplyResult refusal = ApplyResult.ofSuperseded(0, higherSequence, SupersededTerm.PERMANENT);
-    return reads.recordRefusal(KEY, new Dot(WRITER, sequence, 0), refusal);
+    return reads.recordRefusal(PARTITION_INDEX, KEY, new Dot(WRITER, sequence, 0), refusal);
   }
 
   private static KeyState createState(long sequence) {

@@ -6,8 +6,8 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.RequestMetrics;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.range.PageQuery;
 import dev.weir.core.range.RangeCoordinator;
-import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
@@ -84,7 +84,7 @@ public final class DataService implements DataBackend {
   }
 
   public void readRange(
-      RangeQuery query,
+      PageQuery query,
       long receivedNanos,
       long deadlineStartNanos,
       ResultCallback<RangeResult> callback) {

@@ -2,6 +2,7 @@ package dev.weir.server.data;
 
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.range.ScanCursor;
 import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
@@ -23,6 +24,10 @@ public record RangeArguments(
     byte @Nullable [] cursor) {
   /** Returns the printable token that continues after {@code result}, or null at the end. */
   public static @Nullable String encodeCursor(RangeResult result) {
+    ScanCursor scanCursor = result.scanCursor();
+    if (scanCursor != null) {
+      return scanCursor.encodeToken();
+    }
     Key lastKey = result.lastKey();
     return lastKey == null
         ? null
@@ -44,11 +49,15 @@ public record RangeArguments(
           "FROM %s is above TO %s in byte order; FROM is the lower bound, also with ORDER DESC"
               .formatted(Arguments.quoteArgument(from), Arguments.quoteArgument(to)));
     }
-    long keyCount = limit == null ? Long.MAX_VALUE : Arguments.parseInteger("LIMIT", limit, 1);
     return new RangeQuery(
         tagKey,
         cursor == null ? range : range.startAfter(parseCursor(cursor, range)),
-        (int) Math.min(keyCount, Limits.MAX_RANGE_KEY_COUNT));
+        parseLimit(limit));
+  }
+
+  static int parseLimit(byte @Nullable [] limit) {
+    long keyCount = limit == null ? Long.MAX_VALUE : Arguments.parseInteger("LIMIT", limit, 1);
+    return (int) Math.min(keyCount, Limits.MAX_RANGE_KEY_COUNT);
   }
 
   /** A tag has the same slot with and without its braces, so cluster clients route both forms. */

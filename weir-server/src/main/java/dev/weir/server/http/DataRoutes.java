@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.range.PageQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Key;
@@ -12,9 +13,12 @@ import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.server.data.Arguments;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.RangeArguments;
+import dev.weir.server.data.ScanArguments;
 import dev.weir.server.data.WriteArguments;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** {@code /v1/kv/{key}} and {@code /v1/range/{tag}}: the data commands over HTTP. */
+/**
+ * {@code /v1/kv/{key}}, {@code /v1/range/{tag}} and {@code /v1/scan}: the data commands over HTTP.
+ */
 public final class DataRoutes {
   private static final String PATH = "/v1/kv/{key}";
 
@@ -48,7 +54,8 @@ public final class DataRoutes {
         .addRoute("PUT", PATH, Access.CLIENT, call -> write(service, call, call.body()))
         .addRoute("DELETE", PATH, Access.CLIENT, call -> write(service, call, null))
         .addRoute("GET", PATH, Access.CLIENT, call -> read(service, call))
-        .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call));
+        .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call))
+        .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call));
   }
 
   private static CompletableFuture<HttpReply> write(
@@ -96,9 +103,41 @@ public final class DataRoutes {
             parameters.get("order"),
             parameters.get("limit"),
             parameters.get("cursor"));
+    return readPage(service, call, arguments.toQuery());
+  }
+
+  private static CompletableFuture<HttpReply> scanKeys(DataService service, HttpCall call) {
+    call.checkParameterNames(Set.of("slots", "match", "persistent", "cursor", "limit"));
+    service.admitRequest(call.receivedNanos());
+    Map<String, byte[]> parameters = call.parameters();
+    byte[] slots = parameters.get("slots");
+    byte[] firstSlot = null;
+    byte[] lastSlot = null;
+    if (slots != null) {
+      int separatorIndex = new String(slots, US_ASCII).indexOf('-');
+      if (separatorIndex < 0) {
+        throw HttpError.createBadRequest(
+            "slots must be FIRST-LAST, but is " + Arguments.quoteArgument(slots));
+      }
+      firstSlot = Arrays.copyOf(slots, separatorIndex);
+      lastSlot = Arrays.copyOfRange(slots, separatorIndex + 1, slots.length);
+    }
+    var arguments =
+        new ScanArguments(
+            firstSlot,
+            lastSlot,
+            parameters.get("match"),
+            call.getFlag("persistent"),
+            parameters.get("cursor"),
+            parameters.get("limit"));
+    return readPage(service, call, arguments.toQuery());
+  }
+
+  private static CompletableFuture<HttpReply> readPage(
+      DataService service, HttpCall call, PageQuery query) {
     var reply = new CompletableFuture<HttpReply>();
     service.readRange(
-        arguments.toQuery(),
+        query,
         call.receivedNanos(),
         call.deadlineStartNanos(),
         createCallback(call, reply, DataRoutes::describePage));

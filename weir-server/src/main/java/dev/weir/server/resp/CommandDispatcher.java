@@ -113,7 +113,9 @@ record CommandDispatcher(
     if (command.isWrite() && session.permission != Permission.READ_WRITE) {
       throw new RequestException(ErrorCode.NOAUTH, Authenticator.READ_ONLY_MESSAGE);
     }
-    ReplyWriter redirect = command.accessesData() ? cluster.findRedirect(arguments[1]) : null;
+    // Any node serves KV.SCAN, which may have no argument.
+    byte[] routingKey = arguments[Math.min(1, arguments.length - 1)];
+    ReplyWriter redirect = command.accessesData() ? cluster.findRedirect(routingKey) : null;
     if (redirect != null) {
       return redirect;
     }
@@ -121,7 +123,7 @@ record CommandDispatcher(
       case KV_PUT -> data.startWrite(session, call, arguments, arguments[2]);
       case KV_DEL -> data.startWrite(session, call, arguments, null);
       case KV_GET, KV_LOCAL, GET -> data.startRead(session, call, command, arguments);
-      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, KV_RANGE, KV_REPLICAS ->
+      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, KV_RANGE, KV_SCAN, KV_REPLICAS ->
           endpoint.startCommand(session, call, command, arguments);
       case KV_MGET -> data.startMultiRead(session, call, arguments);
       case KV_LOCALSEQ -> data.startSequenceRead(session, call, arguments);

@@ -31,6 +31,9 @@ final class NodeCommands implements EndpointCommands {
       case KV_RANGE ->
           data.startPageRead(
               new RangeRead(loop, service, session, call, RangeRead.parseQuery(arguments)));
+      case KV_SCAN ->
+          data.startPageRead(
+              new RangeRead(loop, service, session, call, ScanOptions.parseQuery(arguments)));
       case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
       default -> throw new IllegalArgumentException("not an endpoint command: " + command);
     };

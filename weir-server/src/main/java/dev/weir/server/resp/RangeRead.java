@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.range.PageQuery;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.runtime.EventLoop;
@@ -7,15 +8,15 @@ import dev.weir.server.data.DataService;
 import dev.weir.server.data.RangeArguments;
 import java.util.List;
 
-/** One {@code KV.RANGE}. Thread ownership: the event loop only. */
+/** One {@code KV.RANGE} or {@code KV.SCAN}. Thread ownership: the event loop only. */
 final class RangeRead extends PageRead<RangeResult> {
   private static final List<String> OPTIONS =
       List.of("PREFIX", "FROM", "TO", "ORDER", "LIMIT", "CURSOR");
 
   private final DataService service;
-  private final RangeQuery query;
+  private final PageQuery query;
 
-  RangeRead(EventLoop loop, DataService service, Session session, Call call, RangeQuery query) {
+  RangeRead(EventLoop loop, DataService service, Session session, Call call, PageQuery query) {
     super(loop, session, call);
     this.service = service;
     this.query = query;

@@ -110,6 +110,7 @@ class FrameFuzzTest {
         .execute(
             () -> first.getNode().getRanges().readRange(query, first.getLoop().getNanos(), range));
     cluster.waitForResponse(range).getResult();
+    ScanTest.readFirstPage(cluster).getResult();
     cluster.callNode(first, node -> node.getAdmin().startRepair(true));
     cluster.callNode(first, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000));
     cluster.waitUntilConverged();

@@ -77,7 +77,7 @@ class RangeReadTest {
     return submitPage(fixture.first, tag, false, null, 10);
   }
 
-  private static List<String> describeEntries(RangeResult page) {
+  static List<String> describeEntries(RangeResult page) {
     return page.entries().stream()
         .map(entry -> entry.key() + "=" + SimulatedCluster.decodeValues(entry.result().siblings()))
         .toList();
@@ -120,7 +120,7 @@ class RangeReadTest {
   }
 
   /** Returns a coordinator whose writes never reach the replica at {@code hostIndex}. */
-  private SimulatedHost excludeReplica(int hostIndex) {
+  static SimulatedHost excludeReplica(SimulatedCluster cluster, int hostIndex) {
     NodeId excluded = cluster.getHost(hostIndex).getId();
     cluster
         .getNetwork()
@@ -146,7 +146,7 @@ class RangeReadTest {
       assertThat(
               cluster
                   .waitForResponse(
-                      submitWrite(excludeReplica(sequence / 150), key, value, sequence, 0))
+                      submitWrite(excludeReplica(cluster, sequence / 150), key, value, sequence, 0))
                   .getResult())
           .isEqualTo(WriteOutcome.OK);
       expected.compute(key, (unused, oldValue) -> value);

@@ -1,0 +1,136 @@
+package dev.weir.cli.command;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.weir.cli.api.CommandException;
+import dev.weir.cli.export.Export;
+import dev.weir.cli.export.JsonLines;
+import dev.weir.cli.export.PageSource;
+import dev.weir.cli.export.ScanSelection;
+import dev.weir.client.RangePage;
+import dev.weir.client.WeirClient;
+import dev.weir.server.backup.SlotRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code weir scan} and {@code weir export}. */
+public final class ScanCommands {
+  private ScanCommands() {}
+
+  abstract static class SelectionCommand implements Callable<Integer> {
+    /** Lets a scan outlast the restart of a node that a quorum needs. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+    @Option(
+        names = "--slots",
+        paramLabel = "FIRST-LAST",
+        description = "Only these slots. Default: 0-16383.")
+    String slots = "0-16383";
+
+    @Option(
+        names = "--match",
+        paramLabel = "GLOB",
+        description = "Only the keys that match, such as 'vehicle:*'.")
+    String glob = "*";
+
+    @Option(names = "--persistent", description = "Only the keys with a value without a TTL.")
+    boolean isPersistentOnly;
+
+    @Mixin HostOptions options;
+
+    abstract void copyKeys(PageSource source, ScanSelection selection)
+        throws IOException, InterruptedException;
+
+    @Override
+    public Integer call() throws InterruptedException {
+      SlotRange range = SlotRange.parse(slots);
+      try (WeirClient client = options.createDataClient()) {
+        copyKeys(
+            PageSource.ofClient(client, options.getTimeout(RETRY_TIMEOUT)),
+            new ScanSelection(range.first(), range.last(), glob, isPersistentOnly));
+        return 0;
+      } catch (IOException e) {
+        throw new CommandException(e.toString(), e);
+      }
+    }
+  }
+
+  /** {@code weir scan}. It requests the next page before it prints the current one. */
+  @Command(name = "scan", description = "Print all keys with their values, as JSON lines.")
+  public static final class Scan extends SelectionCommand {
+    @Option(
+        names = "--cursor",
+        paramLabel = "TOKEN",
+        description = "Resume a scan that stopped early and printed this token.")
+    @Nullable String startCursor;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys. Default: all.")
+    long maxKeyCount = Long.MAX_VALUE;
+
+    /** Follows the last page that was printed whole. */
+    private volatile @Nullable String resumeCursor;
+
+    @Override
+    void copyKeys(PageSource source, ScanSelection selection) throws IOException {
+      Runtime.getRuntime().addShutdownHook(new Thread(this::printResumeCursor));
+      long remainingCount = maxKeyCount;
+      CompletableFuture<RangePage> next = source.readPage(selection, startCursor, remainingCount);
+      while (next != null) {
+        RangePage page = DataCommands.KeyCommand.getResult(next);
+        remainingCount -= page.entries().size();
+        next =
+            page.cursor() == null || remainingCount == 0
+                ? null
+                : source.readPage(selection, page.cursor(), remainingCount);
+        System.out.write(JsonLines.encodePage(page));
+        if (System.out.checkError()) {
+          return;
+        }
+        resumeCursor = page.cursor();
+      }
+    }
+
+    private void printResumeCursor() {
+      String cursor = resumeCursor;
+      if (cursor != null) {
+        System.err.println("weir: to resume, repeat the command with --cursor " + cursor);
+      }
+    }
+  }
+
+  /** {@code weir export}. */
+  @Command(
+      name = "export",
+      description =
+          "Write all keys with their values to a file of JSON lines. Repeat the command to resume.")
+  public static final class ExportCommand extends SelectionCommand {
+    @Parameters(
+        index = "0",
+        paramLabel = "FILE",
+        description = "A new file. It appears when the export is complete.")
+    Path file;
+
+    @Override
+    void copyKeys(PageSource source, ScanSelection selection)
+        throws IOException, InterruptedException {
+      if (file.toString().equals("-")) {
+        throw new IllegalArgumentException("FILE cannot be -; `weir scan` prints the same lines");
+      }
+      Export.Result result =
+          new Export(source, selection, options.spec.commandLine().getErr()).writeFile(file);
+      options.printReply(
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("key_count", result.keyCount())
+              .put("byte_count", result.byteCount()),
+          (out, reply) -> out.println("Exported " + result.keyCount() + " keys to " + file + "."));
+    }
+  }
+}

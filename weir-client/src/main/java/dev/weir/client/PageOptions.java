@@ -1,0 +1,38 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The options of a {@link RangeQuery} or a {@link ScanQuery}. Immutable. */
+record PageOptions(Map<String, List<byte[]>> valuesByName) {
+  static final PageOptions NONE = new PageOptions(Map.of());
+
+  PageOptions withOption(String name, byte[]... values) {
+    var changed = new LinkedHashMap<>(valuesByName);
+    changed.put(name, Stream.of(values).map(byte[]::clone).toList());
+    return new PageOptions(changed);
+  }
+
+  PageOptions withLimit(long keyCount) {
+    if (keyCount < 1) {
+      throw new IllegalArgumentException("the limit must be at least 1, got " + keyCount);
+    }
+    return withOption("LIMIT", Long.toString(keyCount).getBytes(UTF_8));
+  }
+
+  /** {@code firstArguments} starts with the command name. */
+  Command<RangePage> createCommand(byte[]... firstArguments) {
+    List<byte[]> arguments = new ArrayList<>(List.of(firstArguments));
+    valuesByName.forEach(
+        (name, values) -> {
+          arguments.add(name.getBytes(UTF_8));
+          arguments.addAll(values);
+        });
+    return new QueryCommand<>(arguments, Replies::parseRangePage, false, 0);
+  }
+}

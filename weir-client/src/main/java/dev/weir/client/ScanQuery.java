@@ -1,0 +1,72 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.protocol.Slots;
+
+/**
+ * Selects keys from the whole cluster, in no particular order. Immutable.
+ *
+ * <pre>{@code
+ * ScanQuery.ALL.match("vehicle:*:position").persistent().limit(500)
+ * }</pre>
+ */
+public final class ScanQuery {
+  /** Selects every key. */
+  public static final ScanQuery ALL = new ScanQuery(PageOptions.NONE);
+
+  private static final byte[] NAME = "KV.SCAN".getBytes(UTF_8);
+
+  private final PageOptions options;
+
+  private ScanQuery(PageOptions options) {
+    this.options = options;
+  }
+
+  /** Selects only the slots from {@code first} to {@code last}, inclusive. */
+  public ScanQuery slots(int first, int last) {
+    if (first < 0 || first > last || last >= Slots.SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "slots need 0 <= first <= last < "
+              + Slots.SLOT_COUNT
+              + ", got "
+              + first
+              + " and "
+              + last);
+    }
+    return new ScanQuery(
+        options.withOption(
+            "SLOTS",
+            Integer.toString(first).getBytes(UTF_8),
+            Integer.toString(last).getBytes(UTF_8)));
+  }
+
+  /** Selects only the keys that match {@code glob}, with {@code *}, {@code ?} and {@code [a-c]}. */
+  public ScanQuery match(byte[] glob) {
+    return new ScanQuery(options.withOption("MATCH", glob));
+  }
+
+  /** As {@link #match(byte[])}, in UTF-8. */
+  public ScanQuery match(String glob) {
+    return match(glob.getBytes(UTF_8));
+  }
+
+  /** Selects only the keys that have a value without a TTL. */
+  public ScanQuery persistent() {
+    return new ScanQuery(options.withOption("PERSISTENT"));
+  }
+
+  /** Limits each page to {@code keyCount} keys. The server may end a page earlier. */
+  public ScanQuery limit(long keyCount) {
+    return new ScanQuery(options.withLimit(keyCount));
+  }
+
+  /** Continues after the page of this query that returned {@code cursor}. */
+  public ScanQuery after(String cursor) {
+    return new ScanQuery(options.withOption("CURSOR", cursor.getBytes(UTF_8)));
+  }
+
+  Command<RangePage> createCommand() {
+    return options.createCommand(NAME);
+  }
+}

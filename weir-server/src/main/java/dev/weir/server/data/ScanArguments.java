@@ -1,0 +1,48 @@
+package dev.weir.server.data;
+
+import dev.weir.core.range.ScanCursor;
+import dev.weir.core.range.ScanQuery;
+import dev.weir.core.store.Glob;
+import dev.weir.core.store.ScanFilter;
+import dev.weir.protocol.Slots;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The unparsed arguments of a scan, over RESP or HTTP. Null means absent. */
+public record ScanArguments(
+    byte @Nullable [] firstSlot,
+    byte @Nullable [] lastSlot,
+    byte @Nullable [] match,
+    boolean isPersistentOnly,
+    byte @Nullable [] cursor,
+    byte @Nullable [] limit) {
+  private static final Glob ANY_KEY = new Glob(new byte[] {'*'});
+  private static final int MAX_SLOT = Slots.SLOT_COUNT - 1;
+
+  /** Throws {@link RequestException} if an argument is invalid. */
+  public ScanQuery toQuery() {
+    long first = firstSlot == null ? 0 : Arguments.parseInteger("SLOTS", firstSlot, 0);
+    long last = lastSlot == null ? MAX_SLOT : Arguments.parseInteger("SLOTS", lastSlot, 0);
+    if (first > last || last > MAX_SLOT) {
+      throw new RequestException(
+          "SLOTS needs first <= last <= " + MAX_SLOT + ", but got " + first + " and " + last);
+    }
+    Glob glob = match == null ? ANY_KEY : parseOption("MATCH", match, Glob::new);
+    var filter = new ScanFilter((int) first, (int) last, glob, isPersistentOnly);
+    return new ScanQuery(
+        filter,
+        cursor == null
+            ? null
+            : parseOption("CURSOR", cursor, token -> ScanCursor.parseToken(token, filter)),
+        RangeArguments.parseLimit(limit));
+  }
+
+  private static <T> T parseOption(String name, byte[] value, Function<byte[], T> parser) {
+    try {
+      return parser.apply(value);
+    } catch (IllegalArgumentException e) {
+      throw new RequestException(
+          name + " " + Arguments.quoteArgument(value) + " is invalid: " + e.getMessage());
+    }
+  }
+}
