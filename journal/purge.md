@@ -43,13 +43,14 @@ That is sound only below the watermark.
 **Wrong at first.** The first version had no rule for the catch-up. SPIN found an empty disk with an old view that filled itself from a purged replica, and then
 acknowledged a covered restart together with the returning one.
 
-Three more errors were outside the model:
+Four more errors were outside the model:
 
 | First version | What showed it | Rule |
 |---|---|---|
 | The minimum horizon was the cluster's horizon. | Reasoning: a node forgets a lag once that horizon passes the lagging writes, and then hides them early. | `StampClock` keeps the two apart. |
 | The watermark followed the raised floor. | `PurgeTest.valueOfARebootedZoneLastsItsTtl`: a value with a TTL of 60 s was hidden after 10 s. | A node reports deliveries only up to the cluster's horizon. |
 | A node raised its minimum horizon only when its view showed an overdue member. | Two random seeds: the floor refused writes without a writer, which cannot always be stamped again. | Every node raises it, whatever its view. |
+| Quorum reads hid every restart until the watermark had passed the higher sequence. | An independent tester (a model): once a purged marker had returned, 100 of 100 restarts with an `OK` read as empty. | A restart that was stamped more than the timeout after that bound is shown. All nodes need the same timeout. |
 
 ## Measured
 

@@ -10,14 +10,14 @@ Status: open (tried)
 
 **Tried.** A rebooted copy counted once one replica had answered and shown no rollback. Of 300 seeds of `PARTITIONED_ROLLBACKS`, 48 then missed an acknowledged write or showed a replaced one. The running replica cannot tell a reboot from a rollback that only the absent one saw.
 
-Leaving unreachable children out of the horizon's tree was not enough to make the collection test pass. It would also need a rule for the hints of the absent member, like that of [ME-1](ME-1.md).
+Leaving unreachable children out of the horizon's tree was not enough to make the collection test pass. The [purge](../purge.md) has since fixed that part.
 
 Counting a process at an unrecorded address as a copy kept the writes flowing on 3 nodes. `ClonedDiskTest.cloneIsNotOneOfTheTwoCopiesOfAWrite` then failed.
 
 A node that moves while a member that is no peer is down needs an operator, which it did not in 0.2.0. Requiring answers only from peers restored that, and `ClonedDiskTest.copyDoesNotDisplaceAWriteWhoseSecondNodeIsNoPeer` then failed.
 The rule stays, because [ME-27](ME-27.md) can lose a write, while this leaves the node's partitions with two working replicas.
 
-**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns`, `addressChangeNeedsNoOperatorWhileAMemberThatIsNoPeerIsDown`, `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` and `expiredKeyIsCollectedWhileAnotherMemberIsDown` are the expected failures.
+**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns`, `addressChangeNeedsNoOperatorWhileAMemberThatIsNoPeerIsDown` and `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` are the expected failures.
 
 An independent tester (a model) moved a node while another was down. On 3 nodes, `node replace --accept-data-loss` timed out and all requests failed, as on 0.2.0. On 5 nodes it worked, and 38% of the keys stayed unreadable.
 

@@ -90,7 +90,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     } else if (service.votes.getVote(partitionIndex) != startVote
         || !context.clock().isConfirmed()) {
       succeed(UNCOUNTED);
-    } else if (EarlyRestarts.hasEarlyRestart(state, startWatermarkMs)) {
+    } else if (EarlyRestarts.hasEarlyRestart(state, startWatermarkMs, dispatcher.purgeDelayMs)) {
       succeed(UNCOUNTED); // A coordinator also knows the other replica's complete time.
     } else if (reservation != null) {
       // A coordinator answers for a key that is too large, or has outgrown the reservation.

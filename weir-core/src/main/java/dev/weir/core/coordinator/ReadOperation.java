@@ -315,7 +315,10 @@ final class ReadOperation extends Operation<ReadResult> {
     resources.repair().repairCopies(key, merged, countedCopies);
     long watermarkMs = ReplicaCopy.getWatermarkMs(countedCopies);
     if (!lacksClock) {
-      succeedWith(EarlyRestarts.hideValues(merged, watermarkMs), watermarkMs, ReadSource.QUORUM);
+      succeedWith(
+          EarlyRestarts.hideValues(merged, watermarkMs, dispatcher.purgeDelayMs),
+          watermarkMs,
+          ReadSource.QUORUM);
     } else if (allowsStale) {
       succeedWith(merged, watermarkMs, ReadSource.STALE);
     } else {

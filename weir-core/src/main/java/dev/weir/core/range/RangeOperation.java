@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
@@ -133,7 +134,8 @@ final class RangeOperation {
   }
 
   private void addEntry(Key key, KeyState merged, long watermarkMs) {
-    KeyState state = EarlyRestarts.hideValues(merged, watermarkMs);
+    KeyState state =
+        EarlyRestarts.hideValues(merged, watermarkMs, Absence.getPurgeDelayMs(context.settings()));
     if (!isClockConfirmed && state.hasExpiringVersion()) {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }

@@ -11,15 +11,16 @@ import java.util.function.Predicate;
  *
  * <p>Invariant: a higher sequence that a quorum read knows of replaces no value that the read
  * returns. A restart that got {@code OK} beside that sequence is never early: two replicas were
- * complete beyond its bound, and a refilled copy adopts the complete time of its sources.
+ * complete beyond its bound, and a refilled copy adopts the complete time of its sources. Or they
+ * had purged the key, which they do only {@code purgeDelayMs} after that bound.
  */
 public final class EarlyRestarts {
   private EarlyRestarts() {}
 
   /** {@code state} has every write with a horizon below {@code completeTimeMs}. */
-  public static boolean hasEarlyRestart(KeyState state, long completeTimeMs) {
+  public static boolean hasEarlyRestart(KeyState state, long completeTimeMs, long purgeDelayMs) {
     for (int i = 0; i < state.versions().size(); i++) {
-      if (isEarlyRestart(state, state.versions().get(i), completeTimeMs)) {
+      if (isEarlyRestart(state, state.versions().get(i), completeTimeMs, purgeDelayMs)) {
         return true;
       }
     }
@@ -27,19 +28,23 @@ public final class EarlyRestarts {
   }
 
   /** Returns {@code state} without those values and their markers, which no context may cover. */
-  public static KeyState hideValues(KeyState state, long completeTimeMs) {
-    if (!hasEarlyRestart(state, completeTimeMs)) {
+  public static KeyState hideValues(KeyState state, long completeTimeMs, long purgeDelayMs) {
+    if (!hasEarlyRestart(state, completeTimeMs, purgeDelayMs)) {
       return state;
     }
-    Predicate<Version> isEarly = version -> isEarlyRestart(state, version, completeTimeMs);
+    Predicate<Version> isEarly =
+        version -> isEarlyRestart(state, version, completeTimeMs, purgeDelayMs);
     return new KeyState(
         ReadContext.removeVersions(state, isEarly),
         state.retainVersions(isEarly.negate()).versions());
   }
 
-  private static boolean isEarlyRestart(KeyState state, Version version, long completeTimeMs) {
-    return version.kind() != Version.Kind.TOMBSTONE
-        && version.dot().actor().origin().isLocal()
-        && state.getReplacingBoundMs(version.dot()) >= completeTimeMs;
+  private static boolean isEarlyRestart(
+      KeyState state, Version version, long completeTimeMs, long purgeDelayMs) {
+    if (version.kind() == Version.Kind.TOMBSTONE || !version.dot().actor().origin().isLocal()) {
+      return false;
+    }
+    long boundMs = state.getReplacingBoundMs(version.dot());
+    return boundMs >= completeTimeMs && version.timestampMs() - boundMs <= purgeDelayMs;
   }
 }

@@ -51,6 +51,11 @@ class PurgeTest {
     waitUntilPurged();
     assertThat(putSequence(coordinator, KEY, 1, 0)).isEqualTo(WriteOutcome.OK);
 
+    // The zone's other node still stops the watermark.
+    cluster.getReplicas(KEY).forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("1");
+
     zone.forEach(SimulatedHost::start);
     cluster.waitUntilConverged();
 
