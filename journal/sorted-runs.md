@@ -59,12 +59,37 @@ The trees, the write rule, the log and the replay therefore did not change.
   columns and 30.6 by columns of differences. XOR was a wrong guess, and the table above was measured with it. Plain columns stay. The write's random digest is 8 of those bytes.
 - **A merge thread of low priority** failed. On a host with a load of 150 on 32 cores, it waited 338 s for 70 s of CPU time. After 15 minutes, flushes stopped at a limit of 96 runs, and
   5.7 GB stayed uncompressed in the log. The thread now has normal priority, its steps and its rate grow with its backlog, and the limit is 256.
+- **Three bugs** came after the first tests had passed. A second corrupt key block during the rebuild of a tree stopped the node. A write repeated its lookup until the next checkpoint
+  if its key was unpinned meanwhile. The scrub never reached the runs, whose ids are above those of every new log segment. Each has a test.
 - **Skipping expired runs in range reads** is wrong in general: an expired write may hide a value with a longer TTL on a replica that missed it. It is
   safe once the watermark has passed the run's stamps. Backups read ranges too, and need every marker, so they skip nothing.
+
+## Real nodes
+
+`benchmarks/run disk-bytes --rate 5000 --ttl-seconds 90 --partitions 64` on JDK 17: three nodes, each with 450,000 live reports. The four clusters ran once, at the same time,
+on a host with a load of about 110 on 32 cores. File sizes and thread times were sampled for 56 s of the steady phase.
+
+| | JSON, 0.3.0 | JSON, runs | Random, 0.3.0 | Random, runs |
+|---|---|---|---|---|
+| Bytes per live report and copy: runs and index | 126 | 235 | 124 | 1,086 |
+| Log and value segments | 1,340 | 759 | 1,366 | 684 |
+| Reserve and spares | 1,396 | 1,146 | 1,470 | 1,102 |
+| CPU µs per write of three copies, with the reads | 183 | 224 | 195 | 235 |
+| Of that, checkpoints | 16 | 33 | 15 | 22 |
+| Read threads | 3 | 25 | 3 | 23 |
+
+With runs, the second and third rows are a fixed 0.8 GB, which dominates so small a store. 250 bytes per report in all would need about 55 million reports (extrapolated).
+**CPU time rose by a fifth, for random bytes too.** Half of that is point reads, which 0.3.0 served from its caches at this size. The vehicles reported every second, so no value merge ran;
+at the fleet's interval it added 6 µs per copy.
+
+A refill of about a million keys on that host took about 200 s with 0.3.0, and had not finished after 500 s with runs. The threads of low priority
+had used 40 s of CPU time per node against 7 s, mostly for repair's lookups of recent keys, which 0.3.0 found in its state cache. Those lookups now
+use the cache again. The refill was not measured after that change, or on a quiet host.
 
 ## Costs
 
 - A value is written three times: to the log, by the flush and by one merge. For random bytes that is about 3,400 bytes per report against 1,400 before (calculated).
+- A scan by write time reads all keys of each run that overlaps its range.
 - A point read decompresses a key block and a value block. In a profile, Zstandard took a fifth of the read threads' time, and about half of a flush and of a merge.
 
 ## Not built
