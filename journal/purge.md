@@ -52,6 +52,9 @@ Four more errors were outside the model:
 | A node raised its minimum horizon only when its view showed an overdue member. | Two random seeds: the floor refused writes without a writer, which cannot always be stamped again. | Every node raises it, whatever its view. |
 | Quorum reads hid every restart until the watermark had passed the higher sequence. | An independent tester (a model): once a purged marker had returned, 100 of 100 restarts with an `OK` read as empty. | A restart that was stamped more than the timeout after that bound is shown. All nodes need the same timeout. |
 
+**Open.** A purged replica cannot tell a returning marker from that of an old disk, so `LateMarkers` keeps a late value that it covers, without its writer. A random seed found this.
+Ignoring the markers below the purge time would let an old disk's marker remove an acknowledged restart.
+
 ## Measured
 
 `tools/reproducers/absent_nodes_fill_disks.py` runs 9 processes on a busy machine, with 2,000 new keys a second. The TTL, the grace period and the timeout are 10 s each, and the outage lasts 4 minutes. Each row is one run.

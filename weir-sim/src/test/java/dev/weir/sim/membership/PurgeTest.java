@@ -4,7 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -12,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three zones is absent, so that no copy moves and no watermark advances. */
 class PurgeTest {
@@ -122,6 +129,46 @@ class PurgeTest {
     assertThat(cluster.readValues(coordinator, KEY)).containsExactly("2", "1");
     cluster.runFor(Duration.ofSeconds(15));
     assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("TI-9: a replica that has purged a marker takes it for that of an old disk")
+  void lateLowerSequenceKeepsItsWriter() {
+    putSequence(coordinator, KEY, 100, 30);
+    cluster.runFor(Duration.ofSeconds(20));
+    SimulatedHost fallback =
+        zone.stream()
+            .filter(host -> !cluster.getReplicas(KEY).contains(host))
+            .findFirst()
+            .orElseThrow();
+    var dot = new Dot(new Actor(true, "writer".getBytes(UTF_8)), 1, 0);
+    Version version =
+        Version.ofValue(
+            dot,
+            cluster.getSimulator().getWallClockMillis(),
+            Version.NEVER_EXPIRES,
+            "1".getBytes(UTF_8));
+    zone.forEach(cluster::isolateHost);
+    fallback
+        .getStore()
+        .apply(
+            cluster.getPlacement(KEY).partitionIndex(),
+            Key.of(KEY),
+            KeyState.ofWrite(
+                version.withStamp(version.timestampMs(), version.timestampMs()),
+                VersionVector.EMPTY),
+            Origin.HINT,
+            result -> {});
+    waitUntilPurged();
+    zone.stream().filter(host -> !host.equals(fallback)).forEach(SimulatedHost::crash);
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(20));
+    zone.forEach(SimulatedHost::start);
+    cluster.waitUntilConverged();
+
+    putSequence(coordinator, KEY, 200, 0);
+
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("200");
   }
 
   private void waitUntilPurged() {
