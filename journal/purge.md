@@ -69,6 +69,10 @@ The figures are sums over the running nodes, in the last two thirds of the outag
 
 No write failed. The second row's generator was short of CPU time, and averaged about 1,200 keys a second; the fourth's about 1,800.
 
+Two later runs at 5,000 keys a second, with history in sorted runs, exceeded the script's limit of 15% growth: the key count peaked at 491,000 after 398,000, and at 910,000 after 523,000.
+The script assumes a constant rate, and the generator fell behind and then caught up. Near the second peak, one node held 38 s of its writes, which is what the settings give. In the first run, 26 of 657,500 writes
+got `UNAVAILABLE`; the cause was not traced.
+
 ## Limits that any purge has
 
 - **A lower sequence that no replica has seen.** The absent zone holds the only copies of a `HINTED` value with sequence 5 and no TTL. Sequence 6, with a TTL, is written to the others and purged.
