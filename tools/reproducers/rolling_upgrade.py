@@ -24,7 +24,7 @@ from harness import LAUNCHER, execute_commands, log_message, require_preconditio
 from operator_tools import IS_CONTROL, ReleaseCluster, get_last_launcher, read_values
 
 SUCCESSES_PER_KIND = 5
-FLEET_WRITE_RATE = 2000
+FLEET_WRITE_RATE = 5000
 OLDER_LAUNCHER_VARIABLES = {"0.1.0": "OLD_WEIR_LAUNCHER", "0.2.0": "PREVIOUS_WEIR_LAUNCHER"}
 
 

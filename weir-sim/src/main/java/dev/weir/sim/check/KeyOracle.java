@@ -130,7 +130,11 @@ public final class KeyOracle {
    * does an overdue member, for a value that no quorum has.
    */
   private boolean mayOutlast(WriteRecord write, WriteRecord successor, RequestInterval read) {
-    return (orphans.contains(write.name()) || writesBeforePurge.contains(write.name()))
+    List<WriteAttempt> sends = getAttempts(write.name());
+    // Both sets include writes that were still in flight.
+    WriteOutcome outcome = sends.size() == 1 ? sends.get(0).outcome : null;
+    return ((orphans.contains(write.name()) && outcome == null)
+            || (writesBeforePurge.contains(write.name()) && outcome != WriteOutcome.OK))
         && successor.followsInSequence(write)
         && !isPermanent(successor)
         && read.endNanos - getAttempts(successor.name()).get(0).interval.startNanos
