@@ -91,7 +91,9 @@ def find_missing_keys(cluster, load, phase):
     keys = list(load.permanent_keys)
     time.sleep(5)  # A quorum read sees a HINTED write only after its handoff.
     counts = read_keys(cluster.ports["n0"], keys)
-    return [] if counts == {"present": len(keys)} else [f"{phase}: reads of {len(keys)} acknowledged keys gave {counts}"]
+    return (
+        [] if counts == {"present": len(keys)} else [f"{phase}: reads of {len(keys)} acknowledged keys gave {counts}"]
+    )
 
 
 def run_scenario():
