@@ -52,7 +52,7 @@ Four more errors were outside the model:
 | A node raised its minimum horizon only when its view showed an overdue member. | Two random seeds: the floor refused writes without a writer, which cannot always be stamped again. | Every node raises it, whatever its view. |
 | Quorum reads hid every restart until the watermark had passed the higher sequence. | An independent tester (a model): once a purged marker had returned, 100 of 100 restarts with an `OK` read as empty. | A restart that was stamped more than the timeout after that bound is shown. All nodes need the same timeout. |
 
-**Open.** A purged replica cannot tell a returning marker from that of an old disk, so `LateMarkers` keeps a late value that it covers, without its writer. A random seed found this.
+**Open.** A purged replica cannot tell a returning marker from that of an old disk, so `LateMarkers` keeps a late value that it covers, without its writer. It failed 3 of 500 seeds of `PURGES`.
 Ignoring the markers below the purge time would let an old disk's marker remove an acknowledged restart.
 
 ## Measured
@@ -69,7 +69,7 @@ The figures are sums over the running nodes, in the last two thirds of the outag
 
 No write failed. The second row's generator was short of CPU time, and averaged about 1,200 keys a second; the fourth's about 1,800.
 
-Two later runs at 5,000 keys a second, with history in sorted runs, exceeded the script's limit of 15% growth: the key count peaked at 491,000 after 398,000, and at 910,000 after 523,000.
+Two later runs at 5,000 keys a second, with history in sorted runs, exceeded the script's limit of 15% growth: the key count peaked at 491,000 after 398,000, and at 910,000 after 568,000.
 The script assumes a constant rate, and the generator fell behind and then caught up. Near the second peak, one node held 38 s of its writes, which is what the settings give. In the first run, 26 of 657,500 writes
 got `UNAVAILABLE`; the cause was not traced.
 
