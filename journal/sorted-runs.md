@@ -78,13 +78,30 @@ on a host with a load of about 110 on 32 cores. File sizes and thread times were
 | Of that, checkpoints | 16 | 33 | 15 | 22 |
 | Read threads | 3 | 25 | 3 | 23 |
 
-With runs, the second and third rows are a fixed 0.8 GB, which dominates so small a store. 250 bytes per report in all would need about 55 million reports (extrapolated).
+With runs, the second and third rows are a fixed 0.8 GB, which dominates so small a store.
 **CPU time rose by a fifth, for random bytes too.** Half of that is point reads, which 0.3.0 served from its caches at this size. The vehicles reported every second, so no value merge ran;
 at the fleet's interval it added 6 µs per copy.
 
 A refill of about a million keys on that host took about 200 s with 0.3.0, and had not finished after 500 s with runs. The threads of low priority
 had used 40 s of CPU time per node against 7 s, mostly for repair's lookups of recent keys, which 0.3.0 found in its state cache. Those lookups now
-use the cache again. The refill was not measured after that change, or on a quiet host.
+use the cache again. A refill of 235,000 keys then took 30 s against 32 s, in one run on a less busy host. The larger one was not repeated.
+
+Neither cluster with runs in the table accepted all writes (95 and 97%), and the two with 0.3.0 were stopped before they reported. Bytes are per offered report,
+so per accepted report the first row is 248 and 1,119.
+
+**The triple fault got worse.** `benchmarks/run triple-fault --duration-factor 0.67`, JSON, mixed workload, three alternating runs on a quiet machine.
+The newer commit has the other changes of 0.4.0 too.
+
+| | 0.3.0 | `37b8de14` |
+|---|---|---|
+| Write p99 in the fault, ms | 8.1, 6.9, 7.1 | 8.5, 8.8, 8.6 |
+| Healthy | 6.0, 5.7, 5.8 | 7.3, 9.4, 8.3 |
+| Healing | 12.9, 10.7, 14.5 | 13.3, 19.7, 16.2 |
+| First 15 s | 260, 319, 243 | 379, 340, 461 |
+| CPU µs per write in the fault | 176, 170, 174 | 204, 207, 211 |
+| Of that, compilers; storage; scans; event loop | 32; 10; 19; 106 | 53; 23; 27; 95 |
+
+`weir train` then used a TTL of 20 s, so the ahead-of-time cache had no profile of runs. It now uses 30 s; the effect is not measured.
 
 ## Costs
 
@@ -96,3 +113,6 @@ use the cache again. The refill was not measured after that change, or on a quie
 
 Refill, rebalance and catch-up still move keys one by one, and the target compresses them again. Shipping blocks was not prototyped; the row for
 reading and verifying everything is the cost that a receiver would have.
+
+Untried ways to lower the CPU time: a faster codec for flushes that a value merge will rewrite, copying encoded states in merges, and serving
+recently flushed values from the value cache.

@@ -227,7 +227,7 @@ final class MergePlanner {
   }
 
   /** Returns the rewrites that free the emptiest segment, if there is too much garbage. */
-  List<Merge> planCleaning(boolean isDiskLow) {
+  List<Merge> planCleaning(boolean isDiskLow, long clientQuotaBytes) {
     var liveBytesById = new Int2LongOpenHashMap();
     for (StoredRun stored : runs.listRuns()) {
       if (!stored.isRetired()) {
@@ -250,7 +250,8 @@ final class MergePlanner {
         victimId = segmentId;
       }
     }
-    return victimId != 0 && (isDiskLow || garbageBytes > allowedGarbageBytes)
+    return victimId != 0
+            && (isDiskLow || garbageBytes > Math.min(allowedGarbageBytes, clientQuotaBytes))
         ? planRewrites(IntSet.of(victimId)::contains)
         : List.of();
   }

@@ -176,7 +176,8 @@ final class RunMerger {
       isRewriting = true;
     }
     if (queue.isEmpty()) {
-      queue.addAll(planner.planCleaning(diskSpace.isLow()));
+      queue.addAll(
+          planner.planCleaning(diskSpace.isLow(), diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE)));
     }
   }
 
