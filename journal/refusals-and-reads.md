@@ -49,3 +49,8 @@ A context does not cover a hidden value. `STALE` reads and backups still have it
 **Cost.** Such a restart and its successors get `HINTED` and stay hidden for as long as the key remembers the higher sequence, and so while a member is down. 0.3.0 showed them.
 The higher sequence can still replace them in that time, as it does any lower sequence that a fallback acknowledges.
 If the higher sequence itself reached no quorum for a whole grace period, a restart can get `OK` first. The late sequence then hides it until the watermark passes.
+
+## What remains
+
+An independent tester (a model) pipelined a lower sequence without a TTL behind a higher one with a TTL. Just after a replica was paused, 9 of 13,177 such writes got `UNAVAILABLE` instead of `HINTED`.
+Without the pause, 0 of 23,206 did. No answer was wrong, and the cause was not traced.

@@ -46,3 +46,8 @@ so the times only rank the cases. CLI times include the JVM's start. One run eac
 
 Three exports had exactly the written keys and values: an undisturbed one, one resumed after `kill -9`, and one during which a node was killed.
 The latency of writes during a scan was not measured.
+
+## Interrupting a scan
+
+An independent tester (a model) interrupted `weir scan` while it wrote to a slow pipe. The last line was cut off, and the cursor repeated 651 keys; none was missing. With a file, 4 of 4 resumptions were exact.
+Waiting for the page would make Ctrl-C hang behind a stuck reader, so the command does not wait.
