@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owners of one partition.
  *
- * @param epoch rises when a transfer is fenced, committed or aborted, or an owner changes its
- *     address, and at no other time
+ * @param epoch rises when a transfer is fenced, committed or aborted, an owner changes its address,
+ *     or a replica is excluded or readmitted, and at no other time
  * @param replicas the preferred replicas; during a transfer, the old set. Clients route to the
  *     first. After a forced removal, one may be banned until its transfer commits.
  * @param fallbacks nodes that take hints, in order of preference; never a replica or the target
@@ -20,7 +20,8 @@ public record Placement(
     long epoch,
     List<NodeId> replicas,
     List<NodeId> fallbacks,
-    @Nullable Transfer transfer) {
+    @Nullable Transfer transfer,
+    InSyncState inSync) {
   public static final int REPLICA_COUNT = 3;
   public static final int QUORUM_SIZE = REPLICA_COUNT / 2 + 1;
 
@@ -29,6 +30,16 @@ public record Placement(
   public Placement {
     replicas = List.copyOf(replicas);
     fallbacks = List.copyOf(fallbacks);
+  }
+
+  /** Creates a placement in which all replicas count. */
+  public Placement(
+      int partitionIndex,
+      long epoch,
+      List<NodeId> replicas,
+      List<NodeId> fallbacks,
+      @Nullable Transfer transfer) {
+    this(partitionIndex, epoch, replicas, fallbacks, transfer, InSyncState.FULL);
   }
 
   public boolean isReplica(NodeId node) {

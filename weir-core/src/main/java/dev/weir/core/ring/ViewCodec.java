@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Layout: format version, cluster id, base epoch, epoch, the member list if it changed, the
  * control state, changed placements. A placement names nodes by their index in the member list.
- * Format 2 adds each member's {@link HostIdentity}, and is written once all members are upgraded.
+ * Format 2 adds each member's {@link HostIdentity} and each placement's {@link InSyncState}, and is
+ * written once all members are upgraded.
  */
 public final class ViewCodec {
   private static final int FORMAT_WITHOUT_HOSTS = 1;
   private static final int FORMAT_VERSION = 2;
+
+  // The optional parts of a placement. Format 1 has only the first.
+  private static final int TRANSFER_FLAG = 1;
+  private static final int IN_SYNC_FLAG = 2;
 
   private static final Codec<NodeId> NODE_ID =
       Codec.of(
@@ -151,22 +157,53 @@ public final class ViewCodec {
     writeNodes(placement.replicas(), memberList, output);
     writeNodes(placement.fallbacks(), memberList, output);
     Transfer transfer = placement.transfer();
-    output.writeBoolean(transfer != null);
+    boolean hasInSyncState = !placement.inSync().equals(InSyncState.FULL);
+    output.writeByte((transfer != null ? TRANSFER_FLAG : 0) | (hasInSyncState ? IN_SYNC_FLAG : 0));
     if (transfer != null) {
       writeNodes(List.of(transfer.source(), transfer.target()), memberList, output);
       Wire.writeVarLong(output, transfer.id());
       Wire.writeVarLong(output, transfer.state().ordinal());
       output.writeBoolean(transfer.forced());
     }
+    if (hasInSyncState) {
+      writeInSyncState(placement.inSync(), memberList, output);
+    }
   }
 
   private static Placement readPlacement(MemberList memberList, ByteBuf input) {
+    int partitionIndex = Wire.readVarInt(input);
+    long epoch = Wire.readVarLong(input);
+    List<NodeId> replicas = readNodes(memberList, input);
+    List<NodeId> fallbacks = readNodes(memberList, input);
+    int flags = input.readUnsignedByte();
     return new Placement(
-        Wire.readVarInt(input),
-        Wire.readVarLong(input),
-        readNodes(memberList, input),
-        readNodes(memberList, input),
-        input.readBoolean() ? readTransfer(memberList, input) : null);
+        partitionIndex,
+        epoch,
+        replicas,
+        fallbacks,
+        (flags & TRANSFER_FLAG) != 0 ? readTransfer(memberList, input) : null,
+        (flags & IN_SYNC_FLAG) != 0 ? readInSyncState(memberList, input) : InSyncState.FULL);
+  }
+
+  private static void writeInSyncState(InSyncState inSync, MemberList memberList, ByteBuf output) {
+    writeNodes(Stream.ofNullable(inSync.excluded()).toList(), memberList, output);
+    writeNodes(inSync.syncedReplicas(), memberList, output);
+    writeNodes(
+        inSync.claims().stream().map(InSyncState.Claim::replica).toList(), memberList, output);
+    for (InSyncState.Claim claim : inSync.claims()) {
+      output.writeLong(claim.token());
+      Wire.writeVarLong(output, claim.viewEpoch());
+    }
+  }
+
+  private static InSyncState readInSyncState(MemberList memberList, ByteBuf input) {
+    List<NodeId> excluded = readNodes(memberList, input);
+    List<NodeId> syncedReplicas = readNodes(memberList, input);
+    List<InSyncState.Claim> claims = new ArrayList<>();
+    for (NodeId replica : readNodes(memberList, input)) {
+      claims.add(new InSyncState.Claim(replica, input.readLong(), Wire.readVarLong(input)));
+    }
+    return new InSyncState(excluded.isEmpty() ? null : excluded.get(0), syncedReplicas, claims);
   }
 
   private static Transfer readTransfer(MemberList memberList, ByteBuf input) {

@@ -134,6 +134,15 @@ public final class ViewEditor {
     putPlacement(old, old.epoch(), replicas, fallbacks, old.transfer());
   }
 
+  /** Raises the placement epoch if {@code inSync} excludes or readmits a replica. */
+  public void setInSyncState(int partitionIndex, InSyncState inSync) {
+    Placement old = getPlacement(partitionIndex);
+    long epoch = old.epoch() + (Objects.equals(inSync.excluded(), old.inSync().excluded()) ? 0 : 1);
+    putPlacement(
+        new Placement(
+            partitionIndex, epoch, old.replicas(), old.fallbacks(), old.transfer(), inSync));
+  }
+
   public void startTransfer(int partitionIndex, NodeId source, NodeId target, boolean forced) {
     Placement old = getPlacement(partitionIndex);
     if (old.transfer() != null || !old.isReplica(source) || old.isReplica(target)) {
@@ -205,8 +214,14 @@ public final class ViewEditor {
     List<NodeId> nonOwners = new ArrayList<>(fallbacks);
     nonOwners.removeIf(
         node -> replicas.contains(node) || (transfer != null && transfer.target().equals(node)));
-    var placement = new Placement(old.partitionIndex(), epoch, replicas, nonOwners, transfer);
-    if (!placement.equals(old)) {
+    InSyncState inSync =
+        epoch == old.epoch() ? old.inSync() : old.inSync().toNextEpoch(old.replicas(), replicas);
+    putPlacement(new Placement(old.partitionIndex(), epoch, replicas, nonOwners, transfer, inSync));
+  }
+
+  private void putPlacement(Placement placement) {
+    Transfer transfer = placement.transfer();
+    if (!placement.equals(getPlacement(placement.partitionIndex()))) {
       changed.put(placement.partitionIndex(), placement);
       if (transfer != null) {
         placementsByTransferId.put(transfer.id(), placement);
