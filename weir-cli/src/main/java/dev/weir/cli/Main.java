@@ -7,6 +7,7 @@ import dev.weir.cli.command.BackupCommands;
 import dev.weir.cli.command.ClusterCommand;
 import dev.weir.cli.command.DataCommands;
 import dev.weir.cli.command.FaultCommand;
+import dev.weir.cli.command.HostCommand;
 import dev.weir.cli.command.NodeCommand;
 import dev.weir.cli.command.RangeCommand;
 import dev.weir.cli.command.RepairCommand;
@@ -42,6 +43,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           ServerCommand.class,
+          HostCommand.class,
           ProxyCommand.class,
           TrainCommand.class,
           ClusterCommand.class,

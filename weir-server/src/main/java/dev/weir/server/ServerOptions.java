@@ -28,6 +28,7 @@ public final class ServerOptions {
   final Path dataDirectory;
   final HostPort listen;
   final List<HostPort> seeds;
+  private final boolean isSupervised;
   private final String name;
   private final String advertisedHost;
   private final String zone;
@@ -38,6 +39,7 @@ public final class ServerOptions {
 
   private ServerOptions(Builder builder) {
     dataDirectory = builder.dataDirectory;
+    isSupervised = builder.isSupervised;
     name = builder.name;
     listen = builder.listen;
     advertisedHost = builder.advertisedHost;
@@ -94,6 +96,14 @@ public final class ServerOptions {
         });
   }
 
+  /** Throws {@link ConfigurationException} unless the node would start again after an exit. */
+  void checkRestart() {
+    if (!isSupervised) {
+      throw new ConfigurationException(name + " does not run under `weir host run`");
+    }
+    loadCredentials(loadSettings(), listen.resolveListenAddress());
+  }
+
   /** Names appear in logs, replies and file contents, so they are kept to plain characters. */
   private static String checkName(String option, String name) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")) {
@@ -111,6 +121,7 @@ public final class ServerOptions {
     private final HostPort listen;
     private String advertisedHost;
     private List<HostPort> seeds = List.of();
+    private boolean isSupervised;
     private String zone = "";
     private String hostId = "";
     private @Nullable Path configFile;
@@ -157,6 +168,12 @@ public final class ServerOptions {
 
     public Builder environment(Map<String, String> environment) {
       this.environment = Map.copyOf(environment);
+      return this;
+    }
+
+    /** Whether another process starts the node again whenever it exits. */
+    public Builder supervised(boolean isSupervised) {
+      this.isSupervised = isSupervised;
       return this;
     }
 

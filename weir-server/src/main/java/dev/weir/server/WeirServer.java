@@ -10,6 +10,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.HostResolver;
+import dev.weir.server.admin.ProcessRoutes;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HandshakeScheduler;
@@ -124,6 +125,7 @@ public final class WeirServer implements AutoCloseable {
             });
     NodeReport report = queryNode(node -> node.getAdmin().getNodeReport());
     worker.execute(() -> ClusterAdmin.warmUpCodec(report));
+    ProcessRoutes.registerRoutes(services.router, options::checkRestart, worker);
     var guard = new RequestGuard(credentials.getAuthenticator(), self.host());
     var httpServer =
         new HttpServer(settings, services.router, guard, loop, serializer, services.valueBudget);

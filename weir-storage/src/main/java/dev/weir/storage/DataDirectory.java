@@ -65,6 +65,11 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns whether a node has opened {@code path} before. */
+  public static boolean belongsToNode(Path path) {
+    return Files.exists(path.resolve(IDENTITY_FILE));
+  }
+
   private static DataDirectory lockDirectory(Path path) throws IOException {
     if (OPEN_DIRECTORIES.add(path)) {
       FileChannel channel = null;

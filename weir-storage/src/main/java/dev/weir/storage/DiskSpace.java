@@ -130,8 +130,10 @@ final class DiskSpace {
     return unitBytes / 2 + 3 * index.estimateSummaryBytes();
   }
 
+  /** All nodes on the disk may rewrite their indexes at once, and have about equal ones. */
   private long getIndexRewriteBytes() {
-    return measurement.indexUsage().compactionBytes() + index.estimateCheckpointBytes();
+    return resources.diskNodeCount
+        * (measurement.indexUsage().compactionBytes() + index.estimateCheckpointBytes());
   }
 
   /** Returns the space in which deletions, cleaning and compaction all make progress. */

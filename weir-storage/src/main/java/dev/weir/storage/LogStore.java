@@ -594,9 +594,10 @@ public final class LogStore implements Store, AutoCloseable {
     return diskSpace.getUsedBytes();
   }
 
+  /** Returns this node's share, so that the nodes of a disk never plan with the same bytes. */
   @Override
   public long getFreeDiskBytes() {
-    return Math.max(0, diskSpace.getFreeBytes());
+    return Math.max(0, diskSpace.getFreeBytes()) / resources.diskNodeCount;
   }
 
   @Override

@@ -4,6 +4,8 @@ import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The settings of {@link LogStore}, which docs/configuration.md describes. */
 public final class StorageSettings {
@@ -55,6 +57,15 @@ public final class StorageSettings {
           "2");
 
   private StorageSettings() {}
+
+  /** Returns overrides that multiply the default size of each cache by {@code factor}. */
+  public static Map<String, String> scaleCaches(double factor) {
+    return Stream.of(STATE_CACHE_MIB, VALUE_CACHE_MIB, BLOCK_CACHE_MIB, KEY_FILTER_MIB)
+        .collect(
+            Collectors.toMap(
+                Setting::name,
+                cache -> Long.toString(Math.round(Settings.DEFAULTS.get(cache) * factor))));
+  }
 
   /** Returns the limit of the caches that count towards the JVM's direct memory. */
   public static long getDirectCacheBytes(Settings settings) {

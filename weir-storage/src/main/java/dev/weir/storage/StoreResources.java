@@ -4,6 +4,7 @@ import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.storage.index.IndexDatabase;
@@ -67,6 +68,10 @@ final class StoreResources implements AutoCloseable {
   final SegmentFiles files;
   final ReserveFile reserve;
   final long reservedBytes;
+
+  /** The nodes that share this file system. */
+  final int diskNodeCount;
+
   final StoreIdentity identity;
   final FrameFormat format;
   final PageCache pages;
@@ -118,8 +123,11 @@ final class StoreResources implements AutoCloseable {
     files = new SegmentFiles(segmentDirectory, opener, faults);
     reserve = new ReserveFile(directory, files::getFreeBytes);
     long capacityBytes = opener.getCapacityBytes(segmentDirectory);
+    diskNodeCount = settings.get(Scheduler.DISK_NODE_COUNT);
     reservedBytes =
-        Math.min(settings.get(StorageSettings.RESERVED_DISK_MIB) << 20, capacityBytes / 10);
+        Math.min(
+            (settings.get(StorageSettings.RESERVED_DISK_MIB) << 20) * diskNodeCount,
+            capacityBytes / 10);
     if (files.getFreeBytes() < reservedBytes) {
       files.deleteSpares();
     }

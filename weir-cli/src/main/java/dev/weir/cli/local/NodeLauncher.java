@@ -61,7 +61,8 @@ final class NodeLauncher {
           List.of("taskset", "-c", firstCpu + "-" + (firstCpu + options.cpusPerNode() - 1)));
     }
     // LocalNode.findProcess relies on the order of the first arguments.
-    command.addAll(List.of(getLauncher(), "server", "--data-dir", dataDirectory, "--name", name));
+    command.addAll(
+        List.of(Launcher.getPath(), "server", "--data-dir", dataDirectory, "--name", name));
     command.addAll(List.of("--listen", LocalNode.HOST + ":" + port));
     command.addAll(List.of("--seeds", selectSeeds(nodeIndex, state)));
     Map<String, String> settings = new TreeMap<>();
@@ -122,14 +123,6 @@ final class NodeLauncher {
         .limit(MAX_SEED_COUNT)
         .map(port -> LocalNode.HOST + ":" + port)
         .collect(Collectors.joining(","));
-  }
-
-  private static String getLauncher() {
-    String launcher = System.getProperty("weir.launcher");
-    if (launcher == null) {
-      throw new CommandException("the weir.launcher property is not set; run this via bin/weir");
-    }
-    return launcher;
   }
 
   private static boolean isOnPath(String program) {

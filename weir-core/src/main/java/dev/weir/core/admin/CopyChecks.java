@@ -46,17 +46,26 @@ final class CopyChecks {
           "transfer list");
     }
     if (!hasImpairedNode) {
-      checkNodes(
-          it -> it.copies().unsyncedOutage() || isLagging(it.copies().syncLagMs()),
-          "%s may lack writes that other replicas have");
-      checkNodes(
-          it -> isLagging(it.copies().hintAgeMs()),
-          "the hints on %s have not reached all replicas");
-      checkNodes(
-          it -> it.copies().unconfirmedNodeCount() > 0,
-          "%s recorded a possible loss of copies, and not every member has replicated its writes since then");
+      listLagCauses().forEach(cause -> addCheck(cause, "repair status"));
     }
     return checks;
+  }
+
+  List<String> listLagCauses() {
+    List<String> causes = new ArrayList<>();
+    checkNodes(
+        causes,
+        it -> it.copies().unsyncedOutage() || isLagging(it.copies().syncLagMs()),
+        "%s may lack writes that other replicas have");
+    checkNodes(
+        causes,
+        it -> isLagging(it.copies().hintAgeMs()),
+        "the hints on %s have not reached all replicas");
+    checkNodes(
+        causes,
+        it -> it.copies().unconfirmedNodeCount() > 0,
+        "%s recorded a possible loss of copies, and not every member has replicated its writes since then");
+    return causes;
   }
 
   /**
@@ -87,10 +96,10 @@ final class CopyChecks {
     return ageMs == null || ageMs > MAX_LAG_MS;
   }
 
-  private void checkNodes(Predicate<NodeReport> fails, String causeFormat) {
+  private void checkNodes(List<String> causes, Predicate<NodeReport> fails, String causeFormat) {
     List<String> names = reports.stream().filter(fails).map(NodeReport::name).toList();
     if (!names.isEmpty()) {
-      addCheck(causeFormat.formatted(DataLossSummary.formatList(names)), "repair status");
+      causes.add(causeFormat.formatted(DataLossSummary.formatList(names)));
     }
   }
 

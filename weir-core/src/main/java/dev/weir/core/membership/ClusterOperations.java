@@ -41,6 +41,7 @@ public final class ClusterOperations implements TransferLog {
 
   private static final long QUERY_TIMEOUT_MS = 1_500;
   private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long HOST_DISCOVERY_INTERVAL_MS = 3_000;
   private static final long DISCOVERY_POLL_INTERVAL_MS = 100;
   private static final long UNUSED_TRANSFER_ID = 0;
 
@@ -86,6 +87,47 @@ public final class ClusterOperations implements TransferLog {
   public CompletableFuture<OperationResult> addNodes(List<NodeId> nodes, boolean dryRun) {
     return resolveNodes(nodes, context.loop().getNanos())
         .thenCompose(descriptors -> client.sendCommand(new Command.AddNodes(descriptors, dryRun)));
+  }
+
+  /** Joins the running nodes of a host in one update. */
+  public CompletableFuture<OperationResult> addHost(String hostId, boolean dryRun) {
+    return resolveHost(hostId, -1)
+        .thenCompose(nodes -> client.sendCommand(new Command.AddNodes(nodes, dryRun)));
+  }
+
+  /** The nodes of a host start together, so their list is taken once it has stopped growing. */
+  private CompletableFuture<List<NodeDescriptor>> resolveHost(String hostId, int previousCount) {
+    return collectDiscoveredNodes(membership.listVoters())
+        .thenCompose(
+            known -> {
+              ClusterView view = membership.getView();
+              if (view != null) {
+                view.getMembers().forEach(member -> known.put(member.id(), member.descriptor()));
+                known.keySet().removeIf(view::isBanned);
+              }
+              List<NodeDescriptor> nodes = Hosts.selectNodes(known.values(), hostId);
+              if (nodes.size() > previousCount) {
+                return context
+                    .loop()
+                    .delayMillis(HOST_DISCOVERY_INTERVAL_MS)
+                    .thenCompose(unused -> resolveHost(hostId, nodes.size()));
+              }
+              if (nodes.isEmpty()) {
+                throw new ClusterOperationException(
+                    INVALID,
+                    "no node that can join runs on host '"
+                        + hostId
+                        + "'; start `weir host run` there with --seeds, empty directories and a --name that was never removed");
+              }
+              return CompletableFuture.completedFuture(nodes);
+            });
+  }
+
+  /** As {@link #removeNode}, for all nodes of a host in one update. */
+  public CompletableFuture<OperationResult> removeHost(
+      String hostId, boolean force, boolean acceptDataLoss, boolean dryRun) {
+    context.features().requireOpen("the removal of a host");
+    return client.sendCommand(new Command.RemoveHost(hostId, force, acceptDataLoss, dryRun));
   }
 
   /** Starts a removal, which is finished when the view no longer lists {@code node}. */

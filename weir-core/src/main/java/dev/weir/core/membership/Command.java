@@ -13,6 +13,7 @@ import java.util.List;
 @JsonSubTypes({
   @JsonSubTypes.Type(Command.AddNodes.class),
   @JsonSubTypes.Type(Command.RemoveNode.class),
+  @JsonSubTypes.Type(Command.RemoveHost.class),
   @JsonSubTypes.Type(Command.ReplaceNode.class),
   @JsonSubTypes.Type(Command.UpdateNode.class),
   @JsonSubTypes.Type(Command.AbortTransfer.class),
@@ -25,6 +26,9 @@ sealed interface Command {
   record AddNodes(List<NodeDescriptor> nodes, boolean dryRun) implements Command {}
 
   record RemoveNode(NodeId node, boolean force, boolean acceptDataLoss, boolean dryRun)
+      implements Command {}
+
+  record RemoveHost(String hostId, boolean force, boolean acceptDataLoss, boolean dryRun)
       implements Command {}
 
   record ReplaceNode(

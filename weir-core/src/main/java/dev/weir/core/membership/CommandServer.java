@@ -125,6 +125,8 @@ final class CommandServer {
       return membership.addNodes(add);
     } else if (command instanceof Command.RemoveNode remove) {
       return membership.removeNode(remove);
+    } else if (command instanceof Command.RemoveHost remove) {
+      return membership.removeHost(remove);
     } else if (command instanceof Command.ReplaceNode replace) {
       return membership.replaceNode(replace);
     } else if (command instanceof Command.UpdateNode update) {

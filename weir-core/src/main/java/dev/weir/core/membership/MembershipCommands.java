@@ -72,17 +72,62 @@ final class MembershipCommands {
       return confirmUnchanged(
           "node " + node + (view.isBanned(node) ? " is removed" : " is leaving") + " already");
     }
-    MemberList memberList = markDeparting(view, view.getMemberList(), node, command.force());
-    if (command.force()) {
-      checkSurvivors(memberList, view.getPlacements());
-      return checkDataLoss(view, node, command.acceptDataLoss())
-          .thenCompose(
-              note ->
-                  changeMemberList(
-                      view, memberList, "remove " + node + " by force" + note, command.dryRun()));
+    return removeNodes(
+        List.of(node), node.name(), command.force(), command.acceptDataLoss(), command.dryRun());
+  }
+
+  /** All nodes leave in one update, so that none hands its data to another of the host. */
+  CompletableFuture<OperationResult> removeHost(Command.RemoveHost command) {
+    ClusterView view = leader.getView();
+    String subject = "host " + command.hostId();
+    List<NodeId> nodes =
+        Hosts.requireMemberIds(view, command.hostId()).stream()
+            .filter(node -> !view.isBanned(node))
+            .filter(node -> command.force() || !view.getMemberList().isLeaving(node))
+            .toList();
+    if (nodes.isEmpty()) {
+      return confirmUnchanged(subject + " is leaving already");
     }
-    return checkReachable(node)
+    long remainingHostCount =
+        view.getMemberList().getMembers(MemberState.ACTIVE).stream()
+            .map(view::getHostId)
+            .filter(hostId -> !hostId.equals(command.hostId()))
+            .distinct()
+            .count();
+    if (remainingHostCount < Placement.REPLICA_COUNT) {
+      throw new ClusterOperationException(
+          REFUSED, "without " + subject + " fewer than 3 hosts would remain; add a host first");
+    }
+    return removeNodes(nodes, subject, command.force(), command.acceptDataLoss(), command.dryRun());
+  }
+
+  private CompletableFuture<OperationResult> removeNodes(
+      List<NodeId> nodes, String subject, boolean force, boolean acceptDataLoss, boolean dryRun) {
+    ClusterView view = leader.getView();
+    MemberList updated = view.getMemberList();
+    for (NodeId node : nodes) {
+      updated = markDeparting(view, updated, node, force);
+    }
+    MemberList memberList = updated;
+    if (force) {
+      checkSurvivors(memberList, view.getPlacements());
+    }
+    return nodes.stream()
+        .map(
+            node ->
+                force
+                    ? checkDataLoss(view, node, acceptDataLoss)
+                        .thenApply(note -> " by force" + note)
+                    : requireReachable(node).thenApply(unused -> ""))
+        .reduce((first, second) -> first.thenCompose(unused -> second))
+        .orElseThrow()
         .thenCompose(
+            note -> changeMemberList(view, memberList, "remove " + subject + note, dryRun));
+  }
+
+  private CompletableFuture<Void> requireReachable(NodeId node) {
+    return checkReachable(node)
+        .thenAccept(
             reachable -> {
               if (!reachable) {
                 throw new ClusterOperationException(
@@ -91,7 +136,6 @@ final class MembershipCommands {
                         + node
                         + " does not answer, so it cannot hand over its data; start it, or use --force if it is destroyed");
               }
-              return changeMemberList(view, memberList, "remove " + node, command.dryRun());
             });
   }
 

@@ -28,6 +28,16 @@ public final class Settings {
     }
   }
 
+  public boolean isOverridden(String name) {
+    return overrides.containsKey(name);
+  }
+
+  public Settings withOverrides(Map<String, String> newOverrides) {
+    var settings = new Settings(newOverrides);
+    overrides.forEach(settings.overrides::putIfAbsent);
+    return settings;
+  }
+
   /** Throws {@link IllegalArgumentException} for a name outside {@code known} or a bad value. */
   public void validate(Collection<Setting<?>> known) {
     var unknownNames = new TreeSet<>(overrides.keySet());

@@ -41,7 +41,13 @@ public final class Scheduler {
       Setting.ofLong("scheduler.floor_bytes_per_second", 512 << 10, 1 << 16, 1L << 30);
   public static final Setting<Long> LATENCY_LIMIT =
       Setting.ofLong("scheduler.latency_limit_ms", 20, 1, 10_000);
-  public static final List<Setting<?>> SETTINGS = List.of(MAX_RATE, FLOOR_RATE, LATENCY_LIMIT);
+
+  /** The nodes on this node's disk, which divide its queue, rate limit and free space. */
+  public static final Setting<Integer> DISK_NODE_COUNT =
+      Setting.ofInt("disk.node_count", 1, 1, 256);
+
+  public static final List<Setting<?>> SETTINGS =
+      List.of(MAX_RATE, FLOOR_RATE, LATENCY_LIMIT, DISK_NODE_COUNT);
 
   /**
    * Bounds the cost of the running steps, and so the disk queue ahead of a client write: 10 ms at
@@ -97,6 +103,7 @@ public final class Scheduler {
 
   private final EventLoop loop;
   private final Store store;
+  private final int diskNodeCount;
   private final long maxBytesPerSecond;
   private final long floorBytesPerSecond;
   private final RateController controller;
@@ -106,7 +113,7 @@ public final class Scheduler {
   private Supplier<QuorumRole> roleSupplier = () -> QuorumRole.REDUNDANT;
   private LongSupplier slowLatencyNanos = () -> 0;
   private long runningBytes;
-  private long maxRunningBytes = MAX_RUNNING_BYTES;
+  private long maxRunningBytes;
   private boolean isDispatchQueued;
   private boolean isTimerSet;
   private double maintenanceBacklog;
@@ -122,7 +129,9 @@ public final class Scheduler {
   public Scheduler(NodeContext context) {
     loop = context.loop();
     store = context.store();
-    maxBytesPerSecond = context.settings().get(MAX_RATE);
+    diskNodeCount = context.settings().get(DISK_NODE_COUNT);
+    maxRunningBytes = MAX_RUNNING_BYTES / diskNodeCount;
+    maxBytesPerSecond = context.settings().get(MAX_RATE) / diskNodeCount;
     floorBytesPerSecond = context.settings().get(FLOOR_RATE);
     controller = new RateController(floorBytesPerSecond, context.settings().get(LATENCY_LIMIT));
     for (Priority priority : Priority.values()) {
@@ -343,7 +352,8 @@ public final class Scheduler {
     maintenanceFloorFactor = Math.pow(MAX_MAINTENANCE_FLOOR_FACTOR, maintenanceBacklog);
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
     QuorumRole role = roleSupplier.get();
-    maxRunningBytes = role == QuorumRole.FILLING ? MAX_FILL_RUNNING_BYTES : MAX_RUNNING_BYTES;
+    maxRunningBytes =
+        (role == QuorumRole.FILLING ? MAX_FILL_RUNNING_BYTES : MAX_RUNNING_BYTES) / diskNodeCount;
     maxUrgentBacklog = role == QuorumRole.FILLING ? MAX_FILL_BACKLOG : MAX_URGENT_BACKLOG;
     controller.closeInterval(
         new RateController.Interval(

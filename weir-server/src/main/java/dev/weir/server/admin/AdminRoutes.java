@@ -46,6 +46,7 @@ public final class AdminRoutes {
     routes.addRepairRoutes();
     routes.addMembershipRoutes();
     routes.addTransferRoutes();
+    new HostRoutes(node, routes::requireView).addRoutes(routes.router);
     new BackupRoutes(node.getBackup(), node.getRepair().getCollectionHolds(), routes::requireView)
         .addRoutes(routes.router);
     new FaultRoutes(settings, node.getOperations(), diskFaults).addRoutes(routes.router);

@@ -1,0 +1,199 @@
+package dev.weir.cli.host;
+
+import dev.weir.cli.api.CommandException;
+import dev.weir.cli.host.HostDisk.SavedLayout;
+import dev.weir.server.config.ConfigurationException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The names and directories of a host's nodes.
+ *
+ * <p>Invariant: a node keeps its name, index and directory across starts, whatever the cores or the
+ * order of the disks. Every disk stores the whole layout, so a failed or replaced disk affects only
+ * its own nodes.
+ */
+public record HostLayout(List<HostNode> nodes) {
+  private static final Logger LOG = LoggerFactory.getLogger(HostLayout.class);
+  private static final int MAX_NODE_COUNT = 256;
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** {@code diskNodeCount} nodes, this one included, share the file system of its directory. */
+  public record HostNode(int index, String name, Path dataDirectory, int diskNodeCount) {}
+
+  /**
+   * The options that determine a layout. The defaults apply only at the first start.
+   *
+   * @param name the value of {@code --name}
+   * @param nodeCount the value of {@code --nodes}
+   */
+  public record Request(
+      List<Path> directories,
+      @Nullable String name,
+      Supplier<String> defaultName,
+      @Nullable Integer nodeCount,
+      int defaultNodeCount) {}
+
+  /** Reads the disks, extends the layout, and saves it unless {@code validator} throws. */
+  public static HostLayout open(Request request, Consumer<HostNode> validator) {
+    List<Path> directories =
+        request.directories().stream().map(path -> path.toAbsolutePath().normalize()).toList();
+    if (Set.copyOf(directories).size() < directories.size()) {
+      throw new ConfigurationException("--data-dir repeats a directory: " + directories);
+    }
+    List<HostDisk> disks = callOnDisks(directories, path -> () -> HostDisk.open(path));
+    SavedLayout saved = selectLayout(request, disks);
+    List<Path> nodeDisks = assignDisks(request, directories, disks, saved);
+
+    Map<Path, Object> deviceIds = new HashMap<>();
+    disks.forEach(disk -> deviceIds.put(disk.directory(), disk.deviceId()));
+    List<Object> nodeDevices =
+        nodeDisks.stream().map(path -> deviceIds.getOrDefault(path, path)).toList();
+    List<HostNode> nodes = new ArrayList<>();
+    for (int index = 0; index < nodeDisks.size(); index++) {
+      nodes.add(
+          new HostNode(
+              index,
+              saved.name() + "-" + index,
+              HostDisk.getNodeDirectory(nodeDisks.get(index), index),
+              Collections.frequency(nodeDevices, nodeDevices.get(index))));
+    }
+    nodes.forEach(validator);
+    var updated = new SavedLayout(saved.name(), nodeDisks.stream().map(Path::toString).toList());
+    if (callOnDisks(disks, disk -> () -> disk.saveLayout(updated)).isEmpty()) {
+      throw new CommandException("cannot write to any --data-dir: " + directories);
+    }
+    return new HostLayout(List.copyOf(nodes));
+  }
+
+  /** A layout only grows, so the largest is the newest. */
+  private static SavedLayout selectLayout(Request request, List<HostDisk> disks) {
+    List<SavedLayout> layouts =
+        disks.stream().map(HostDisk::savedLayout).filter(Objects::nonNull).toList();
+    if (layouts.isEmpty() && disks.size() < request.directories().size()) {
+      throw new CommandException(
+          "the first start of a host needs every --data-dir, but not all of %s can be read"
+              .formatted(request.directories()));
+    }
+    Set<String> names = new TreeSet<>(layouts.stream().map(SavedLayout::name).toList());
+    if (names.size() > 1) {
+      throw new ConfigurationException("the data directories belong to several hosts: " + names);
+    }
+    if (request.name() != null && !names.isEmpty() && !names.contains(request.name())) {
+      throw new ConfigurationException(
+          "--name is '%s', but the data directories belong to %s".formatted(request.name(), names));
+    }
+    return layouts.stream()
+        .max(Comparator.comparingInt(layout -> layout.nodeDisks().size()))
+        .orElseGet(
+            () ->
+                new SavedLayout(
+                    Objects.requireNonNullElseGet(request.name(), request.defaultName()),
+                    List.of()));
+  }
+
+  /** Returns each node's disk: where its data is, else where it was, else the least used one. */
+  private static List<Path> assignDisks(
+      Request request, List<Path> directories, List<HostDisk> disks, SavedLayout saved) {
+    NavigableMap<Integer, Path> assigned = findNodes(disks);
+    for (int index = 0; index < saved.nodeDisks().size(); index++) {
+      assigned.putIfAbsent(index, Path.of(saved.nodeDisks().get(index)));
+      if (!directories.contains(assigned.get(index))) {
+        throw new ConfigurationException(
+            "node %s-%d needs --data-dir %s; if that disk is destroyed, mount an empty one there"
+                .formatted(saved.name(), index, assigned.get(index)));
+      }
+    }
+    int minCount =
+        (assigned.isEmpty() ? 0 : assigned.lastKey() + 1)
+            + (int) directories.stream().filter(path -> !assigned.containsValue(path)).count();
+    int nodeCount =
+        Objects.requireNonNullElse(
+            request.nodeCount(), assigned.isEmpty() ? request.defaultNodeCount() : minCount);
+    if (nodeCount < minCount || nodeCount > MAX_NODE_COUNT) {
+      throw new ConfigurationException(
+          "--nodes must be from %d to %d, but is %d: a host keeps its nodes, and each disk needs one"
+              .formatted(minCount, MAX_NODE_COUNT, nodeCount));
+    }
+    Comparator<Path> byNodeCount =
+        Comparator.comparingInt(path -> Collections.frequency(assigned.values(), path));
+    for (int index = 0; index < nodeCount; index++) {
+      assigned.putIfAbsent(index, Collections.min(directories, byNodeCount));
+    }
+    return List.copyOf(assigned.values());
+  }
+
+  private static NavigableMap<Integer, Path> findNodes(List<HostDisk> disks) {
+    NavigableMap<Integer, Path> found = new TreeMap<>();
+    for (HostDisk disk : disks) {
+      for (int index : disk.nodeIndexes()) {
+        Path other = found.put(index, disk.directory());
+        if (other != null) {
+          throw new ConfigurationException(
+              "%s and %s are directories of one node; move the outdated one away"
+                  .formatted(
+                      HostDisk.getNodeDirectory(other, index),
+                      HostDisk.getNodeDirectory(disk.directory(), index)));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Runs the tasks in parallel, and omits the disks that fail or stall. */
+  private static <T> List<HostDisk> callOnDisks(
+      List<T> disks, Function<T, Callable<HostDisk>> createTask) {
+    Map<T, Future<HostDisk>> tasks = new LinkedHashMap<>();
+    for (T disk : disks) {
+      var task = new FutureTask<>(createTask.apply(disk));
+      tasks.put(disk, task);
+      var thread = new Thread(task, "disk");
+      thread.setDaemon(true);
+      thread.start();
+    }
+    long deadlineNanos = System.nanoTime() + DISK_TIMEOUT.toNanos();
+    List<HostDisk> results = new ArrayList<>();
+    tasks.forEach(
+        (disk, task) -> {
+          try {
+            results.add(task.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+          } catch (ExecutionException | TimeoutException e) {
+            if (e.getCause() instanceof ConfigurationException invalid) {
+              throw invalid;
+            }
+            LOG.error(
+                "cannot use {}: {}",
+                disk,
+                String.valueOf(Objects.requireNonNullElse(e.getCause(), e)));
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CommandException("interrupted", e);
+          }
+        });
+    return results;
+  }
+}

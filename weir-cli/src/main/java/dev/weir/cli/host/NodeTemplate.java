@@ -1,0 +1,77 @@
+package dev.weir.cli.host;
+
+import dev.weir.cli.host.HostLayout.HostNode;
+import dev.weir.cli.local.ClusterOptions;
+import dev.weir.cli.local.Launcher;
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.scheduler.Scheduler;
+import dev.weir.server.config.HostPort;
+import dev.weir.storage.StorageSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Derives the {@code weir server} command of each node from the host's one configuration.
+ *
+ * @param listen the address of node 0
+ * @param sharedArguments passed to every node unchanged
+ * @param settingsLoader called for each start, because the config file may have changed
+ */
+public record NodeTemplate(
+    HostPort listen,
+    List<String> sharedArguments,
+    Supplier<Settings> settingsLoader,
+    HostResources resources) {
+  /** The direct memory that bin/weir gives a node beyond its caches. */
+  private static final long SOCKET_BUFFER_MIB = 1280;
+
+  public String getListenAddress(HostNode node) {
+    return new HostPort(listen.host(), listen.port() + node.index() * ClusterOptions.PORT_STRIDE)
+        .toString();
+  }
+
+  public ProcessBuilder createProcessBuilder(HostNode node, int nodeCount) {
+    boolean isSmall = "small".equals(System.getenv("WEIR_FOOTPRINT"));
+    Settings settings = settingsLoader.get();
+    Map<String, String> overrides =
+        deriveOverrides(
+            settings,
+            isSmall
+                ? StorageSettings.SMALL_FOOTPRINT
+                : StorageSettings.scaleCaches(resources.getCacheFactor(nodeCount)),
+            node.diskNodeCount());
+
+    List<String> command = new ArrayList<>(List.of(Launcher.getPath(), "server"));
+    command.addAll(List.of("--data-dir", node.dataDirectory().toString(), "--name", node.name()));
+    command.addAll(List.of("--listen", getListenAddress(node)));
+    command.addAll(sharedArguments);
+    overrides.forEach((name, value) -> command.add("--set=" + name + "=" + value));
+    command.addAll(List.of("--supervised", "--exit-with-pid=" + ProcessHandle.current().pid()));
+
+    var builder = new ProcessBuilder(command);
+    builder.environment().put("WEIR_NO_BUILD", "1");
+    if (!isSmall) {
+      long cacheMib = StorageSettings.getDirectCacheBytes(settings.withOverrides(overrides)) >> 20;
+      // The JVM takes the last of repeated options, so the user's value wins.
+      builder
+          .environment()
+          .merge(
+              "WEIR_JAVA_OPTS",
+              "-XX:MaxDirectMemorySize=" + (cacheMib + SOCKET_BUFFER_MIB) + "m",
+              (userOptions, option) -> option + " " + userOptions);
+    }
+    return builder;
+  }
+
+  /** The user's settings take precedence over derived ones. */
+  static Map<String, String> deriveOverrides(
+      Settings settings, Map<String, String> cacheSizes, int diskNodeCount) {
+    Map<String, String> overrides = new TreeMap<>(cacheSizes);
+    overrides.put(Scheduler.DISK_NODE_COUNT.name(), Integer.toString(diskNodeCount));
+    overrides.keySet().removeIf(settings::isOverridden);
+    return overrides;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.weir.cli.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.cli.host.HostLayout.HostNode;
+import dev.weir.core.runtime.Settings;
+import dev.weir.storage.DataDirectory;
+import dev.weir.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HostLayoutTest {
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({"8,32,1,4", "8,32,2,4", "8,32,3,3", "1,1,1,1", "2,8,3,3", "64,8,1,4"})
+  void nodeCountFollowsCoresMemoryAndDisks(
+      int coreCount, long memoryGib, int diskCount, int expected) {
+    assertThat(new HostResources(coreCount, memoryGib << 10).chooseNodeCount(diskCount))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,80", "8,160", "16,320", "32,320", "64,640", "4096,2560"})
+  void cachesFollowMemoryUnlessConfigured(long memoryGib, String expectedMib) {
+    double factor = new HostResources(8, memoryGib << 10).getCacheFactor(4);
+    var settings = new Settings(Map.of("storage.value_cache_mib", "7"));
+    assertThat(NodeTemplate.deriveOverrides(settings, StorageSettings.scaleCaches(factor), 4))
+        .containsEntry("storage.state_cache_mib", expectedMib)
+        .containsEntry("disk.node_count", "4")
+        .doesNotContainKey("storage.value_cache_mib");
+  }
+
+  @Test
+  void nodesKeepTheirDirectoriesWithOtherCoresAndDiskOrder() {
+    List<HostNode> nodes = openLayout(null, 4, "a", "b");
+    assertThat(listDirectories(nodes))
+        .containsExactly("a/node-0", "b/node-1", "a/node-2", "b/node-3");
+    assertThat(nodes).extracting(HostNode::diskNodeCount).as("one file system").containsOnly(4);
+    assertThat(openLayout(null, 2, "b", "a")).isEqualTo(nodes);
+    assertThat(openLayout(null, 8, "a", "b")).isEqualTo(nodes);
+  }
+
+  @Test
+  void nodesFollowTheirDataToAnotherMountPoint() throws IOException {
+    Files.createDirectory(openLayout(null, 2, "a", "b").get(0).dataDirectory());
+    Files.move(root.resolve("a"), root.resolve("c"));
+    assertThat(listDirectories(openLayout(null, 2, "b", "c")))
+        .containsExactly("c/node-0", "b/node-1");
+  }
+
+  @Test
+  void failedOrReplacedDiskKeepsItsNodes() throws IOException {
+    List<HostNode> nodes = openLayout(null, 4, "a", "b");
+    Files.move(root.resolve("a"), root.resolve("destroyed"));
+    Files.createFile(root.resolve("a"));
+    assertThat(listDirectories(openLayout(null, 2, "a", "b"))).isEqualTo(listDirectories(nodes));
+    Files.delete(root.resolve("a"));
+    assertThat(openLayout(null, 2, "a", "b")).isEqualTo(nodes);
+  }
+
+  @Test
+  void newDiskOrNodeCountAddsNodes() {
+    openLayout(null, 2, "a");
+    assertThat(listDirectories(openLayout(null, 2, "a", "b")))
+        .containsExactly("a/node-0", "a/node-1", "b/node-2");
+    assertThat(listDirectories(openLayout(4, 2, "a", "b"))).endsWith("b/node-2", "b/node-3");
+  }
+
+  @Test
+  void layoutThatWouldAbandonDataIsRefused() throws IOException {
+    openLayout(null, 4, "a", "b");
+    assertThatThrownBy(() -> openLayout(null, 4, "a"))
+        .hasMessageContaining("node h-1 needs --data-dir");
+    assertThatThrownBy(() -> openLayout(3, 4, "a", "b"))
+        .hasMessageContaining("--nodes must be from 4");
+    Files.createDirectory(root.resolve("a/node-0"));
+    Files.createDirectory(root.resolve("b/node-0"));
+    assertThatThrownBy(() -> openLayout(null, 4, "a", "b"))
+        .hasMessageContaining("directories of one node");
+    DataDirectory.open(root.resolve("single"), "n1").close();
+    assertThatThrownBy(() -> openLayout(null, 4, "single"))
+        .hasMessageContaining("run it with `weir server`");
+  }
+
+  private List<HostNode> openLayout(
+      @Nullable Integer nodeCount, int defaultNodeCount, String... disks) {
+    var request =
+        new HostLayout.Request(
+            Stream.of(disks).map(root::resolve).toList(),
+            null,
+            () -> "h",
+            nodeCount,
+            defaultNodeCount);
+    return HostLayout.open(request, node -> {}).nodes();
+  }
+
+  private List<String> listDirectories(List<HostNode> nodes) {
+    return nodes.stream().map(node -> root.relativize(node.dataDirectory()).toString()).toList();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.weir.core.admin;
+
+import dev.weir.core.admin.ClusterStatus.NodeRow;
+import dev.weir.core.admin.ClusterStatus.NodeState;
+import dev.weir.core.durability.copies.DataLossSummary;
+import dev.weir.core.membership.Hosts;
+import dev.weir.core.membership.QuorumStatus;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reply of {@code weir host can-stop}.
+ *
+ * <p>Invariant: a host may stop only if reports show that every quorum with one of its nodes holds
+ * without them. A fault that shares no quorum with the host is no obstacle, since a large cluster
+ * always has one. The reply reserves nothing.
+ */
+public record StopCheck(boolean canStop, String message, List<String> reasons) {
+  private static final Set<NodeState> SERVING_STATES =
+      EnumSet.of(NodeState.HEALTHY, NodeState.JOINING, NodeState.LEAVING);
+  private static final Set<String> VOTING_ROLES = Set.of("leader", "follower");
+
+  /** {@code view} must have been read after {@code status} was collected. */
+  public static StopCheck evaluate(ClusterView view, ClusterStatus status, String hostId) {
+    Set<NodeId> hostNodes = Set.copyOf(Hosts.requireMemberIds(view, hostId));
+    Map<NodeId, NodeRow> rows = new TreeMap<>();
+    status.nodes().forEach(row -> rows.put(new NodeId(row.name()), row));
+    List<String> reasons = new ArrayList<>();
+    if (view.getEpoch() != status.epoch()) {
+      reasons.add("the ring changed during the check");
+    } else {
+      reasons.addAll(checkPartitions(view, rows, hostNodes));
+      checkVoters(status.metadata(), hostNodes).ifPresent(reasons::add);
+    }
+    return new StopCheck(
+        reasons.isEmpty(),
+        reasons.isEmpty()
+            ? "host %s may stop".formatted(hostId)
+            : "host %s may not stop: %s".formatted(hostId, String.join("; ", reasons)),
+        List.copyOf(reasons));
+  }
+
+  private static List<String> checkPartitions(
+      ClusterView view, Map<NodeId, NodeRow> rows, Set<NodeId> hostNodes) {
+    Function<NodeId, NodeRow> getRow = node -> Objects.requireNonNull(rows.get(node));
+    Predicate<NodeId> isServing = node -> SERVING_STATES.contains(getRow.apply(node).state());
+    Set<NodeId> relatedNodes = new TreeSet<>(hostNodes);
+    Set<String> causes = new TreeSet<>();
+    int blockedCount = 0;
+    for (Placement placement : view.getPlacements()) {
+      List<NodeId> members = placement.listQuorumMembers();
+      List<NodeId> others = members.stream().filter(node -> !hostNodes.contains(node)).toList();
+      if (others.size() == members.size()) {
+        continue;
+      }
+      relatedNodes.addAll(others);
+      if (!placement.isQuorum(
+          others.stream().filter(isServing).mapToInt(placement::getOwnerBit).sum())) {
+        blockedCount++;
+        others.stream()
+            .filter(isServing.negate())
+            .forEach(node -> causes.add(node + " is " + getRow.apply(node).state().getLabel()));
+        if (members.size() - others.size() > 1) {
+          causes.add("the host has several of their replicas");
+        }
+      }
+    }
+    if (blockedCount > 0) {
+      return List.of(
+          "%d partitions would have no healthy quorum, because %s"
+              .formatted(blockedCount, DataLossSummary.formatList(causes)));
+    }
+    // Copies lag as a consequence of an impaired host, and its restart may be the remedy.
+    return hostNodes.stream().allMatch(isServing)
+        ? new CopyChecks(
+                relatedNodes.stream()
+                    .map(getRow)
+                    .map(NodeRow::report)
+                    .filter(Objects::nonNull)
+                    .toList())
+            .listLagCauses()
+        : List.of();
+  }
+
+  private static Optional<String> checkVoters(
+      @Nullable QuorumStatus quorum, Set<NodeId> hostNodes) {
+    if (quorum == null || !quorum.available()) {
+      return Optional.of("the metadata log has no leader, so the ring may be outdated");
+    }
+    long remainingCount =
+        quorum.voters().stream()
+            .filter(voter -> VOTING_ROLES.contains(voter.role()))
+            .filter(voter -> !hostNodes.contains(new NodeId(voter.name())))
+            .count();
+    return 2 * remainingCount > quorum.voters().size()
+        ? Optional.empty()
+        : Optional.of(
+            "only %d of the metadata log's %d voters would remain"
+                .formatted(remainingCount, quorum.voters().size()));
+  }
+}
