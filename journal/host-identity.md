@@ -19,8 +19,8 @@ A host was its advertised address. Two containers on one machine could therefore
 
 - After a reboot, the leader asks all members with the old boot id for their new one. If none still has the old one, those that are down get the new one in the same update.
   Without that query, a container that moves under a stable DNS name and its former neighbours would overwrite each other's ids for ever.
-- A node that starts on another member's machine acknowledges nothing until the ring records that. A plain reboot never waits for the ring.
-  Two nodes that move to one new machine under their old addresses count as two hosts until the ring records one of them ([ME-37](bugs/ME-37.md)).
+- Until the ring records a new identity, coordinators take it from the handshake, and the node gives no direct votes ([ME-37](bugs/ME-37.md)). A plain reboot never waits for the ring.
+  This supersedes a refusal of all writes on another member's recorded machine.
 - A single boot id links nothing. A test cluster on one machine, or on copies of one memory snapshot, keeps its addresses as hosts.
 - The ring has these fields from its format 2, which starts with the feature gate.
 

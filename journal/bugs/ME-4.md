@@ -1,6 +1,6 @@
 # ME-4: Cloned directories form a second replica set
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **Found by.** The membership tester and the tester of public reports (models).
 
@@ -34,9 +34,22 @@ The first of two replacements is refused as well, because the appointments of mo
 
 **Limit.** A stopped original and one behind a partition are both silent, and the proof above shows that the originals cannot notice their replacement. So the flag is the operator's statement that they are stopped.
 
-**Open.** Originals that share no partition are not checked, so that the nodes of one host can still move by themselves. Two of them can answer `HINTED`, and no read shows those writes.
-The proof does not cover this, because the move could be refused as for peers. `ClonedDiskTest.clonesOfTwoOriginalsThatAreNoPeersLoseNoHintedWrite` is the expected failure.
-
 **Tests.** `ClonedDiskTest.clonesOfTwoOriginalsBehindAPartitionDoNotReplaceThem` has the refusal. `originalsThatWereReplacedByForceKeepTheirWrites` shows that nothing is freed.
 
 **Cost.** Peers that really have moved together need the flag. The refusal says whether the directory looks current.
+
+## 0.4.0: originals that are no peers
+
+That check covered only replication peers, so that the nodes of one host could still move by themselves. Any two members can answer `HINTED`, though. Two such originals lost their names without a command, and no read showed their writes.
+
+**Fix.** The invariant now covers every member that can acknowledge a request with the directory: its peers, and all members on other hosts (`ClusterView.listPartners`). The nodes of one host still move together.
+
+An original that knows of the other's move must also fence it. It dropped that process's replies, but the process could still coordinate a write and count its own copy, until gossip had brought it the view.
+A reply to an unrecorded coordinator now counts only in the replica's view, in which the coordinator does not count its own copy.
+
+**Rejected by reasoning.** A displaced original could hand off its writes after the network heals. No member would know of them until then, and the runbook tells the operator to stop that process.
+
+**Tests.** `ClonedDiskTest.clonesOfTwoOriginalsThatAreNoPeersLoseNoHintedWrite` was the expected failure. `cloneThatMissedTheMoveOfAMemberThatIsNoPeerDoesNotReplaceItsOriginal` has successive moves,
+and `originalThatMissedItsMoveIsNoSecondCopyBesideAMemberThatKnowsOfIt` the fence.
+
+**Cost.** Nodes of two hosts that change address together need `node replace --accept-data-loss`, also if they share no partition. Each directory saves the addresses of all members, whenever one changes.

@@ -120,7 +120,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
-| [ME-4](ME-4.md) | Cloned directories form a second replica set | partly fixed |
+| [ME-4](ME-4.md) | Cloned directories form a second replica set | fixed, with a documented limit |
 | [ME-5](ME-5.md) | A paused original counts beside a clone at its address | fixed |
 | [ME-6](ME-6.md) | A leader crash during a rebalance makes keys unreadable | fixed |
 | [ME-7](ME-7.md) | One restart of an empty node hides DATA_LOSS | fixed |
@@ -150,7 +150,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-34](ME-34.md) | A candidate with a failed disk blocks all voter changes | fixed |
 | [ME-35](ME-35.md) | A large read's second round accepts the reply of an unrecorded process | fixed |
 | [ME-36](ME-36.md) | A wrong clock at an earlier reboot makes a later rollback raise a false DATA_LOSS | fixed |
-| [ME-37](ME-37.md) | Two nodes that move to one new machine count as two hosts | open |
+| [ME-37](ME-37.md) | Two nodes that move to one new machine count as two hosts | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |

@@ -73,7 +73,9 @@ final class FallbackSelector {
   @Nullable Peer findResponsivePeer(WriteOperation write, long nowNanos) {
     List<NodeId> holders = new ArrayList<>(Placement.QUORUM_SIZE);
     Predicate<Peer> addsCopy =
-        peer -> holders.isEmpty() || !write.view.sharesHost(holders.get(0), peer.getId());
+        peer ->
+            holders.isEmpty()
+                || !write.dispatcher.topology.sharesHost(write.view, holders.get(0), peer.getId());
     for (Attempt attempt : write.attempts) {
       if ((WriteOperation.isDurable(attempt)
               || (attempt.isPending() && isResponsive(attempt.peer, nowNanos)))

@@ -832,7 +832,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         NodeId node = attempts.get(i).peer.getId();
         if (first == null) {
           first = node;
-        } else if (!view.sharesHost(first, node)) {
+        } else if (!dispatcher.topology.sharesHost(view, first, node)) {
           return true;
         }
       }
@@ -844,7 +844,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private boolean isOutsideFences(Attempt attempt) {
     ClusterView latest = Objects.requireNonNull(dispatcher.topology.getView());
     return attempt.fenceEpoch <= latest.getEpoch()
-        && !latest.getFences().restoredNodes().contains(attempt.peer.getId());
+        && !latest.getFences().restoredNodes().contains(attempt.peer.getId())
+        && !dispatcher.topology.isUnrecorded(attempt.peer.getId());
   }
 
   private boolean sendToNextNode(long nowNanos) {

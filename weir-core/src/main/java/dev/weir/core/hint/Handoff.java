@@ -149,7 +149,7 @@ public final class Handoff {
       Placement placement = findForeignPlacement(partitionIndex);
       if (placement != null) {
         partitions.computeIfAbsent(
-            partitionIndex, index -> new HintedPartition(placement, requireView()));
+            partitionIndex, index -> new HintedPartition(placement, topology));
       }
     }
     for (HintedPartition partition : partitions.values()) {
@@ -215,7 +215,7 @@ public final class Handoff {
     return placement != null
         && placement.epoch() == partition.epoch
         && Set.copyOf(partition.owners)
-            .equals(Set.copyOf(HintedPartition.listRequiredOwners(placement, requireView())));
+            .equals(Set.copyOf(HintedPartition.listRequiredOwners(placement, topology)));
   }
 
   private ClusterView requireView() {

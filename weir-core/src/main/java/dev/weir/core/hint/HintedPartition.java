@@ -3,11 +3,13 @@ package dev.weir.core.hint;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Topology;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -65,10 +67,10 @@ final class HintedPartition {
   /** Whether a {@link HeldHintScan} is running, or has ended recently. */
   boolean hasRecentHeldScan;
 
-  HintedPartition(Placement placement, ClusterView view) {
+  HintedPartition(Placement placement, Topology topology) {
     index = placement.partitionIndex();
     epoch = placement.epoch();
-    owners = listRequiredOwners(placement, view);
+    owners = listRequiredOwners(placement, topology);
     laggingOwners = new LinkedHashSet<>(owners);
   }
 
@@ -76,13 +78,15 @@ final class HintedPartition {
    * An overdue owner pulls the writes from the others on its return, if those are a quorum on 2
    * hosts.
    */
-  static List<NodeId> listRequiredOwners(Placement placement, ClusterView view) {
+  static List<NodeId> listRequiredOwners(Placement placement, Topology topology) {
+    ClusterView view = Objects.requireNonNull(topology.getView());
     // Before the fence, the target's final sync from the replicas will include the hint.
     List<NodeId> allOwners = placement.listQuorumMembers();
     List<NodeId> presentOwners =
         allOwners.stream().filter(node -> !view.getOverdueNodes().contains(node)).toList();
     return placement.isQuorum(presentOwners.stream().mapToInt(placement::getOwnerBit).sum())
-            && presentOwners.stream().anyMatch(node -> !view.sharesHost(node, presentOwners.get(0)))
+            && presentOwners.stream()
+                .anyMatch(node -> !topology.sharesHost(view, node, presentOwners.get(0)))
         ? presentOwners
         : allOwners;
   }

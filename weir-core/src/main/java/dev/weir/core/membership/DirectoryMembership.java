@@ -1,6 +1,7 @@
 package dev.weir.core.membership;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 final class DirectoryMembership {
+  /** {@code peers} is from {@link ClusterView#listPartners}; release 0.3.0 saved fewer. */
   record Saved(int replacementCount, List<NodeDescriptor> peers) {}
 
   private final NodeContext context;
@@ -63,8 +65,9 @@ final class DirectoryMembership {
     var current =
         new Saved(
             view.getControl().getReplacementCount(context.selfId()),
-            view.getPeers(context.selfId()).stream()
-                .map(peer -> Objects.requireNonNull(view.getMember(peer)).descriptor())
+            view.listPartners(context.selfId()).stream()
+                // Otherwise each reboot in the cluster would rewrite the blob.
+                .map(it -> it.withHostIdentity(HostIdentity.UNKNOWN))
                 .toList());
     if (!current.equals(saved)) {
       saved = current;

@@ -41,6 +41,7 @@ public final class Membership implements Topology {
   private final Discovery discovery;
   private final AddressGuard addressGuard;
   private final DirectoryMembership directory;
+  private final PresentHosts presentHosts = new PresentHosts();
   private final Set<NodeId> foreignNodes = new TreeSet<>();
   private MemberList registeredMemberList = new MemberList(List.of(), List.of());
 
@@ -52,6 +53,8 @@ public final class Membership implements Topology {
     this.gossip = new ViewGossip(context, views, addressGuard);
     this.discovery = new Discovery(context, views, gossip);
     addressGuard.installFilters(discovery::hasAnnounced);
+    presentHosts.recordProcess(context.self());
+    context.messenger().addPeerIdentifiedListener(presentHosts::recordProcess);
     views.addListener(this::configureNetwork);
     views.addListener(this::followProtocol);
     UpgradeTracker.serveReports(context, views);
@@ -109,12 +112,22 @@ public final class Membership implements Topology {
     return views.isNewMember;
   }
 
-  /** See {@link AddressGuard#isUnrecorded}. */
-  boolean isUnrecorded(NodeId peer) {
-    return addressGuard.isUnrecorded(peer);
+  @Override
+  public boolean sharesHost(ClusterView view, NodeId left, NodeId right) {
+    ClusterView latest = Objects.requireNonNull(getView());
+    return view.sharesHost(left, right) || presentHosts.sharesHost(latest, left, right);
   }
 
-  /** Returns the replication peers as of the last view in which this directory was the member. */
+  @Override
+  public boolean isUnrecorded(NodeId node) {
+    return addressGuard.isUnrecorded(node)
+        || (addressGuard.getProblem() != null && node.equals(context.selfId()));
+  }
+
+  /**
+   * Returns the members that can acknowledge a request with this one, as of the last view in which
+   * this directory was the member.
+   */
   public List<NodeDescriptor> listLastKnownPeers() {
     return directory.listPeers();
   }

@@ -8,4 +8,11 @@ package dev.weir.core.net;
  */
 public record HostIdentity(String hostId, String bootId) {
   public static final HostIdentity UNKNOWN = new HostIdentity("", "");
+
+  /** Returns false if {@code recorded} is unknown, because the address then stands for the host. */
+  public boolean mayDifferFrom(HostIdentity recorded) {
+    return !recorded.equals(UNKNOWN)
+        && (!hostId.equals(recorded.hostId)
+            || (hostId.isEmpty() && !bootId.equals(recorded.bootId)));
+  }
 }

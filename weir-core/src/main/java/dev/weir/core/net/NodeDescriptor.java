@@ -7,7 +7,7 @@ import java.util.Objects;
  *
  * @param host the advertised name or address, which does not identify a physical host
  * @param zone may be empty
- * @param hostIdentity unknown in a handshake, and in whatever release 0.3.0 has sent or stored
+ * @param hostIdentity unknown in whatever release 0.3.0 has sent or stored
  */
 public record NodeDescriptor(
     NodeId id, String host, int clientPort, String zone, HostIdentity hostIdentity) {

@@ -372,20 +372,17 @@ public final class Replica {
             });
   }
 
-  /** Returns whether this node stores a write as a fallback. */
+  /** Returns whether this node stores a direct write as a fallback. */
   public boolean acceptsHint(boolean isSpare) {
-    return isEligibleFallback() && !isUnrecorded() && !(isSpare && isDiskSpaceLow());
+    return isEligibleFallback()
+        && !isUnrecorded()
+        && !Objects.requireNonNull(topology.getView()).hasUnrecordedHost(context.self())
+        && !(isSpare && isDiskSpaceLow());
   }
 
-  /**
-   * No member would notice that a disk at an unrecorded address has been discarded. A disk on an
-   * unrecorded host could be counted beside another of that host.
-   */
+  /** No member would notice that a disk at an unrecorded address has been discarded. */
   private boolean isUnrecorded() {
-    ClusterView view = topology.getView();
-    return view != null
-        && (view.hasAddressConflict(context.self())
-            || view.getMemberList().getHosts().hasHostConflict(context.self()));
+    return topology.isUnrecorded(context.selfId());
   }
 
   private boolean isEligibleFallback() {
@@ -405,10 +402,20 @@ public final class Replica {
         result.countsForQuorum() && sentEffect == effect
             ? getQuorumEpoch(partitionIndex)
             : ReplicaProtocol.NO_EPOCH;
-    ClusterView view = topology.getView();
-    long fenceEpoch = view == null ? 0 : view.getControl().absence().fenceEpoch();
-    var reply = new WriteReply(requestId, epoch, result, sentEffect, null, fenceEpoch);
+    var reply =
+        new WriteReply(requestId, epoch, result, sentEffect, null, getFenceEpoch(coordinator));
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
+  }
+
+  /** A displaced {@code coordinator} must learn of the move before it counts its own copy. */
+  private long getFenceEpoch(NodeId coordinator) {
+    ClusterView view = topology.getView();
+    if (view == null) {
+      return 0;
+    }
+    return topology.isUnrecorded(coordinator) && context.features().isOpen()
+        ? view.getEpoch()
+        : view.getControl().absence().fenceEpoch();
   }
 
   private void handleRead(NodeId coordinator, Read read) {

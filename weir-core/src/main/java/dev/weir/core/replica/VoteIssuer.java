@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class VoteIssuer {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
+  private final NodeDescriptor self;
   private final NodeId selfId;
   private final StampClock stamps;
   private final Topology topology;
@@ -41,6 +42,7 @@ public final class VoteIssuer {
   private final LongSet fallbackHashes = new LongOpenHashSet();
 
   public VoteIssuer(NodeContext context, Topology topology, Replica replica) {
+    this.self = context.self();
     this.selfId = context.selfId();
     this.stamps = context.stamps();
     this.topology = topology;
@@ -111,10 +113,13 @@ public final class VoteIssuer {
 
   /**
    * A fenced placement needs a joint quorum. A ban does not raise the epoch, and the banned replica
-   * may not know of it, so the other two must not vote.
+   * may not know of it, so the other two must not vote. Only a coordinator can compare an
+   * unrecorded host with that of the other copy.
    */
   private int computeHostMask(ClusterView view, Placement placement) {
-    if (placement.isFenced() || placement.replicas().stream().anyMatch(view::isBanned)) {
+    if (placement.isFenced()
+        || view.hasUnrecordedHost(self)
+        || placement.replicas().stream().anyMatch(view::isBanned)) {
       return 0;
     }
     List<NodeId> replicas = placement.replicas().stream().sorted().toList();

@@ -300,6 +300,25 @@ public final class ClusterView {
     return shareCache.computeIfAbsent(node, this::computeShare).peers();
   }
 
+  /**
+   * Returns the other members that can acknowledge a request together with {@code node}: its peers,
+   * and all members on other hosts. Banned nodes are left out.
+   */
+  public List<NodeDescriptor> listPartners(NodeId node) {
+    return getMembers().stream()
+        .map(Member::descriptor)
+        .filter(other -> !other.id().equals(node) && !isBanned(other.id()))
+        .filter(other -> !sharesHost(node, other.id()) || getPeers(node).contains(other.id()))
+        .toList();
+  }
+
+  /** Returns whether {@code process} may have left its recorded host. A reboot looks the same. */
+  public boolean hasUnrecordedHost(NodeDescriptor process) {
+    Member member = getMember(process.id());
+    return member != null
+        && process.hostIdentity().mayDifferFrom(member.descriptor().hostIdentity());
+  }
+
   /** Returns whether the name of {@code node} belongs to a member at another host or port. */
   public boolean hasAddressConflict(NodeDescriptor node) {
     Member member = getMember(node.id());

@@ -1,17 +1,14 @@
 package dev.weir.core.ring;
 
-import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -27,8 +24,6 @@ import java.util.stream.Collectors;
  */
 public final class HostMap {
   private final Map<NodeId, String> hostIdsByNode = new HashMap<>();
-  private final Map<String, String> hostIdsByBootId = new HashMap<>();
-  private final Set<String> hostIds = new HashSet<>();
 
   public HostMap(Collection<NodeDescriptor> nodes) {
     Map<String, List<NodeDescriptor>> byAddress = groupNodes(nodes, NodeDescriptor::host);
@@ -37,7 +32,6 @@ public final class HostMap {
     if (byBootId.size() == 1) {
       byBootId.clear();
     }
-    Set<String> bootIds = Set.copyOf(byBootId.keySet());
     for (NodeDescriptor node : nodes) {
       List<NodeDescriptor> group = new ArrayList<>(removeGroup(byAddress, node.host()));
       for (int index = 0; index < group.size(); index++) {
@@ -48,8 +42,6 @@ public final class HostMap {
         assignHostIds(group);
       }
     }
-    hostIdsByBootId.keySet().retainAll(bootIds);
-    hostIds.addAll(hostIdsByNode.values());
   }
 
   /** {@code node} must have the name of one of the constructor's nodes. */
@@ -57,17 +49,13 @@ public final class HostMap {
     return Objects.requireNonNull(hostIdsByNode.get(node.id()));
   }
 
-  /** Returns whether {@code process} runs on a host of this map other than that of its name. */
-  public boolean hasHostConflict(NodeDescriptor process) {
-    HostIdentity identity = process.hostIdentity();
-    String hostId =
-        identity.hostId().isEmpty() ? hostIdsByBootId.get(identity.bootId()) : identity.hostId();
-    return hostId != null
-        && !hostId.equals(hostIdsByNode.get(process.id()))
-        && hostIds.contains(hostId);
+  /** Returns false if either is not one of the constructor's nodes. */
+  public boolean sharesHost(NodeId left, NodeId right) {
+    String hostId = hostIdsByNode.get(left);
+    return hostId != null && hostId.equals(hostIdsByNode.get(right));
   }
 
-  int countHosts(List<Member> members) {
+  public int countHosts(List<Member> members) {
     return (int) members.stream().map(it -> getHostId(it.descriptor())).distinct().count();
   }
 
@@ -82,7 +70,6 @@ public final class HostMap {
     for (NodeDescriptor node : group) {
       String hostId = node.hostIdentity().hostId();
       hostIdsByNode.put(node.id(), hostId.isEmpty() ? defaultId : hostId);
-      hostIdsByBootId.put(getBootId(node), defaultId);
     }
   }
 

@@ -11,6 +11,15 @@ public interface Topology {
   /** Returns the newest view that is persisted locally. A replica replies with its epochs. */
   @Nullable ClusterView getDurableView();
 
+  /** Returns whether this or the connected process named {@code node} has an unrecorded address. */
+  boolean isUnrecorded(NodeId node);
+
+  /**
+   * Returns whether copies on the two nodes count as one, by the hosts in {@code view} or by those
+   * in the nodes' handshakes.
+   */
+  boolean sharesHost(ClusterView view, NodeId left, NodeId right);
+
   /** Registers a callback that runs after either view has changed. */
   void addListener(Runnable listener);
 

@@ -2,6 +2,7 @@ package dev.weir.server.peer;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
@@ -35,17 +36,24 @@ record Hello(
     output.writeLong(clusterId).writeLong(processId).writeByte(trafficClass.ordinal());
     Wire.writeBytes(output, nonce);
     output.writeShort(versions.min()).writeShort(versions.max());
+    Wire.writeString(output, node.hostIdentity().hostId());
+    Wire.writeString(output, node.hostIdentity().bootId());
   }
 
   private static Hello decode(ByteBuf input) {
     var id = new NodeId(Wire.readString(input));
-    return new Hello(
+    var node =
         new NodeDescriptor(
-            id, Wire.readString(input), Wire.readVarInt(input), Wire.readString(input)),
-        input.readLong(),
-        input.readLong(),
-        Wire.readEnum(input, TrafficClass.values()),
-        Wire.readBytes(input),
-        new VersionRange(input.readUnsignedShort(), input.readUnsignedShort()));
+            id, Wire.readString(input), Wire.readVarInt(input), Wire.readString(input));
+    long clusterId = input.readLong();
+    long processId = input.readLong();
+    TrafficClass trafficClass = Wire.readEnum(input, TrafficClass.values());
+    byte[] nonce = Wire.readBytes(input);
+    var versions = new VersionRange(input.readUnsignedShort(), input.readUnsignedShort());
+    if (input.isReadable()) { // The hello of release 0.3.0 ends here.
+      node =
+          node.withHostIdentity(new HostIdentity(Wire.readString(input), Wire.readString(input)));
+    }
+    return new Hello(node, clusterId, processId, trafficClass, nonce, versions);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
@@ -48,6 +49,19 @@ class HandshakeTest {
     sendMessage(4, new SecretProofs(() -> SECRET, true, hello, reply).createLocalProof());
 
     assertThat(result).isCompletedWithValueMatching(it -> it.protocolVersion() == 6);
+  }
+
+  @Test
+  void helloHasTheHostIdentityExceptInRelease030() {
+    Hello hello = createHello(5, 6);
+    NodeDescriptor node = hello.node().withHostIdentity(new HostIdentity("host", "boot"));
+    byte[] bytes =
+        Hello.CODEC.toBytes(
+            new Hello(node, 0, 0, hello.trafficClass(), hello.nonce(), hello.versions()));
+    byte[] previousBytes = Arrays.copyOf(bytes, bytes.length - 2 * (1 + 4));
+
+    assertThat(Hello.CODEC.fromBytes(bytes).node()).isEqualTo(node);
+    assertThat(Hello.CODEC.fromBytes(previousBytes).node()).isEqualTo(hello.node());
   }
 
   @Test

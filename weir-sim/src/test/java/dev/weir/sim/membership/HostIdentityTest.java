@@ -9,14 +9,18 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes have distinct addresses, and the first two run on one machine. */
 class HostIdentityTest {
@@ -70,7 +74,6 @@ class HostIdentityTest {
   }
 
   @Test
-  @ExpectedToFail("ME-37: no node compares its unrecorded boot id with that of the other holder")
   void twoNodesOnOneNewMachineAreOneCopyBeforeThatIsRecorded() {
     cluster.getHosts().subList(2, 5).forEach(SimulatedHost::crash);
     getPair().forEach(SimulatedHost::cutPower);
@@ -78,6 +81,59 @@ class HostIdentityTest {
     getPair().forEach(host -> restartNode(host, KERNEL));
 
     assertPairAcknowledgesNoWrite();
+  }
+
+  @Test
+  void twoNodesOnOneNewMachineAcknowledgeNoDirectWrite() {
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    getPair().forEach(host -> restartNode(host, KERNEL));
+    var client = new DirectClient(cluster.getSimulator(), () -> 200_000);
+
+    for (int index = 0; index < 20; index++) {
+      String key = "key" + index;
+      Map<Boolean, List<SimulatedHost>> byRole =
+          getPair().stream().collect(Collectors.partitioningBy(cluster.getReplicas(key)::contains));
+      List<SimulatedHost> replicas = byRole.get(true);
+      if (replicas.isEmpty()) {
+        continue;
+      }
+      client.pollClocks(getPair());
+      cluster.runFor(Duration.ofMillis(5));
+      var response = new Response<WriteOutcome>();
+      client.write(
+          replicas,
+          byRole.get(false).stream().findAny().orElse(null),
+          createRequest(key),
+          response);
+
+      assertThat(cluster.waitForResponse(response).isSuccess()).isFalse();
+      assertThat(cluster.getDurableValues(replicas.get(0), key)).containsExactly("value");
+    }
+  }
+
+  @Test
+  void twoRebootedHostsAcknowledgeWritesWithoutAMetadataQuorum() {
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+
+    getPair().forEach(host -> restartNode(host, new HostIdentity("", "next boot of " + host)));
+
+    assertThat(cluster.writeValue(cluster.getHost(0), "key", "value"))
+        .isEqualTo(WriteOutcome.HINTED);
+  }
+
+  @Test
+  void nodesOfOneHostMoveToNewAddressesTogetherWithoutAnOperator() {
+    getPair().forEach(host -> restartNode(host, KERNEL));
+    getPair().forEach(SimulatedHost::crash);
+
+    List<SimulatedHost> movedHosts =
+        List.copyOf(getPair()).stream()
+            .map(host -> cluster.startClone(host, host.getDisk().getImage().copy()))
+            .toList();
+    cluster.runFor(SETTLE_TIME);
+
+    assertThat(movedHosts)
+        .noneMatch(host -> cluster.getView().hasAddressConflict(host.getDescriptor()));
   }
 
   @Test
@@ -92,6 +148,11 @@ class HostIdentityTest {
     cluster.runFor(SETTLE_TIME);
 
     assertPairSharesNoPartition();
+  }
+
+  private static WriteRequest createRequest(String key) {
+    return new WriteRequest(
+        Key.of(key), "value".getBytes(UTF_8), "writer".getBytes(UTF_8), 1, null, 0);
   }
 
   private List<SimulatedHost> getPair() {
@@ -114,9 +175,7 @@ class HostIdentityTest {
   private void assertPairAcknowledgesNoWrite() {
     cluster.getHosts().subList(2, 5).forEach(SimulatedHost::crash);
     for (int index = 0; index < 20; index++) {
-      var request =
-          new WriteRequest(
-              Key.of("key" + index), "value".getBytes(UTF_8), "writer".getBytes(UTF_8), 1, null, 0);
+      WriteRequest request = createRequest("key" + index);
       assertThat(
               cluster
                   .waitForResponse(cluster.submitWrite(cluster.getHost(index % 2), request))

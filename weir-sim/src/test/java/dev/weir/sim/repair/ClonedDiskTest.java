@@ -22,10 +22,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClonedDiskTest {
   private static final String KEY = "key";
+  private static final int EPOCH_MESSAGE_ID = 20;
   private static final int POSITION_MESSAGE_ID = 60;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -428,7 +428,6 @@ class ClonedDiskTest {
   }
 
   @Test
-  @ExpectedToFail("ME-4: a move is checked only against the moves of replication peers")
   void clonesOfTwoOriginalsThatAreNoPeersLoseNoHintedWrite() {
     SimulatedCluster large = SimulatedCluster.builder().nodeCount(6).partitionCount(2).build();
     List<SimulatedHost> originals =
@@ -446,6 +445,48 @@ class ClonedDiskTest {
     large.runFor(Duration.ofSeconds(60));
 
     assertThat(large.readValues(reader, KEY)).containsExactly("value");
+  }
+
+  @Test
+  void cloneThatMissedTheMoveOfAMemberThatIsNoPeerDoesNotReplaceItsOriginal() {
+    SimulatedCluster large = SimulatedCluster.builder().nodeCount(6).partitionCount(2).build();
+    SimulatedHost replica = large.getReplicas(KEY).get(0);
+    SimulatedHost reader = large.getReplicas(KEY).get(1);
+    SimulatedHost fallback = large.getFallbacks(KEY).get(0);
+    large.runFor(Duration.ofSeconds(10));
+    SimulatedHost firstClone = large.startClone(replica, replica.getDisk().getImage().copy());
+    partitionNetwork(large, replica, fallback);
+    large.runFor(Duration.ofSeconds(10));
+    large.callNode(
+        reader, node -> node.getOperations().replaceNode(replica.getId(), null, true, false));
+    SimulatedHost secondClone = large.startClone(fallback, fallback.getDisk().getImage().copy());
+    partitionNetwork(large, replica, fallback);
+
+    large.runFor(TIMEOUT);
+
+    assertThat(large.getView().hasAddressConflict(firstClone.getDescriptor())).isFalse();
+    assertThat(large.getView().hasAddressConflict(secondClone.getDescriptor())).isTrue();
+  }
+
+  @Test
+  void originalThatMissedItsMoveIsNoSecondCopyBesideAMemberThatKnowsOfIt() {
+    SimulatedHost partner = cluster.getFallbacks(KEY).get(0);
+    cluster.isolateHost(original);
+    SimulatedHost clone = startClone();
+    cluster.runUntil(() -> fixture.isCaughtUp(clone, KEY), TIMEOUT);
+    clone.crash();
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != EPOCH_MESSAGE_ID);
+    cluster.getNetwork().unblockLink(original.getAddress(), partner.getAddress());
+    cluster.getNetwork().unblockLink(partner.getAddress(), original.getAddress());
+    fixture.runSeconds(10);
+    var request =
+        new WriteRequest(
+            Key.of(KEY), "value".getBytes(UTF_8), "writer".getBytes(UTF_8), 1, null, 0);
+
+    assertThat(cluster.waitForResponse(cluster.submitWrite(original, request)).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.getDurableValues(original, KEY)).containsExactly("value");
+    assertThat(cluster.getDurableValues(partner, KEY)).containsExactly("value");
   }
 
   @Test
@@ -505,6 +546,11 @@ class ClonedDiskTest {
   }
 
   private void partitionNetwork(SimulatedHost left, SimulatedHost right) {
+    partitionNetwork(cluster, left, right);
+  }
+
+  private static void partitionNetwork(
+      SimulatedCluster cluster, SimulatedHost left, SimulatedHost right) {
     cluster.getNetwork().heal();
     List.of(left, right).forEach(cluster::isolateHost);
     cluster.getNetwork().unblockLink(left.getAddress(), right.getAddress());

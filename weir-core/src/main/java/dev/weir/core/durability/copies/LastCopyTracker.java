@@ -247,15 +247,14 @@ public final class LastCopyTracker implements DataLossCheck {
 
   /**
    * A current directory may be a copy whose original still runs. That original fences the original
-   * of a peer only if it knows of the peer's move, which the directory then shows.
+   * of another member only if it knows of that move, which the directory then shows.
    */
   private static List<String> listFencingRisks(
       ClusterView view, NodeId node, Map<NodeId, Positions> responses) {
     List<NodeId> movedPeers =
         Stream.concat(
                 Objects.requireNonNull(responses.get(node)).lastKnownPeers().stream(),
-                view.getPeers(node).stream()
-                    .map(peer -> Objects.requireNonNull(view.getMember(peer)).descriptor()))
+                view.listPartners(node).stream())
             .filter(
                 peer -> {
                   Positions response = responses.get(peer.id());
