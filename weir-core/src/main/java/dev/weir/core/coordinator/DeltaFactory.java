@@ -68,14 +68,15 @@ final class DeltaFactory {
    *
    * @throws RefusedException if {@code replaced} covers the generated dot
    */
-  KeyState generateDelta(WriteRequest request, VersionVector replaced, DotGenerator generator) {
+  KeyState generateDelta(
+      WriteRequest request, VersionVector replaced, DotGenerator generator, long scope) {
     WriteTime time = context.stamps().getWriteTime();
     long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
     generator.followOrigin(Objects.requireNonNull(topology.getView()).getGeneratedOrigin());
     generator.followClocks(time.stampMs() - monotonicMs, time.wallMs() - monotonicMs);
     DotGenerator.Generated generated =
         generator.generateDot(
-            request.key(), request.value() == null ? 0 : getTtlMs(request), monotonicMs);
+            request.key(), scope, request.value() == null ? 0 : getTtlMs(request), monotonicMs);
     return createDelta(request, replaced.merge(generated.expired()), time, generated.dot());
   }
 

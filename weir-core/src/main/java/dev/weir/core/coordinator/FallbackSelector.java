@@ -79,6 +79,7 @@ final class FallbackSelector {
     for (Attempt attempt : write.attempts) {
       if ((WriteOperation.isDurable(attempt)
               || (attempt.isPending() && isResponsive(attempt.peer, nowNanos)))
+          && write.isWitness(attempt.peer.getId())
           && addsCopy.test(attempt.peer)) {
         holders.add(attempt.peer.getId());
       }
@@ -113,7 +114,7 @@ final class FallbackSelector {
     List<NodeId> self = write.view.getMember(selfId) == null ? List.of() : List.of(selfId);
     for (List<NodeId> nodes :
         List.of(write.placement.replicas(), write.placement.fallbacks(), self)) {
-      Peer peer = write.findFirstPeer(nodes, filter);
+      Peer peer = write.findFirstPeer(nodes, filter.and(it -> write.isWitness(it.getId())));
       if (peer != null) {
         return peer;
       }
@@ -122,8 +123,11 @@ final class FallbackSelector {
   }
 
   private static boolean acceptsWrite(WriteOperation write, NodeId node) {
-    return write.view.acceptsHints(node)
-        || (write.placement.isOwner(node) && !write.view.isBanned(node));
+    return write.isWitness(node) && acceptsWrites(write.view, write.placement, node);
+  }
+
+  static boolean acceptsWrites(ClusterView view, Placement placement, NodeId node) {
+    return view.acceptsHints(node) || (placement.isOwner(node) && !view.isBanned(node));
   }
 
   private boolean isResponsive(Peer peer, long nowNanos) {

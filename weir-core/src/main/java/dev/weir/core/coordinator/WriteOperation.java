@@ -64,6 +64,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The source of the dot of a write without a writer. */
   private @Nullable DotGenerator generator;
 
+  /** The nodes that confirmed the generated dot. Null if the copy of any node counts. */
+  private @Nullable WitnessSet witnesses;
+
   /** Set while the write is in the {@link DotAllocator}. */
   private @Nullable CompletableFuture<Void> dotAllocation;
 
@@ -191,9 +194,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   /** Returns this write with the next dot of {@code source}, or fails it and returns null. */
-  @Nullable KeyState tryGenerateDelta(DotGenerator source) {
+  @Nullable KeyState tryGenerateDelta(DotGenerator source, long scope) {
     try {
-      return deltaFactory.generateDelta(Objects.requireNonNull(request), replaced, source);
+      return deltaFactory.generateDelta(Objects.requireNonNull(request), replaced, source, scope);
     } catch (RefusedException e) {
       fail(e.code, e.reason);
       return null;
@@ -201,7 +204,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   /** No other write has the dot of {@code generatedDelta}. */
-  void acceptDelta(DotGenerator source, KeyState generatedDelta) {
+  void acceptDelta(
+      DotGenerator source, @Nullable WitnessSet dotWitnesses, KeyState generatedDelta) {
+    witnesses = dotWitnesses;
     generator = source;
     delta = generatedDelta;
     suspensionCount = dispatcher.context.stamps().getSuspensionCount();
@@ -217,8 +222,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** Lets later writes close the gap that a generated dot may leave. */
   private void finishDot(DotGenerator.Outcome outcome) {
     if (generator != null && hasDot()) {
-      generator.finishWrite(key, delta, outcome);
+      long scope = witnesses == null ? DotGenerator.DEFAULT_SCOPE : witnesses.actorScope();
+      generator.finishWrite(key, scope, delta, outcome);
     }
+  }
+
+  /** Returns whether a copy on {@code node} can be one of the two that acknowledge the write. */
+  boolean isWitness(NodeId node) {
+    return witnesses == null || witnesses.nodes().contains(node);
   }
 
   /** Returns the time from the start to the deadline. */
@@ -323,7 +334,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
         sendWrite(peer, false, nowNanos);
       }
     }
-    reachedAllReplicas = countExpectedCopies(nowNanos) == replicas.size();
+    reachedAllReplicas =
+        countExpectedCopies(nowNanos, /* needsWitness= */ false) == replicas.size();
     Transfer transfer = placement.transfer();
     if (transfer != null) {
       sendToFirst(List.of(transfer.target()), Peer::isUsable, false, nowNanos);
@@ -499,7 +511,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     if (dotAllocation != null) {
-      dispatcher.dots.sendRequests();
+      dispatcher.dots.advanceWrite(this);
       return;
     }
     if (!isStarted) {
@@ -709,7 +721,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     } else {
       String message =
           "the write is durable on "
-              + countDurableCopies()
+              + attempts.stream().filter(it -> isDurable(it) && isWitness(it.peer.getId())).count()
               + " of the 2 required nodes (replicas "
               + placement.replicas()
               + "); it may still appear";
@@ -809,9 +821,16 @@ final class WriteOperation extends Operation<WriteOutcome> {
    * Counts durable copies, and attempts on usable peers that were sent since {@code sinceNanos}.
    */
   private int countExpectedCopies(long sinceNanos) {
+    return countExpectedCopies(sinceNanos, /* needsWitness= */ true);
+  }
+
+  private int countExpectedCopies(long sinceNanos, boolean needsWitness) {
     int count = 0;
     for (int i = 0; i < attempts.size(); i++) {
       Attempt attempt = attempts.get(i);
+      if (needsWitness && !isWitness(attempt.peer.getId())) {
+        continue;
+      }
       boolean isExpected =
           attempt.isPending()
               && attempt.peer.isUsable()
@@ -828,8 +847,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private boolean hasTwoCopies() {
     NodeId first = null;
     for (int i = 0; i < attempts.size(); i++) {
-      if (isDurable(attempts.get(i)) && isOutsideFences(attempts.get(i))) {
-        NodeId node = attempts.get(i).peer.getId();
+      NodeId node = attempts.get(i).peer.getId();
+      if (isDurable(attempts.get(i)) && isOutsideFences(attempts.get(i)) && isWitness(node)) {
         if (first == null) {
           first = node;
         } else if (!dispatcher.topology.sharesHost(view, first, node)) {

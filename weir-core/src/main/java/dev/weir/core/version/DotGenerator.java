@@ -1,7 +1,6 @@
 package dev.weir.core.version;
 
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +36,9 @@ public final class DotGenerator {
     REFUSED,
     UNKNOWN
   }
+
+  /** The scope of the dots that no other node confirms. */
+  public static final long DEFAULT_SCOPE = 0;
 
   private static final int MAX_COUNTER_COUNT = 16_384;
 
@@ -113,11 +115,11 @@ public final class DotGenerator {
 
   private final RandomGenerator random;
 
-  /** By a hash of the key and the TTL. A collision only leaves gaps in both keys' ranges. */
+  /** By a hash of the key, the scope and the TTL. */
   private final Map<Long, Counter> counters = new LinkedHashMap<>(16, 0.75f, true);
 
-  /** By the number of leading zeros of the TTL. */
-  private final Map<Integer, ActorState> sharedActors = new HashMap<>();
+  /** By the scope plus the number of leading zeros of the TTL. */
+  private final Map<Long, ActorState> sharedActors = new LinkedHashMap<>(16, 0.75f, true);
 
   private long stampOffsetMs;
   private long wallOffsetMs;
@@ -151,19 +153,24 @@ public final class DotGenerator {
         new Actor(false, ByteBuffer.allocate(ACTOR_ID_BYTES).putLong(hash).array()), 0, 0);
   }
 
+  /** As the other overload, in {@link #DEFAULT_SCOPE}. */
+  public Generated generateDot(Key key, long ttlMs, long monotonicMs) {
+    return generateDot(key, DEFAULT_SCOPE, ttlMs, monotonicMs);
+  }
+
   /**
    * An actor's writes share one bound, so it takes TTLs within a factor of two only.
    *
+   * @param scope no actor serves two scopes, even if the random numbers repeat
    * @param ttlMs 0 for a delete, and {@link Version#NEVER_EXPIRES} for a value without a TTL
    * @param monotonicMs this process's monotonic time, which no clock error advances
    */
-  public Generated generateDot(Key key, long ttlMs, long monotonicMs) {
+  public Generated generateDot(Key key, long scope, long ttlMs, long monotonicMs) {
     Counter counter =
         counters.computeIfAbsent(
-            computeCounterId(key, ttlMs), unused -> new Counter(selectActor(ttlMs)));
-    if (counters.size() > MAX_COUNTER_COUNT) {
-      counters.remove(counters.keySet().iterator().next());
-    }
+            computeCounterId(key, scope, ttlMs), unused -> new Counter(selectActor(scope, ttlMs)));
+    evictExcessEntry(counters);
+    evictExcessEntry(sharedActors);
     ActorState actorState = counter.actorState;
     actorState.recordExpiry(ttlMs, monotonicMs);
     if (counter.count < actorState.pendingCount) {
@@ -181,18 +188,30 @@ public final class DotGenerator {
         replaced == null ? VersionVector.EMPTY : VersionVector.of(replaced));
   }
 
-  private ActorState selectActor(long ttlMs) {
+  private static void evictExcessEntry(Map<Long, ?> cache) {
+    if (cache.size() > MAX_COUNTER_COUNT) {
+      cache.remove(cache.keySet().iterator().next());
+    }
+  }
+
+  private ActorState selectActor(long scope, long ttlMs) {
     return ttlMs == 0 || ttlMs > MAX_SHARED_TTL_MS
-        ? new ActorState(createActor())
+        ? new ActorState(createActor(scope))
         : sharedActors.computeIfAbsent(
-            Long.numberOfLeadingZeros(ttlMs), unused -> new ActorState(createActor()));
+            scope + Long.numberOfLeadingZeros(ttlMs), unused -> new ActorState(createActor(scope)));
+  }
+
+  /** As the other overload, in {@link #DEFAULT_SCOPE}. */
+  public void finishWrite(Key key, KeyState write, Outcome outcome) {
+    finishWrite(key, DEFAULT_SCOPE, write, outcome);
   }
 
   /** Takes the outcome of {@code write}, whose dot came from {@link #generateDot}. */
-  public void finishWrite(Key key, KeyState write, Outcome outcome) {
+  public void finishWrite(Key key, long scope, KeyState write, Outcome outcome) {
     Version version = write.versions().get(0);
     long counterId =
-        computeCounterId(key, version.kind() == Version.Kind.TOMBSTONE ? 0 : version.getTtlMs());
+        computeCounterId(
+            key, scope, version.kind() == Version.Kind.TOMBSTONE ? 0 : version.getTtlMs());
     Counter counter = counters.get(counterId);
     if (counter == null || !counter.actor.equals(version.dot().actor())) {
       return;
@@ -215,8 +234,8 @@ public final class DotGenerator {
     }
   }
 
-  private static long computeCounterId(Key key, long ttlMs) {
-    return key.getHash() + Long.numberOfLeadingZeros(ttlMs);
+  private static long computeCounterId(Key key, long scope, long ttlMs) {
+    return key.getHash() + scope + Long.numberOfLeadingZeros(ttlMs);
   }
 
   /**
@@ -246,12 +265,13 @@ public final class DotGenerator {
     sharedActors.clear();
   }
 
-  private Actor createActor() {
+  private Actor createActor(long scope) {
     byte[] id = new byte[ACTOR_ID_BYTES];
     random.nextBytes(id);
     ByteBuffer buffer = ByteBuffer.wrap(id);
     buffer.putLong(
-        0, buffer.getLong(0) ^ Key.HASHER.hashLongLongToLong(stampOffsetMs, wallOffsetMs));
+        0,
+        buffer.getLong(0) ^ Key.HASHER.hashLongLongLongToLong(stampOffsetMs, wallOffsetMs, scope));
     return new Actor(false, id, origin);
   }
 }

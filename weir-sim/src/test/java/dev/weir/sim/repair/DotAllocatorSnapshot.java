@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A memory snapshot of a node's dot sessions, actors and counters, and of its issued tokens. */
 final class DotAllocatorSnapshot {
   private static final Set<String> CAPTURED_CLASS_NAMES =
-      Set.of("DotAllocator", "DotGenerator", "DotTokenService");
+      Set.of("DotAllocator", "DotGenerator", "DotTokenService", "WitnessSelector", "TokenSession");
 
   private record FieldValue(Object owner, Field field, @Nullable Object value) {}
 

@@ -6,13 +6,13 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes without a writer, through a coordinator that is no replica and may be rolled back. */
 class GeneratedDotTest extends SingleKeyScenario {
@@ -42,23 +42,82 @@ class GeneratedDotTest extends SingleKeyScenario {
     startSession(reachesIssuer ? third : first, ttlSeconds);
 
     assertSnapshotsLoseNoWrite(
-        List.of(new DotAllocatorSnapshot(coordinator)), writeCount, ttlSeconds);
+        List.of(first, second),
+        List.of(new DotAllocatorSnapshot(coordinator)),
+        writeCount,
+        ttlSeconds);
   }
 
   /** Neither resumed node stored the write, so both of its disks are intact. */
   @Test
-  @ExpectedToFail("VE-16: the resumed issuer redeems a spent token")
   void resumedCoordinatorAndIssuerLoseNoWrite() throws ReflectiveOperationException {
     startSession(third, 0);
 
     assertSnapshotsLoseNoWrite(
-        List.of(new DotAllocatorSnapshot(coordinator), new DotAllocatorSnapshot(third)), 1, 0);
+        List.of(first, second),
+        List.of(new DotAllocatorSnapshot(coordinator), new DotAllocatorSnapshot(third)),
+        1,
+        0);
+  }
+
+  /** The holders are the hosts at two indexes of the replicas and the running fallback. */
+  @ParameterizedTest
+  @CsvSource({"0, 1, 200, 0", "1, 2, 1, 200", "0, 3, 1, 0"})
+  void allResumedNodesExceptOneHolderLoseNoWrite(
+      int resumedHolderIndex, int intactHolderIndex, int writeCount, long ttlSeconds)
+      throws ReflectiveOperationException {
+    List<SimulatedHost> peers = List.of(first, second, third, fallbacks.get(1));
+    writeKey(coordinator, null, 0, "before", null, ttlSeconds).getResult();
+    fixture.runSeconds(1);
+    List<DotAllocatorSnapshot> snapshots = new ArrayList<>();
+    snapshots.add(new DotAllocatorSnapshot(coordinator));
+    for (SimulatedHost peer : peers) {
+      if (peer != peers.get(intactHolderIndex)) {
+        snapshots.add(new DotAllocatorSnapshot(peer));
+      }
+    }
+
+    assertSnapshotsLoseNoWrite(
+        List.of(peers.get(resumedHolderIndex), peers.get(intactHolderIndex)),
+        snapshots,
+        writeCount,
+        ttlSeconds);
+  }
+
+  @Test
+  void copyOnANodeThatConfirmedNoDotAcknowledgesNothing() {
+    cluster
+        .getNetwork()
+        .setFrameFilter((from, to, id) -> id != TOKEN_REQUEST_ID || !to.equals(first.getId()));
+    List.of(third, coordinator, fallbacks.get(1))
+        .forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.STALLED));
+
+    assertThat(writeKey(coordinator, null, 0, "value", null, 0).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.getDurableValues(first, KEY)).containsExactly("value");
+    assertThat(cluster.getDurableValues(second, KEY)).containsExactly("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pause", "crash", "partition", "disk stall"})
+  void fallbacksAcknowledgeWritesFromTheStartOfAFaultOfAllReplicas(String fault) {
+    startSession(first, 0);
+    replicas.forEach(host -> injectFault(host, fault));
+
+    for (int i = 0; i < 30; i++) {
+      assertThat(writeKey(coordinator, null, 0, "value", null, 0).getResult())
+          .isEqualTo(WriteOutcome.HINTED);
+      fixture.runSeconds(0.1);
+    }
   }
 
   private void assertSnapshotsLoseNoWrite(
-      List<DotAllocatorSnapshot> snapshots, int writeCount, long ttlSeconds)
+      List<SimulatedHost> holders,
+      List<DotAllocatorSnapshot> snapshots,
+      int writeCount,
+      long ttlSeconds)
       throws ReflectiveOperationException {
-    List<SimulatedHost> holders = List.of(first, second);
+    byte[] firstContext = readContext(coordinator);
     cluster
         .getNetwork()
         .setFrameFilter(
@@ -67,7 +126,8 @@ class GeneratedDotTest extends SingleKeyScenario {
                     || to.equals(coordinator.getId())
                     || holders.stream().anyMatch(host -> host.getId().equals(to)));
     for (int i = 0; i < writeCount; i++) {
-      writeKey(coordinator, null, 0, "forgotten", readContext(coordinator), ttlSeconds).getResult();
+      byte[] context = i == 0 ? firstContext : readContext(coordinator);
+      writeKey(coordinator, null, 0, "forgotten", context, ttlSeconds).getResult();
     }
     holders.forEach(SimulatedHost::crash);
     cluster.getNetwork().heal();
@@ -86,12 +146,7 @@ class GeneratedDotTest extends SingleKeyScenario {
   @ValueSource(strings = {"pause", "crash", "partition", "disk stall"})
   void faultOfTheIssuerDelaysOneWriteByTheHedgeDelay(String fault) {
     startSession(first, 0);
-    switch (fault) {
-      case "pause" -> first.getLoop().pause();
-      case "crash" -> first.crash();
-      case "partition" -> cluster.isolateHost(first);
-      default -> first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
-    }
+    injectFault(first, fault);
 
     assertThat(measureWriteMs()).isLessThan(30);
     assertThat(measureWriteMs()).isLessThan(8);
@@ -128,10 +183,11 @@ class GeneratedDotTest extends SingleKeyScenario {
         .mapToObj(index -> submitWrite(coordinator, null, 0, "value" + index, null, 0))
         .toList()
         .forEach(write -> cluster.waitForResponse(write).getResult());
-    assertThat(requestCount[0]).isEqualTo(2);
+    int peerCount = replicas.size() + 1;
+    assertThat(requestCount[0]).isEqualTo(2 * peerCount);
 
     putSequence(coordinator, 1, 0).getResult();
-    assertThat(requestCount[0]).as("after a write with a writer").isEqualTo(2);
+    assertThat(requestCount[0]).as("after a write with a writer").isEqualTo(2 * peerCount);
   }
 
   @Test
@@ -142,6 +198,15 @@ class GeneratedDotTest extends SingleKeyScenario {
     assertThat(writeKey(coordinator, null, 0, "lost", null, 0).getErrorCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(getState(coordinator).isEmpty()).isTrue();
+  }
+
+  private void injectFault(SimulatedHost host, String fault) {
+    switch (fault) {
+      case "pause" -> host.getLoop().pause();
+      case "crash" -> host.crash();
+      case "partition" -> cluster.isolateHost(host);
+      default -> host.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    }
   }
 
   private long measureWriteMs() {
