@@ -4,6 +4,7 @@ import dev.weir.core.migration.ImportEntries.Import;
 import dev.weir.core.migration.ImportEntries.SourceFloor;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.ClusterOrigin;
+import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -47,6 +48,11 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
     return imported
         .retainVersions(it -> !dots.contains(it.dot()))
         .merge(StateParts.isolateVersions(merged, replaced).retainVersions(it -> false));
+  }
+
+  /** Returns whether {@code coverage} is a record of an earlier release, not a client's writer. */
+  public static boolean isLegacyEntry(Coverage coverage) {
+    return ImportEntries.isLegacyEntry(coverage);
   }
 
   private static boolean hasLegacyRecord(KeyState state) {

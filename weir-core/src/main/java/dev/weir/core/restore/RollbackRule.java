@@ -35,7 +35,7 @@ record RollbackRule(StateImport stateImport, KeyState current) {
             OriginMapper.mapOrigins(state, it -> it.equals(floor.origin()) ? deriveFork(it) : it);
       }
     }
-    return moveRestartedWriters(state);
+    return moveRestartedWriters(LostSequenceRule.assignBranches(state, current));
   }
 
   private boolean isInOwnFuture(KeyState imported) {

@@ -10,6 +10,7 @@ import dev.weir.core.version.Marker;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriterBranches;
 import dev.weir.protocol.SupersededTerm;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,11 @@ public final class WriteRule {
       long watermarkMs,
       KeyLimits limits,
       ReadTime readTime) {
-    return origin == Origin.REPAIR
-        ? acceptDelta(current, delta, mergeUnchecked(current, delta))
-        : decideClientWrite(current, delta, origin, watermarkMs, limits, readTime);
+    if (origin == Origin.REPAIR) {
+      return acceptDelta(current, delta, mergeUnchecked(current, delta));
+    }
+    KeyState write = WriterBranches.routeWrite(current, delta);
+    return decideClientWrite(current, write, origin, watermarkMs, limits, readTime);
   }
 
   /**
@@ -115,8 +118,9 @@ public final class WriteRule {
     return write.versions().get(0).horizonMs() < watermarkMs;
   }
 
-  /** Returns the refusal of {@code version} if {@code state} has replaced it, or else null. */
-  public static @Nullable ApplyResult findRefusal(KeyState state, Version version) {
+  /** Returns the refusal of {@code write} if {@code state} has replaced it, or else null. */
+  public static @Nullable ApplyResult findRefusal(KeyState state, Version write) {
+    Version version = WriterBranches.routeVersion(state, write);
     Dot coveringDot =
         state.findVersion(version.dot()) == null ? state.vector().findCoveringDot(version) : null;
     return coveringDot == null

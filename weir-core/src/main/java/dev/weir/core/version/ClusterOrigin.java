@@ -12,8 +12,11 @@ import java.util.Comparator;
  * @param lossEpoch for a generated actor, the latest acknowledged data loss of that cluster, or 0
  * @param format1BackupMs for a writer from a backup of format 1, the start of that backup, or 0.
  *     That format forgot permanent markers, so two of its backups are not one history.
+ * @param branch for a writer, negative if a restore brought back sequences that the cluster had
+ *     lost, positive if they restarted below a marker of branch 0, or else 0. See {@link
+ *     WriterBranches}.
  */
-public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs)
+public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs, int branch)
     implements Comparable<ClusterOrigin> {
   /** No cluster has this id. A state names the cluster that stores it by this value. */
   public static final long THIS_CLUSTER = 0;
@@ -27,15 +30,20 @@ public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs
             output.writeLong(origin.clusterId);
             Wire.writeVarLong(output, origin.lossEpoch);
             Wire.writeVarLong(output, origin.format1BackupMs);
+ Wire.writeVarLong(output, Integer.toUnsignedLong(origin.branch));
           },
           input ->
               new ClusterOrigin(
-                  input.readLong(), Wire.readVarLong(input), Wire.readVarLong(input)));
+                  input.readLong(), Wire.readVarLong(input), Wire.readVarLong(input), (int) Wire.readVarLong(input)));
 
   private static final Comparator<ClusterOrigin> ORDER =
       Comparator.comparing(ClusterOrigin::clusterId, Long::compareUnsigned)
           .thenComparingLong(ClusterOrigin::lossEpoch)
-          .thenComparingLong(ClusterOrigin::format1BackupMs);
+          .thenComparingLong(ClusterOrigin::format1BackupMs).thenComparing(ClusterOrigin::branch, Integer::compareUnsigned);
+
+  public ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs) {
+    this(clusterId, lossEpoch, format1BackupMs, /* branch= */ 0);
+  }
 
   public static ClusterOrigin ofCluster(long clusterId) {
     return new ClusterOrigin(clusterId, 0, 0);
@@ -47,7 +55,11 @@ public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs
   }
 
   public ClusterOrigin withClusterId(long newClusterId) {
-    return new ClusterOrigin(newClusterId, lossEpoch, format1BackupMs);
+    return new ClusterOrigin(newClusterId, lossEpoch, format1BackupMs, branch);
+  }
+
+  public ClusterOrigin withBranch(int newBranch) {
+    return newBranch == branch ? this : new ClusterOrigin(clusterId, lossEpoch, format1BackupMs, newBranch);
   }
 
   /** {@code holderId} is the cluster whose state has this origin. */
@@ -58,11 +70,11 @@ public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs
   public ClusterOrigin withLossEpoch(long newLossEpoch) {
     return newLossEpoch == lossEpoch
         ? this
-        : new ClusterOrigin(clusterId, newLossEpoch, format1BackupMs);
+        : new ClusterOrigin(clusterId, newLossEpoch, format1BackupMs, branch);
   }
 
   public boolean isLocal() {
-    return (clusterId | lossEpoch | format1BackupMs) == 0;
+    return (clusterId | lossEpoch | format1BackupMs | branch) == 0;
   }
 
   /** Returns whether this cluster's watermark says nothing about the origin's times. */
@@ -76,7 +88,7 @@ public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs
 
   /** Is 0 for {@link #LOCAL}, whose hashes are those of release 0.3.0. */
   long getHash() {
-    return isLocal() ? 0 : Key.HASHER.hashLongLongLongToLong(clusterId, lossEpoch, format1BackupMs);
+    return isLocal() ? 0 : Key.HASHER.hashLongLongLongToLong(clusterId, lossEpoch + Long.reverse(branch), format1BackupMs);
   }
 
   @Override

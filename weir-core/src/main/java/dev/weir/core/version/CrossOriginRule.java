@@ -46,7 +46,7 @@ public final class CrossOriginRule {
     Marker hiding = null;
     for (Marker marker : listOtherMarkers(state, version.dot())) {
       if ((hiding == null || marker.dot().comparePosition(hiding.dot()) > 0)
-          && follows(state, marker, version)) {
+          && replaces(state, marker, version)) {
         long graceMs =
             marker.dot().comparePosition(version.dot()) == 0
                 ? getGraceMs(state, marker, version)
@@ -84,7 +84,9 @@ public final class CrossOriginRule {
       if (follows(state, marker, write)
           && !getOrigin(marker).isFormat1()
           && latestWriteMs <= expiresAtMs
-          && write.writtenAtMs() - getGraceMs(state, marker, write) <= expiresAtMs) {
+          && write.writtenAtMs() - getGraceMs(state, marker, write) <= expiresAtMs
+ && !WriterBranches.hasRestart(state, marker)
+ && !WriterBranches.isUnroutedCopy(state, marker, write)) {
         return marker;
       }
     }
@@ -135,7 +137,7 @@ public final class CrossOriginRule {
       return isReplacedCopy(state, version);
     }
     return listOtherMarkers(state, version.dot()).stream()
-        .filter(marker -> follows(state, marker, version))
+        .filter(marker -> replaces(state, marker, version))
         .anyMatch(
             marker ->
                 (marker.boundMs() == Bounds.PERMANENT && !getOrigin(marker).isFormat1())
@@ -165,7 +167,7 @@ public final class CrossOriginRule {
 
   /**
    * Returns the time until which the entries of an actor id must stay, in all origins, because they
-   * hide a version or end a marker. The keys have the origin {@link ClusterOrigin#LOCAL}.
+   * hide or spare a version, or end a marker. The keys have the origin {@link ClusterOrigin#LOCAL}.
    */
   static Map<Actor, Long> computeRetentionTimesMs(KeyState state) {
     if (!state.vector().hasSharedActorId()) {
@@ -173,7 +175,7 @@ public final class CrossOriginRule {
     }
     Map<Actor, Long> timesMs = new HashMap<>();
     for (Version version : state.versions()) {
-      if (isHidden(state, version)) {
+      if (isHidden(state, version) || hasUnroutedCopy(state, version)) {
         Actor id = version.dot().actor().withOrigin(ClusterOrigin.LOCAL);
         timesMs.merge(id, state.getBoundMs(version), Math::max);
       }
@@ -187,6 +189,17 @@ public final class CrossOriginRule {
       }
     }
     return timesMs;
+  }
+
+  private static boolean hasUnroutedCopy(KeyState state, Version version) {
+    return listOtherMarkers(state, version.dot()).stream()
+        .anyMatch(it -> follows(state, it, version) && WriterBranches.isUnroutedCopy(state, it, version));
+  }
+
+  private static boolean replaces(KeyState state, Marker marker, Version version) {
+    return follows(state, marker, version)
+        && !WriterBranches.isRestart(state, marker, version)
+        && !WriterBranches.isUnroutedCopy(state, marker, version);
   }
 
   private static boolean follows(KeyState state, Marker marker, Version version) {
@@ -243,7 +256,7 @@ public final class CrossOriginRule {
                         && it.timestampMs() > marker.timestampMs());
   }
 
-  private static List<Marker> listOtherMarkers(KeyState state, Dot dot) {
+  static List<Marker> listOtherMarkers(KeyState state, Dot dot) {
     List<Marker> markers = new ArrayList<>();
     for (Coverage other : state.vector().listOtherOrigins(dot.actor())) {
       if (other instanceof WriterCoverage writer) {

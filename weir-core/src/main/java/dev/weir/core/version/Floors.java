@@ -65,7 +65,7 @@ public record Floors(List<Floor> entries) {
   }
 
   long getLimitMs(Actor actor) {
-    return getFloor(actor.origin()).getLimitMs(actor);
+    return getFloor(actor.origin().withBranch(0)).getLimitMs(actor);
   }
 
   public Floors merge(Floors other) {

@@ -18,7 +18,7 @@ public final class ReadContext {
   /** A generated dot is never retried. Keeping a few ranges lets most keys do without a floor. */
   private static final int RETAINED_RANGE_COUNT = 2;
 
-  /** Of the actors of other clusters and earlier loss epochs. */
+  /** Of the actors of other clusters, other branches and earlier loss epochs. */
   private static final int RETAINED_FROZEN_COUNT = 8;
 
   private ReadContext() {}
@@ -59,6 +59,9 @@ public final class ReadContext {
         collected.applyFloors(computeFloors(collected, watermarkMs, isHidden, floorOrigin));
     VersionVector context =
         removeVersions(omitOldActors(floored, limits.retainedWriterCount(), floorOrigin), isHidden);
+    if (hasSharedActorId) {
+      context = WriterBranches.omitEndedMarkers(collected, context);
+    }
     return context.countEntries() <= Limits.MAX_CONTEXT_ENTRY_COUNT
         ? context
         : createMinimalContext(floored.retainVersions(isHidden.negate()));
@@ -89,7 +92,7 @@ public final class ReadContext {
   }
 
   private static boolean isFrozen(Actor actor, @Nullable ClusterOrigin floorOrigin) {
-    return actor.origin().isForeign()
+    return actor.origin().isForeign() || actor.origin().branch() != 0
         || (!actor.isWriter() && floorOrigin != null && !actor.origin().equals(floorOrigin));
   }
 

@@ -170,7 +170,11 @@ public final class WriterCoverage implements Coverage {
 
   @Override
   public long getLatestTimeMs() {
-    return markers.stream().mapToLong(Marker::timestampMs).max().orElseThrow();
+    long latestMs = Long.MIN_VALUE;
+    for (int i = 0; i < markers.size(); i++) {
+      latestMs = Math.max(latestMs, markers.get(i).timestampMs());
+    }
+    return latestMs;
   }
 
   @Override

@@ -526,7 +526,8 @@ class RestoreModelTest {
         wallMs++;
         KeyState firstReplica = mergeBackup(state, first);
         KeyState sharedReplica = mergeBackup(firstReplica, second);
-        state = mergeBackup(state, second).merge(firstReplica).merge(sharedReplica);
+        KeyState secondReplica = second.equals(first) ? firstReplica : mergeBackup(state, second);
+        state = secondReplica.merge(firstReplica).merge(sharedReplica);
         for (Backup backup : List.of(first, second)) {
           backup.state().versions().forEach(it -> receivedVersions.put(getWriteId(it), it));
           replacedDots.addAll(backup.replacedDots());

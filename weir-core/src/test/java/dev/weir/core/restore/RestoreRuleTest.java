@@ -323,7 +323,6 @@ class RestoreRuleTest {
   }
 
   @Test
-  @ExpectedToFail("BK-29: the restored marker has the origin of the restarted sequence")
   void lostSequenceFreesNoRestartThatFollowedItsBackup() {
     clusterId = source.clusterId();
     KeyState lost = createWrite(createValue(WRITER, 100, START_MS, NEVER));
@@ -453,7 +452,6 @@ class RestoreRuleTest {
   }
 
   @Test
-  @ExpectedToFail("BK-34: the cluster's own marker refuses the restarted writer")
   void writerThatRestartedInTheStandbyContinuesAfterTheFailback() {
     KeyState ended = createWrite(createValue(WRITER, 100, NOW_MS - 9_000, NOW_MS - 3_000));
     KeyState state = restoreState(ended, createWrite(createValue(WRITER, 1, NOW_MS - 1, NEVER)));

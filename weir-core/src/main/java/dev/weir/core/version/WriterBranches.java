@@ -1,0 +1,148 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps a restarted sequence apart from the higher one that its own cluster still remembers, or
+ * remembers again after a restore. Each has its own {@link ClusterOrigin#branch}, so {@link
+ * KeyState#merge} does not compare them. See journal/origins.md.
+ *
+ * <p>Invariant: a branch only spares versions. The branches of a cluster share its stamp clock, and
+ * a marker still replaces the lower sequences that were stamped before it.
+ */
+public final class WriterBranches {
+  private WriterBranches() {}
+
+  /**
+   * Moves a client's write past each branch whose higher sequences have all ended.
+   *
+   * @return {@code write} if it stays in branch 0
+   */
+  public static KeyState routeWrite(KeyState current, KeyState write) {
+    Version version = write.versions().get(0);
+    Version routed = routeVersion(current, version);
+    ClusterOrigin origin = routed.dot().actor().origin();
+    if (origin.equals(version.dot().actor().origin())) {
+      return write;
+    }
+    KeyState moved =
+        OriginMapper.moveActors(StateParts.isolateVersions(write, List.of(version)), it -> origin);
+    KeyState result = StateParts.omitVersions(write, Set.of(version.dot()))
+        .merge(moved.mapVersions(it -> routed));
+    // A write that its own context covers is refused in branch 0.
+    return result.versions().isEmpty() ? write : result;
+  }
+
+  /** As {@link #routeWrite}, for the version alone. */
+  public static Version routeVersion(KeyState current, Version version) {
+    Dot dot = version.dot();
+    if (!dot.actor().origin().isLocal() || !current.vector().hasSharedActorId()) {
+      return version;
+    }
+    int branch = 0;
+    while (isBelowOnlyEndedMarkers(current, dot)) {
+      dot = dot.withOrigin(ClusterOrigin.LOCAL.withBranch(++branch));
+    }
+    return branch == 0 || isRetryInBranchZero(current, version, dot)
+        ? version
+        : version.withDot(dot).withTimelineTag(version.timelineTag());
+  }
+
+  /** A replica that had collected the ended markers has stored the first attempt. */
+  private static boolean isRetryInBranchZero(KeyState current, Version version, Dot routedDot) {
+    return current.vector().findMarker(routedDot) == null
+        && version.dot().equals(current.vector().findCoveringDot(version));
+  }
+
+  private static boolean isBelowOnlyEndedMarkers(KeyState state, Dot dot) {
+    List<Marker> higher = listHigherMarkers(state, dot);
+    return !higher.isEmpty() && higher.stream().allMatch(it -> hasEnded(state, it));
+  }
+
+  /** Returns whether another origin accepted a lower sequence after this one had expired. */
+  private static boolean hasEnded(KeyState state, Marker marker) {
+    long expiresAtMs = new MarkerExpiry(state).getExpiryTimeMs(marker);
+    return CrossOriginRule.listOtherMarkers(state, marker.dot()).stream()
+        .filter(it -> it.dot().comparePosition(marker.dot()) < 0)
+        .anyMatch(it -> estimateWriteTimeMs(state, it) > expiresAtMs);
+  }
+
+  /** Returns at most the wall time of the write, since no stamp clock leads wall time. */
+  private static long estimateWriteTimeMs(KeyState state, Marker marker) {
+    Version version = state.findVersion(marker.dot());
+    long lifetimeMs = marker.boundMs() - marker.timestampMs();
+    return version != null
+        ? version.writtenAtMs()
+        : Math.max(marker.timestampMs(), marker.expiresAtMs() - lifetimeMs);
+  }
+
+  /** Returns {@code context} without the markers that would cover a write before it is routed. */
+  static VersionVector omitEndedMarkers(KeyState state, VersionVector context) {
+    List<Coverage> coverages = new ArrayList<>();
+    for (Coverage coverage : context.coverages) {
+      Coverage remaining =
+          coverage instanceof WriterCoverage writer && writer.actor().origin().isLocal()
+              ? writer.removeMarkers(it -> hasEnded(state, it), dot -> true)
+              : coverage;
+      if (remaining != null) {
+        coverages.add(remaining);
+      }
+    }
+    return new VersionVector(coverages, context.floors);
+  }
+
+  /** Returns whether the held {@code version} restarted below {@code marker} of another branch. */
+  static boolean isRestart(KeyState state, Marker marker, Version version) {
+    return isRestart(marker, version.dot(), getWriteStampMs(state, version));
+  }
+
+  private static boolean isRestart(Marker marker, Dot dot, long timestampMs) {
+    return mayPrecede(marker.dot(), dot)
+        && marker.dot().comparePosition(dot) > 0
+        && marker.timestampMs() < timestampMs;
+  }
+
+  /** Returns whether {@code state} remembers a restart below {@code marker} in another branch. */
+  static boolean hasRestart(KeyState state, Marker marker) {
+    return CrossOriginRule.listOtherMarkers(state, marker.dot()).stream()
+        .anyMatch(it -> isRestart(marker, it.dot(), it.timestampMs()));
+  }
+
+  /**
+   * A fallback or a stale replica cannot route a write, and the ended marker then covers its copy.
+   * Returns whether {@code marker} may be left of such a copy, and so proves no replacement of
+   * {@code version}.
+   */
+  static boolean isUnroutedCopy(KeyState state, Marker marker, Version version) {
+    if (version.dot().actor().origin().branch() <= 0 || !mayPrecede(marker.dot(), version.dot()) || state.hasVersion(marker.dot())) {
+      return false;
+    }
+    boolean isEarlierAttempt = marker.timestampMs() < getWriteStampMs(state, version);
+    return listHigherMarkers(state, marker.dot()).stream()
+        .filter(it -> it.timestampMs() < marker.timestampMs())
+        .anyMatch(
+            it ->
+                isEarlierAttempt || version.horizonMs() <= it.boundMs());
+  }
+
+  /** A restore stamps a version again, but not its marker. */
+  private static long getWriteStampMs(KeyState state, Version version) {
+    Marker marker = state.vector().findMarker(version.dot());
+    return marker == null ? version.timestampMs() : marker.timestampMs();
+  }
+
+  private static boolean mayPrecede(Dot dot, Dot other) {
+    ClusterOrigin origin = dot.actor().origin();
+    ClusterOrigin otherOrigin = other.actor().origin();
+    return Integer.signum(origin.branch()) <= Integer.signum(otherOrigin.branch())
+        && origin.withBranch(otherOrigin.branch()).equals(otherOrigin);
+  }
+
+  private static List<Marker> listHigherMarkers(KeyState state, Dot dot) {
+    return state.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer
+        ? writer.markers.stream().filter(it -> it.dot().comparePosition(dot) > 0).toList()
+        : List.of();
+  }
+}

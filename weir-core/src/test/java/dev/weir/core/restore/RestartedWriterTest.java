@@ -1,0 +1,297 @@
+package dev.weir.core.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.migration.PinnedLosses;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.ReadContext;
+import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A writer restarts its sequence without an epoch, after a data loss or in a standby. */
+class RestartedWriterTest {
+  private static final long NO_TTL = Version.NEVER_EXPIRES;
+  private static final long TTL_MS = 600_000;
+  private static final long GRACE_MS = 60_000;
+  private static final long WRITE_INTERVAL_MS = 10_000;
+  private static final Actor WRITER = new Actor(true, new byte[] {'w'});
+
+  private record Backup(BackupSource source, KeyState state) {}
+
+  private long wallMs = 1_800_000_000_000L;
+  private final Cluster primary = new Cluster(1);
+  private final Cluster standby = new Cluster(2);
+
+  @ParameterizedTest
+  @ValueSource(longs = {NO_TTL, TTL_MS})
+  void lostSequenceBecomesSiblingOfRestartUntilTheWriterPassesIt(long ttlMs) {
+    primary.restoreBackup(loseSequenceAndRestart(ttlMs));
+    assertThat(primary.readSequences()).containsExactly(1L, 100L);
+
+    primary.writeSequence(2, ttlMs);
+    assertThat(primary.readSequences()).containsExactly(2L, 100L);
+
+    primary.writeSequence(101, ttlMs);
+    assertThat(primary.state.versions()).hasSize(1);
+    assertThat(primary.readSequences()).containsExactly(101L);
+  }
+
+  @Test
+  void restoreOnReplicaThatMissedTheRestartRemovesNoValue() {
+    var staleReplica = new Cluster(primary.id);
+    staleReplica.restoreBackup(loseSequenceAndRestart(NO_TTL));
+
+    primary.mergeRepair(staleReplica.state);
+
+    assertThat(primary.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {NO_TTL, TTL_MS})
+  void restoredSequenceReplacesAndRefusesLowerOnesOfWriterThatDidNotRestart(long ttlMs) {
+    primary.writeSequence(99, ttlMs);
+    KeyState survivor = primary.state;
+    primary.writeSequence(100, ttlMs);
+    Backup backup = primary.createBackup();
+    primary.state = survivor;
+
+    primary.restoreBackup(backup);
+
+    primary.assertRefused(99);
+    assertThat(primary.readSequences()).containsExactly(100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void backupsAroundTheLossKeepBothSequencesInEitherOrder(long targetId, boolean isNewestFirst) {
+    Backup earlier = loseSequenceAndRestart(NO_TTL);
+    Backup later = primary.createBackup();
+    var target = new Cluster(targetId);
+
+    target.restoreBackup(isNewestFirst ? later : earlier);
+    target.restoreBackup(isNewestFirst ? earlier : later);
+
+    assertThat(target.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @Test
+  void restartsAfterTwoLossesAllSurvive() {
+    Backup first = loseSequenceAndRestart(NO_TTL);
+    primary.writeSequence(50, NO_TTL);
+    Backup second = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.writeSequence(1, NO_TTL);
+
+    primary.restoreBackup(first);
+    primary.restoreBackup(second);
+
+    assertThat(primary.readSequences()).containsExactly(1L, 50L, 100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {NO_TTL, TTL_MS})
+  void mutualRestoresConvergeAfterTheLoss(long ttlMs) {
+    standby.restoreBackup(loseSequenceAndRestart(ttlMs));
+    for (long sequence = 2; sequence < 10; sequence++) {
+      primary.writeSequence(sequence, ttlMs);
+      assertConvergence(List.of(sequence, 100L));
+    }
+
+    primary.deleteWithContext();
+    assertConvergence(List.of());
+
+    primary.writeSequence(10, ttlMs);
+    assertConvergence(List.of(10L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void writerContinuesAfterFailbackUntilTheEndedMarkerIsCollected(
+      boolean hasTtl, boolean hasContext) {
+    restartInStandbyAndFailBack();
+
+    for (long sequence = 4; sequence < 90; sequence++) {
+      VersionVector context = hasContext ? primary.readContext() : VersionVector.EMPTY;
+      primary.applyWrite(primary.createWrite(sequence, hasTtl ? TTL_MS : NO_TTL, context));
+      assertConvergence(List.of(sequence));
+    }
+
+    assertThat(primary.state.hasVersion(new Dot(WRITER, 89, 0))).isTrue();
+  }
+
+  @Test
+  void restartedSequenceRefusesItsPredecessorsAndItsDeletedWrite() {
+    restartInStandbyAndFailBack();
+    primary.assertRefused(2);
+    primary.writeSequence(5, TTL_MS);
+    primary.assertRefused(4);
+
+    primary.deleteWithContext();
+
+    primary.assertRefused(5);
+    assertConvergence(List.of());
+    primary.writeSequence(6, TTL_MS);
+    assertConvergence(List.of(6L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {NO_TTL, 10 * TTL_MS})
+  void hintOfContinuedWriteRemovesNoValue(long ttlMs) {
+    restartInStandbyAndFailBack();
+    KeyState write = primary.createWrite(4, ttlMs, VersionVector.EMPTY);
+    primary.applyWrite(write);
+
+    primary.mergeRepair(write);
+    primary.writeSequence(4, ttlMs);
+    wallMs += 2 * TTL_MS;
+
+    assertConvergence(List.of(4L));
+    primary.deleteWithContext();
+    assertConvergence(List.of());
+  }
+
+  @Test
+  void writerContinuesAfterASecondFailback() {
+    restartInStandbyAndFailBack();
+    primary.writeSequence(50, TTL_MS);
+    primary.advanceOutage();
+    standby.writeSequence(1, TTL_MS);
+    primary.restoreBackup(standby.createBackup());
+
+    primary.writeSequence(2, TTL_MS);
+
+    assertConvergence(List.of(2L));
+  }
+
+  /** Returns the backup that has the lost sequence 100. */
+  private Backup loseSequenceAndRestart(long ttlMs) {
+    primary.writeSequence(100, ttlMs);
+    Backup backup = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.writeSequence(1, ttlMs);
+    return backup;
+  }
+
+  private void restartInStandbyAndFailBack() {
+    primary.writeSequence(100, TTL_MS);
+    primary.deleteWithContext();
+    standby.restoreBackup(primary.createBackup());
+    primary.advanceOutage();
+    standby.writeSequence(3, TTL_MS);
+    primary.restoreBackup(standby.createBackup());
+  }
+
+  /** After two exchanges, a further one must change no state. */
+  private void assertConvergence(List<Long> expectedSequences) {
+    for (int round = 0; round < 3; round++) {
+      List<KeyState> previous = List.of(primary.state, standby.state);
+      standby.restoreBackup(primary.createBackup());
+      primary.restoreBackup(standby.createBackup());
+      assertThat(primary.readSequences()).as("primary").isEqualTo(expectedSequences);
+      assertThat(standby.readSequences()).as("standby").isEqualTo(expectedSequences);
+      if (round == 2) {
+        assertThat(List.of(primary.state, standby.state)).isEqualTo(previous);
+      }
+    }
+    assertThat(primary.state.vector().countMarkers()).as("markers do not accumulate").isLessThanOrEqualTo(6);
+  }
+
+  private final class Cluster {
+    final long id;
+    long offsetMs;
+    KeyState state = KeyState.EMPTY;
+
+    Cluster(long id) {
+      this.id = id;
+    }
+
+    WriteTime getTime() {
+      return new WriteTime(wallMs + offsetMs, wallMs + offsetMs - 3_000, wallMs);
+    }
+
+    void advanceOutage() {
+      wallMs += 2 * TTL_MS;
+      offsetMs -= 2 * TTL_MS;
+    }
+
+    KeyState createWrite(long sequence, long ttlMs, VersionVector context) {
+      wallMs += WRITE_INTERVAL_MS;
+      long expiresAtMs = ttlMs == NO_TTL ? NO_TTL : wallMs + ttlMs;
+      return stampWrite(
+          Version.ofValue(new Dot(WRITER, sequence, 0), wallMs, expiresAtMs, new byte[1]), context);
+    }
+
+    KeyState stampWrite(Version unstamped, VersionVector context) {
+      Version version = unstamped.withStamp(getTime().stampMs(), getTime().horizonMs());
+      return KeyState.ofDatedWrite(
+          version, Bounds.computeNewWriteBoundMs(version, GRACE_MS), context);
+    }
+
+    void writeSequence(long sequence, long ttlMs) {
+      applyWrite(createWrite(sequence, ttlMs, VersionVector.EMPTY));
+    }
+
+    void deleteWithContext() {
+      wallMs += WRITE_INTERVAL_MS;
+      var dot = new Dot(new Actor(false, new byte[1]), wallMs, 0);
+      applyWrite(stampWrite(Version.ofTombstone(dot, wallMs), readContext()));
+    }
+
+    void applyWrite(KeyState write) {
+      assertThat(WriteRule.findRefusal(state, write.versions().get(0))).isNull();
+      WriteRule.Decision decision = decideWrite(write);
+      assertThat(decision.result()).isEqualTo(ApplyResult.DURABLE);
+      state = decision.state();
+    }
+
+    void assertRefused(long sequence) {
+      KeyState write = createWrite(sequence, TTL_MS, VersionVector.EMPTY);
+      assertThat(WriteRule.findRefusal(state, write.versions().get(0))).isNotNull();
+      assertThat(decideWrite(write).result().status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
+    }
+
+    WriteRule.Decision decideWrite(KeyState write) {
+      return WriteRule.decideWrite(state, write, Origin.CLIENT, getTime().horizonMs());
+    }
+
+    void mergeRepair(KeyState delta) {
+      KeyState merged = WriteRule.mergeUnchecked(state, delta).collect(getTime().horizonMs());
+      state = KeyStateCodec.WITH_VALUES.fromBytes(KeyStateCodec.WITH_VALUES.toBytes(merged));
+    }
+
+    Backup createBackup() {
+      return new Backup(new BackupSource(id, wallMs, false, offsetMs), state);
+    }
+
+    void restoreBackup(Backup backup) {
+      var stateImport = new StateImport(backup.source, id, getTime(), GRACE_MS);
+      mergeRepair(new RestoreRule(stateImport, PinnedLosses.NONE).createDelta(backup.state, state));
+    }
+
+    VersionVector readContext() {
+      return ReadContext.createContext(state, getTime().horizonMs(), ReadTime.ofWallTime(wallMs));
+    }
+
+    List<Long> readSequences() {
+      return state.selectVisibleVersions(getTime().horizonMs()).versions().stream()
+          .filter(it -> it.isLive(wallMs))
+          .map(it -> it.dot().sequence())
+          .sorted()
+          .toList();
+    }
+  }
+}
