@@ -27,7 +27,29 @@ Invariant: a bound, horizon or floor is compared only within the history that is
 - Generated actors carry the ring's loss epoch, and a context raises only that epoch's floor. A watermark resumes after a loss once every member has a later epoch.
 - `weir restore` holds a lease that stops the watermarks, so that an expired successor is still known when its predecessor arrives.
 
-A replica still reads its own row, for four things that no other replica must agree on: the repair tombstone, the local bound of a repeated range, `LegacyProofs` and `RollbackRule`.
+A replica still reads its own row, for five things that no other replica must agree on: the repair tombstone, the local bound of a repeated range, `LegacyProofs`, `RollbackRule` and `LostSequenceRule`.
+
+## Branches
+
+One cluster can hold two runs of a writer's sequence: it lost the first ([BK-29](bugs/BK-29.md)), or the second began in a standby ([BK-34](bugs/BK-34.md)). In one origin, the merge removes the second.
+An origin therefore has a *branch* number. Invariant: a branch only spares versions, and a marker still replaces the lower sequences that were stamped before it. Branches share a stamp clock.
+
+- A restore puts each marker of the cluster itself that the replica lacks into a negative branch. It does so with or without a restart, since this replica may have missed one.
+- Another cluster's writer changes branch only if it conflicts with the row. A replica that lacks one of the two backups can therefore drop the restart, until its backup is restored again.
+- A replica stores a client's write in a positive branch if another origin restarted after every higher marker had expired. That depends on the row alone, so a log replay repeats it.
+- A hint keeps branch 0, where the ended marker covers it. Its remaining marker would count as a delete, so `WriterBranches.isUnroutedCopy` excludes it.
+
+These options were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| A derived cluster id for the lost marker | A permanent marker frees lower sequences in every cluster, and one with a TTL hides them. |
+| A fork only if the row has the restart | A stale replica would merge the marker, and repair would remove the restart. |
+| A horizon above the ended marker's bound | It needs a second round for each write, and `EarlyRestarts` would hide the value. |
+| An "ended" flag that lowers a marker's bound | The merge would not be associative. |
+
+`RestartedWriterTest` restores in both directions after each write. The third exchange changes no state, and no key exceeds six markers.
+A cluster's own write that returns to a replica which missed it is stored twice until it is replaced, so a continuous link should not send writes back to their origin.
 
 ## Options
 
@@ -71,7 +93,7 @@ That form also shortens the index row from 53 to 49 bytes.
 
 ## Costs
 
-- A restored writer without a TTL keeps its foreign marker, so its later writes take the general merge. In 0.3.0 the import entry had that effect.
+- A restored writer without a TTL keeps its restored marker, also in its own cluster, so its later writes take the general merge. In 0.3.0 the import entry had that effect.
 - Ranges of other clusters and of earlier loss epochs stay until their bounds, which without a TTL is for ever.
 - A value that is in two origins is stored twice until it is replaced. That happens after a repeat of a restore by an earlier release, and with a cluster's own backup of format 1.
 - No command shows a value that another origin hides.

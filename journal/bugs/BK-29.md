@@ -1,14 +1,15 @@
 # BK-29: A restore drops a sequence that restarted in another cluster
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **In 0.4.0.** [Origins](../origins.md) replace the rules below. Both expected failures pass, and `OriginModelTest` has the restarting writer.
 
 **Why no fix is possible** for the rest. A lower sequence that was written before the higher one expired equals a restart under wall clocks that are that much slower, because two clusters share no other clock.
 Weir hides it and frees nothing: `RestoreRuleTest.slowWallClockHidesRestartWithoutFreeingIt`.
 
-**Open.** A restart below a lost value that has not expired needs the loss of two disks, and equals a delayed lower sequence. It is no limit, because the restore frees the acknowledged restart.
-`RestoreRuleTest.lostSequenceFreesNoRestartThatFollowedItsBackup` is the expected failure.
+**A restart below a lost value** was freed by the restored marker. That marker now gets a [branch](../origins.md#branches), and reads return both values.
+They must: the first request of a restarted writer and a delayed request of the old sequence can have the same bytes and arrival time, and need opposite results. The case also needs the loss of two disks.
+`RestoreRuleTest.lostSequenceFreesNoRestartThatFollowedItsBackup` failed before. `RestartedWriterTest` adds stale replicas, standbys and mutual restores.
 
 ## Up to 0.3.0
 

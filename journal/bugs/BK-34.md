@@ -1,6 +1,6 @@
 # BK-34: A writer that restarted in a standby is refused after the failback
 
-Status: open
+Status: fixed
 
 **Found by.** The independent tester of [origins](../origins.md) (a model), in one run on real processes.
 
@@ -9,6 +9,8 @@ Status: open
 **Cause.** The primary's stamp clock stands still during its outage, so it keeps the marker of 100 for up to the TTL and the grace period after its start.
 Sequence 4 has the same origin as that marker, whose merge would replace it. No value is lost.
 
-**Left to try.** Give the write a horizon above that marker's bound when the key has a restart from another origin. A write has no read, so the refusal would have to carry that horizon for a second attempt.
+**Fix.** A replica that holds the restart stores the write in a [branch](../origins.md#branches) that the marker does not cover.
 
-**Test.** `RestoreRuleTest.writerThatRestartedInTheStandbyContinuesAfterTheFailback`.
+**Cost.** Once a writer has restarted, a delayed request of its old sequence counts as part of the new one, as it does in the standby.
+
+**Test.** `RestoreRuleTest.writerThatRestartedInTheStandbyContinuesAfterTheFailback` failed before. `RestartedWriterTest` adds contexts, hints, a second failback and mutual restores.

@@ -111,12 +111,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-26](BK-26.md) | A restore revives the lower sequence of a writer that moved between clusters | fixed, with a documented limit |
 | [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | fixed, with a documented limit |
 | [BK-28](BK-28.md) | A restore fails on an expired version whose marker a higher sequence outlasts | fixed |
-| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | partly fixed |
+| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | fixed, with a documented limit |
 | [BK-30](BK-30.md) | `repair verify` fails after the upgrade from 0.1.0 | fixed |
 | [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | fixed |
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
-| [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | open |
+| [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | fixed |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |

@@ -30,16 +30,20 @@ public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs
             output.writeLong(origin.clusterId);
             Wire.writeVarLong(output, origin.lossEpoch);
             Wire.writeVarLong(output, origin.format1BackupMs);
- Wire.writeVarLong(output, Integer.toUnsignedLong(origin.branch));
+            Wire.writeVarLong(output, Integer.toUnsignedLong(origin.branch));
           },
           input ->
               new ClusterOrigin(
-                  input.readLong(), Wire.readVarLong(input), Wire.readVarLong(input), (int) Wire.readVarLong(input)));
+                  input.readLong(),
+                  Wire.readVarLong(input),
+                  Wire.readVarLong(input),
+                  (int) Wire.readVarLong(input)));
 
   private static final Comparator<ClusterOrigin> ORDER =
       Comparator.comparing(ClusterOrigin::clusterId, Long::compareUnsigned)
           .thenComparingLong(ClusterOrigin::lossEpoch)
-          .thenComparingLong(ClusterOrigin::format1BackupMs).thenComparing(ClusterOrigin::branch, Integer::compareUnsigned);
+          .thenComparingLong(ClusterOrigin::format1BackupMs)
+          .thenComparing(ClusterOrigin::branch, Integer::compareUnsigned);
 
   public ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs) {
     this(clusterId, lossEpoch, format1BackupMs, /* branch= */ 0);
@@ -59,7 +63,9 @@ public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs
   }
 
   public ClusterOrigin withBranch(int newBranch) {
-    return newBranch == branch ? this : new ClusterOrigin(clusterId, lossEpoch, format1BackupMs, newBranch);
+    return newBranch == branch
+        ? this
+        : new ClusterOrigin(clusterId, lossEpoch, format1BackupMs, newBranch);
   }
 
   /** {@code holderId} is the cluster whose state has this origin. */
@@ -88,7 +94,10 @@ public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs
 
   /** Is 0 for {@link #LOCAL}, whose hashes are those of release 0.3.0. */
   long getHash() {
-    return isLocal() ? 0 : Key.HASHER.hashLongLongLongToLong(clusterId, lossEpoch + Long.reverse(branch), format1BackupMs);
+    return isLocal()
+        ? 0
+        : Key.HASHER.hashLongLongLongToLong(
+            clusterId, lossEpoch + Long.reverse(branch), format1BackupMs);
   }
 
   @Override

@@ -85,8 +85,8 @@ public final class CrossOriginRule {
           && !getOrigin(marker).isFormat1()
           && latestWriteMs <= expiresAtMs
           && write.writtenAtMs() - getGraceMs(state, marker, write) <= expiresAtMs
- && !WriterBranches.hasRestart(state, marker)
- && !WriterBranches.isUnroutedCopy(state, marker, write)) {
+          && !WriterBranches.hasRestart(state, marker)
+          && !WriterBranches.isUnroutedCopy(state, marker, write)) {
         return marker;
       }
     }
@@ -193,7 +193,8 @@ public final class CrossOriginRule {
 
   private static boolean hasUnroutedCopy(KeyState state, Version version) {
     return listOtherMarkers(state, version.dot()).stream()
-        .anyMatch(it -> follows(state, it, version) && WriterBranches.isUnroutedCopy(state, it, version));
+        .anyMatch(
+            it -> follows(state, it, version) && WriterBranches.isUnroutedCopy(state, it, version));
   }
 
   private static boolean replaces(KeyState state, Marker marker, Version version) {

@@ -92,7 +92,8 @@ public final class ReadContext {
   }
 
   private static boolean isFrozen(Actor actor, @Nullable ClusterOrigin floorOrigin) {
-    return actor.origin().isForeign() || actor.origin().branch() != 0
+    return actor.origin().isForeign()
+        || actor.origin().branch() != 0
         || (!actor.isWriter() && floorOrigin != null && !actor.origin().equals(floorOrigin));
   }
 

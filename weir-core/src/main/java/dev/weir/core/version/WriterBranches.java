@@ -29,8 +29,9 @@ public final class WriterBranches {
     }
     KeyState moved =
         OriginMapper.moveActors(StateParts.isolateVersions(write, List.of(version)), it -> origin);
-    KeyState result = StateParts.omitVersions(write, Set.of(version.dot()))
-        .merge(moved.mapVersions(it -> routed));
+    KeyState result =
+        StateParts.omitVersions(write, Set.of(version.dot()))
+            .merge(moved.mapVersions(it -> routed));
     // A write that its own context covers is refused in branch 0.
     return result.versions().isEmpty() ? write : result;
   }
@@ -116,15 +117,15 @@ public final class WriterBranches {
    * {@code version}.
    */
   static boolean isUnroutedCopy(KeyState state, Marker marker, Version version) {
-    if (version.dot().actor().origin().branch() <= 0 || !mayPrecede(marker.dot(), version.dot()) || state.hasVersion(marker.dot())) {
+    if (version.dot().actor().origin().branch() <= 0
+        || !mayPrecede(marker.dot(), version.dot())
+        || state.hasVersion(marker.dot())) {
       return false;
     }
     boolean isEarlierAttempt = marker.timestampMs() < getWriteStampMs(state, version);
     return listHigherMarkers(state, marker.dot()).stream()
         .filter(it -> it.timestampMs() < marker.timestampMs())
-        .anyMatch(
-            it ->
-                isEarlierAttempt || version.horizonMs() <= it.boundMs());
+        .anyMatch(it -> isEarlierAttempt || version.horizonMs() <= it.boundMs());
   }
 
   /** A restore stamps a version again, but not its marker. */

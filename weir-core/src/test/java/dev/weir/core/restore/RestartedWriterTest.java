@@ -207,7 +207,9 @@ class RestartedWriterTest {
         assertThat(List.of(primary.state, standby.state)).isEqualTo(previous);
       }
     }
-    assertThat(primary.state.vector().countMarkers()).as("markers do not accumulate").isLessThanOrEqualTo(6);
+    assertThat(primary.state.vector().countMarkers())
+        .as("markers do not accumulate")
+        .isLessThanOrEqualTo(6);
   }
 
   private final class Cluster {
