@@ -26,4 +26,4 @@ These options were rejected by reasoning, not by measurement:
 | HAProxy's `option httpchk /readyz` | Always down, with 405 | The same as the Redis check |
 | One node killed | `ok` | `ok` for all 30 s |
 
-**Not covered.** A ready node can still refuse a particular write, as under overload. An isolated node still names itself the primary of its ranges ([CL-10](bugs/CL-10.md)).
+**Not covered.** A ready node can still refuse a particular write, as under overload. An isolated node lists its silent peers as online in `CLUSTER NODES` and `SHARDS`, so that clients use them ([CL-10](bugs/CL-10.md)).

@@ -48,6 +48,16 @@ None reached 50 ms, and none was kept. The shrinking share helped most, but repa
 
 This holds for the rest of the secret's item. One operator writes the secret `ne` with `printf`, and another's write of `new` stops after two bytes. At a node's start, or after a file without a final line feed, the node sees the same bytes.
 **Partly superseded in 0.4.0.** The files do look the same, but the harm is a secret short enough to guess. A node now refuses a last value without a line feed that has fewer than 16 characters, and names the remedy.
-A longer prefix of the documented hexadecimal secret still has 64 bits. Requiring the line feed always would refuse what `kubectl create secret --from-literal` and `printf` write, so `acceptsNoLongPrefixOfASecretAtItsStart` is an expected failure.
+A longer prefix of the documented hexadecimal secret still has 64 bits. Requiring the line feed always would refuse what `kubectl create secret --from-literal` and `printf` write, which 0.3.0 accepts.
+
+Two further cases can be told apart, and are refused:
+
+- The deployment guide now creates secrets with the prefix `weir-hex64-`, which states their length. No truncation of one starts a node (`acceptsNoPrefixOfASecretInTheDocumentedFormat`). Weir itself generates no secrets, and to earlier releases the prefix is part of the value.
+- A reload refuses an unterminated prefix of a loaded value, also if the file had no final line feed (`refusesAPrefixOfALoadedValueThatHadNoLineFeed`).
+
+The rest is a documented limit. In one history, `printf` writes a new secret S of 16 or more characters. In the other, the write of a longer new secret stops after S. The file, its predecessor and the node's state are equal,
+and the first history must start. The node then accepts only all of S, and frees nothing (`ambiguousFileGrantsAccessOnlyWithAllItsSixteenCharacters`, which replaces the expected failure).
+
+Remembering the previous secret across a restart was rejected by reasoning. Its length proves nothing, since a new secret may be shorter. Hashes of its prefixes would let whoever reads a disk recover it one character at a time.
 
 **A further attempt.** A pipeline window of 16 commands cut the errors of `wide-key` from 3,027 to 0, at a p99 of 48 to 53 ms. It also cut one pipeline from 35,000 to 4,900 writes/s, and `mget` still failed, so it was dropped.

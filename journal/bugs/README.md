@@ -160,7 +160,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-7](CL-7.md) | The Java client's own hedge reported an applied write as `SUPERSEDED` | fixed |
 | [CL-8](CL-8.md) | A DNS failure stopped the Java client and blocked a node's dials | fixed |
 | [CL-9](CL-9.md) | One exception in `overdueListener` ends all timeouts | fixed |
-| [CL-10](CL-10.md) | An isolated or removed node failed writes without a writer | partly fixed |
+| [CL-10](CL-10.md) | An isolated or removed node failed writes without a writer | fixed, with a documented limit |
 | [CL-11](CL-11.md) | The Python example's hidden retries revived a deleted value | fixed |
 | [CL-12](CL-12.md) | multiGet failed keys that get read | fixed |
 | [CL-13](CL-13.md) | Failover sent a large put four times over a slow link | fixed |

@@ -51,7 +51,9 @@ final class NodeServices {
     node = new Node(context);
     valueBudget = context.store().getValueBudget();
     service = new DataService(loop, node.getCoordinator(), node.getDirect(), node.getRanges());
-    readiness = new ReadinessMonitor(node, service::isDraining, network::hasRecentRefusal);
+    readiness =
+        new ReadinessMonitor(
+            node, service::isDraining, network::hasRecentRefusal, network::isPortClosed);
     respServer =
         RespServer.createForNode(
             new RespServer.Context(

@@ -125,16 +125,43 @@ class HealthAnswerTest {
   }
 
   @Test
-  void reportsASilentNodeAsFailedAlthoughItKeepsItsRanges() throws IOException {
+  void isolatedNodeGivesUpItsRangesAndReportsNoQuorum() throws IOException {
     startCluster(SimulatedCluster.builder().nodeCount(6));
     cluster.isolateHost(cluster.getHost(0));
     cluster.runFor(DETECTION_TIME);
 
-    assertThat(client.callForText("CLUSTER", "NODES").lines().filter(it -> !it.contains("myself")))
-        .hasSize(5)
+    assertThat(client.callForText("CLUSTER", "NODES"))
+        .containsPattern("myself,master .* connected\n");
+    assertThat(getClusterInfo()).contains("cluster_state:fail", "cluster_slots_fail:16384");
+  }
+
+  @Test
+  void lastRunningNodeReportsAllOthersAsFailed() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(6));
+    cluster.getHosts().subList(1, 6).forEach(SimulatedHost::crash);
+
+    assertLastNodesAreReportedAsFailed(5);
+  }
+
+  @Test
+  void reportsASilentNodeAsFailedAlthoughItKeepsItsRanges() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(5));
+    isolateAllExcept(Set.of(cluster.getHost(0), cluster.getHost(1)));
+
+    assertLastNodesAreReportedAsFailed(3);
+  }
+
+  private void assertLastNodesAreReportedAsFailed(int failedCount) throws IOException {
+    cluster.runFor(DETECTION_TIME);
+    assertThat(
+            client
+                .callForText("CLUSTER", "NODES")
+                .lines()
+                .skip(cluster.getHosts().size() - failedCount))
+        .hasSize(failedCount)
         .allMatch(line -> line.contains(" master,fail ") && line.contains(" disconnected"))
         .anyMatch(line -> line.contains(" disconnected "));
     assertThat(client.callForList("CLUSTER", "SHARDS").toString().split("health, failed"))
-        .hasSize(6);
+        .hasSize(failedCount + 1);
   }
 }

@@ -19,6 +19,12 @@ public final class PasswordFile {
   /** This many hexadecimal digits of a random secret still have 64 bits. */
   private static final int MIN_UNTERMINATED_LENGTH = 16;
 
+  /** Declares that 64 digits follow. It is shorter than {@link #MIN_UNTERMINATED_LENGTH}. */
+  private static final String SIZED_PREFIX = "weir-hex64-";
+
+  private static final Pattern INCOMPLETE_SIZED_VALUE =
+      Pattern.compile(SIZED_PREFIX + "[0-9a-f]{0,63}");
+
   /** A control character but tab, a byte order mark, or a space or format character at an end. */
   private static final Pattern INVISIBLE_CHARACTER =
       Pattern.compile("[\\p{Cc}\\uFEFF&&[^\\t]]|\\A[\\p{Z}\\p{Cf}]|[\\p{Z}\\p{Cf}]\\z");
@@ -36,13 +42,20 @@ public final class PasswordFile {
 
   /**
    * As {@link #readPasswords}, for a node. Invariant: no truncation of the file makes the node
-   * accept a password that is short enough to guess. A missing line end alone proves no truncation,
-   * because Kubernetes, {@code printf} and Notepad write none.
+   * accept a password that is short enough to guess, or a part of one with {@link #SIZED_PREFIX}. A
+   * missing line end alone proves no truncation, because Kubernetes, {@code printf} and Notepad
+   * write none.
    */
   public static List<String> readAcceptedPasswords(Path file) {
     String text = TextFile.readText(file);
     List<String> passwords = parsePasswords(file, text);
-    if (!getUnterminatedLine(text).isEmpty()
+    String lastLine = getUnterminatedLine(text);
+    if (INCOMPLETE_SIZED_VALUE.matcher(lastLine).matches()) {
+      throw new IllegalArgumentException(
+          "%s is truncated: its last value has fewer than 64 digits after '%s'"
+              .formatted(file, SIZED_PREFIX));
+    }
+    if (!lastLine.isEmpty()
         && passwords.get(passwords.size() - 1).length() < MIN_UNTERMINATED_LENGTH) {
       throw new IllegalArgumentException(
           ("%s may be truncated: its last value has fewer than %d characters and no line feed;"
@@ -88,18 +101,26 @@ public final class PasswordFile {
   }
 
   /**
-   * Refuses a new password without a line end in a file that had one. An interrupted write leaves
-   * that, and the start of a password is easy to guess.
+   * Refuses a new password without a line end, if the file had one or if a loaded password starts
+   * with it. An interrupted write leaves that, and the start of a password is easier to guess.
    */
   public static void checkNotTruncated(Path file, ByteBuffer loadedBytes, ByteBuffer newBytes) {
     String loadedText = UTF_8.decode(loadedBytes).toString();
     String lastLine = getUnterminatedLine(UTF_8.decode(newBytes).toString());
-    if (loadedText.endsWith("\n")
-        && !lastLine.isEmpty()
-        && loadedText.lines().map(String::strip).noneMatch(lastLine::equals)) {
+    List<String> loadedLines = loadedText.lines().map(String::strip).toList();
+    if (lastLine.isEmpty() || loadedLines.contains(lastLine)) {
+      return;
+    }
+    if (loadedText.endsWith("\n")) {
       throw new IllegalArgumentException(
           file
               + " may be truncated: it no longer ends with a line feed; add one if it is complete");
+    }
+    if (loadedLines.stream().anyMatch(line -> line.startsWith(lastLine))) {
+      throw new IllegalArgumentException(
+          file
+              + " may be truncated: it ends with a prefix of a previous value;"
+              + " add a line feed if it is complete");
     }
   }
 

@@ -14,4 +14,9 @@ public interface HealthSource {
 
   /** Returns whether the node {@code id} has recently reported a sync, however slow it was. */
   boolean isResponding(NodeId id);
+
+  /**
+   * Returns whether neither the node {@code id} nor its host answers. Clients may still reach it.
+   */
+  boolean mayBePartitioned(NodeId id);
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Derives the node's {@link Readiness} from evidence; see journal/health-answers.md.
@@ -38,6 +39,7 @@ public final class ReadinessMonitor implements HealthSource {
   private final PeerHealth health;
   private final BooleanSupplier isDraining;
   private final BooleanSupplier hasRecentRefusal;
+  private final Predicate<NodeId> isPortClosed;
 
   /** Leaves one request timeout for renewing evidence that is no longer fresh. */
   private final long maxSyncAgeNanos;
@@ -45,7 +47,12 @@ public final class ReadinessMonitor implements HealthSource {
   private long staleTickCount;
   private int nextMemberIndex;
 
-  public ReadinessMonitor(Node node, BooleanSupplier isDraining, BooleanSupplier hasRecentRefusal) {
+  public ReadinessMonitor(
+      Node node,
+      BooleanSupplier isDraining,
+      BooleanSupplier hasRecentRefusal,
+      Predicate<NodeId> isPortClosed) {
+    this.isPortClosed = isPortClosed;
     this.node = node;
     this.isDraining = isDraining;
     this.hasRecentRefusal = hasRecentRefusal;
@@ -98,6 +105,11 @@ public final class ReadinessMonitor implements HealthSource {
   @Override
   public boolean isResponding(NodeId id) {
     return listSyncedNodes(maxSyncAgeNanos).contains(id);
+  }
+
+  @Override
+  public boolean mayBePartitioned(NodeId id) {
+    return !health.isReachable(id) && !isPortClosed.test(id);
   }
 
   private List<NodeId> listSyncedNodes(long maxAgeNanos) {

@@ -20,6 +20,7 @@ import dev.weir.server.loop.EvictingChannelSet;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -76,6 +77,8 @@ public final class PeerNetwork implements Network {
 
     /** An address from the cluster's membership overrules the one in a handshake. */
     boolean isAddressRegistered;
+
+    boolean isPortClosed;
 
     Stream<PeerConnection> streamConnections() {
       return Stream.of(links).flatMap(link -> link.getConnections().stream());
@@ -224,8 +227,17 @@ public final class PeerNetwork implements Network {
           }
           validateHello(remote);
         };
+    var handshake = dialAddress(address, trafficClass, validator);
+    handshake.exceptionally(
+        cause -> {
+          // A timeout and a local routing or firewall error have the same type.
+          getPeer(id).isPortClosed =
+              cause instanceof ConnectException
+                  && String.valueOf(cause.getMessage()).contains("Connection refused");
+          return null;
+        });
     handleOutcome(
-        dialAddress(address, trafficClass, validator),
+        handshake,
         unused -> link.finishDial(),
         reason -> {
           link.finishDial();
@@ -318,6 +330,12 @@ public final class PeerNetwork implements Network {
     return lastRefusalNanos != null && loop.getNanos() - lastRefusalNanos < REFUSAL_EXPIRY_NANOS;
   }
 
+  /** Returns whether the host of {@code id} refused the last dial, as after the node's exit. */
+  public boolean isPortClosed(NodeId id) {
+    Peer peer = peers.get(id);
+    return peer != null && peer.isPortClosed;
+  }
+
   private void handleOutcome(
       CompletableFuture<Handshake.Result> handshake,
       Consumer<Channel> onSuccess,
@@ -384,6 +402,7 @@ public final class PeerNetwork implements Network {
         .filter(connection -> connection.getRemote().processId() != remote.processId())
         .toList()
         .forEach(connection -> connection.close("the node restarted"));
+    peer.isPortClosed = false;
     if (!peer.isAddressRegistered) {
       peer.address = HostPort.of(remote.node());
     }

@@ -6,6 +6,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
@@ -57,14 +58,15 @@ final class NodeClusterCommands extends ClusterCommands {
             view.getMembers().size(),
             view.getEpoch(),
             view.getPartitionCount(),
-            getSlotMap().countSlotsWithQuorum(),
+            getSlotMap(health::isUsable, health::isResponding).countSlotsWithQuorum(),
             computeFingerprint(view.getClusterId()));
   }
 
   /** The Java client finds out by itself if the peers are down, but not if this node is cut off. */
   @Override
   SlotMap getSlotTable() {
-    return getSlotMap(isIsolated() ? id -> !id.equals(selfId) : health::isUsable);
+    return getSlotMap(
+        isIsolated() ? id -> !id.equals(selfId) : health::isUsable, health::isResponding);
   }
 
   /**
@@ -120,12 +122,23 @@ final class NodeClusterCommands extends ClusterCommands {
     return !peers.isEmpty() && peers.stream().noneMatch(health::isUsable);
   }
 
+  /**
+   * A stock client uses only the primary of a range. So an isolated node names the peers that may
+   * still run. If fewer than two may, no write can succeed, and it names itself, for {@code STALE}
+   * reads and prompt errors.
+   */
   @Override
   SlotMap getSlotMap() {
-    return getSlotMap(health::isUsable);
+    List<NodeId> peers = requireView().getPeers(selfId);
+    if (isIsolated()
+        && peers.stream().filter(health::mayBePartitioned).count() >= Placement.QUORUM_SIZE) {
+      Predicate<NodeId> mayRun = id -> !peers.contains(id) || health.mayBePartitioned(id);
+      return getSlotMap(mayRun.and(id -> !id.equals(selfId)), mayRun);
+    }
+    return getSlotMap(health::isUsable, health::isResponding);
   }
 
-  private SlotMap getSlotMap(Predicate<NodeId> isPreferred) {
+  private SlotMap getSlotMap(Predicate<NodeId> isPreferred, Predicate<NodeId> isOnline) {
     ClusterView view = requireView();
     Set<NodeId> unusableIds =
         view.getMembers().stream()
@@ -134,7 +147,7 @@ final class NodeClusterCommands extends ClusterCommands {
             .collect(Collectors.toSet());
     Set<NodeId> failedIds =
         unusableIds.stream()
-            .filter(id -> view.isBanned(id) || !health.isResponding(id))
+            .filter(id -> view.isBanned(id) || !isOnline.test(id))
             .collect(Collectors.toSet());
     if (cachedSlotMap == null || !cachedSlotMap.matchesView(view, unusableIds, failedIds)) {
       cachedSlotMap = new SlotMap(selfId, view, unusableIds, failedIds);

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialStoreTest {
   private static final String LONG_SECRET = "5f1c9a7e03b84d26c1e7f09a3b5d8e42";
@@ -107,12 +106,44 @@ class CredentialStoreTest {
         .isTrue();
   }
 
-  @Test
-  @ExpectedToFail("CL-17: a truncated secret file equals a valid one without a final line feed")
-  void acceptsNoLongPrefixOfASecretAtItsStart() throws IOException {
-    writeFile("auth.peer_secret_file", LONG_SECRET.substring(0, 16));
+  @ParameterizedTest
+  @ValueSource(strings = {"", "old\n", "\uFEFF"})
+  void acceptsNoPrefixOfASecretInTheDocumentedFormat(String earlierText) throws IOException {
+    String secret = "weir-hex64-" + LONG_SECRET.repeat(2);
+    for (int length = 1; length < secret.length(); length++) {
+      writeFile("auth.peer_secret_file", earlierText + secret.substring(0, length));
 
-    assertThatThrownBy(() -> createStore("127.0.0.1")).isInstanceOf(ConfigurationException.class);
+      assertThatThrownBy(() -> createStore("127.0.0.1"))
+          .isInstanceOf(ConfigurationException.class)
+          .hasMessageContaining("truncated")
+          .hasMessageNotContaining(LONG_SECRET.substring(0, 4));
+    }
+    writeFile("auth.peer_secret_file", earlierText + secret);
+    assertThat(createStore("127.0.0.1").getPeerSecret().matches(secret.getBytes(UTF_8))).isTrue();
+  }
+
+  /** The file is both a complete secret from {@code printf}, and a truncated longer one. */
+  @Test
+  void ambiguousFileGrantsAccessOnlyWithAllItsSixteenCharacters() throws IOException {
+    writeFile("auth.peer_secret_file", LONG_SECRET.substring(0, 16));
+    Secret secret = createStore("127.0.0.1").getPeerSecret();
+
+    for (int length = 0; length <= LONG_SECRET.length(); length++) {
+      assertThat(secret.matches(LONG_SECRET.substring(0, length).getBytes(UTF_8)))
+          .isEqualTo(length == 16);
+    }
+  }
+
+  @Test
+  void refusesAPrefixOfALoadedValueThatHadNoLineFeed() throws IOException {
+    writeFile("auth.peer_secret_file", LONG_SECRET);
+    CredentialStore store = createStore("127.0.0.1");
+
+    writeFile("auth.peer_secret_file", LONG_SECRET.substring(0, 20));
+    reloadFiles(store);
+
+    assertThat(store.getPeerSecret().matches(LONG_SECRET.getBytes(UTF_8))).isTrue();
+    assertThat(store.getStatus().reloadErrors()).singleElement().asString().contains("truncated");
   }
 
   @Test

@@ -124,6 +124,19 @@ class PeerNetworkTest {
   }
 
   @Test
+  void reportsAClosedPortUntilTheNodeStarts() throws Exception {
+    var a = new TestNode("a");
+    NodeDescriptor peer = describeNode("b", findFreePorts());
+    a.registerAddress(peer);
+    a.sendText("b", "dropped");
+    waitUntil("the dial is refused", () -> a.callOnLoop(() -> a.network.isPortClosed(peer.id())));
+
+    a.sendUntilReceived(new TestNode(peer, "secret", 0, List.of()), "text");
+
+    assertThat(a.callOnLoop(() -> a.network.isPortClosed(peer.id()))).isFalse();
+  }
+
+  @Test
   void deliversFramesQueuedDuringTheDialAndRepliesOnTheSameConnection() throws Exception {
     var a = new TestNode("a");
     var b = new TestNode("b");

@@ -57,7 +57,8 @@ public final class SimulatedClientPort implements AutoCloseable {
         new NodeClusterCommands(
             selfId,
             node.getTopology(),
-            new ReadinessMonitor(node, service::isDraining, () -> false),
+            new ReadinessMonitor(
+                node, service::isDraining, () -> false, id -> !cluster.getHost(id).isRunning()),
             loop,
             false);
     var data = new DataCommands(loop, service);

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlotMapTest {
   private static final NodeId SLOW_ID = new NodeId("n2");
@@ -104,6 +103,10 @@ final class SlotMapTest {
   }
 
   private ReplyWriter askIsolatedNode(String subcommand) {
+    return askIsolatedNode(subcommand, Set.of());
+  }
+
+  private ReplyWriter askIsolatedNode(String subcommand, Set<NodeId> stoppedIds) {
     // The commands call only getView.
     var topology =
         (Topology)
@@ -112,7 +115,7 @@ final class SlotMapTest {
                 new Class<?>[] {Topology.class},
                 (proxy, method, arguments) -> view);
     return new NodeClusterCommands(
-            SLOW_ID, topology, new FixedHealth(SLOW_ID::equals), Runnable::run, false)
+            SLOW_ID, topology, new FixedHealth(SLOW_ID::equals, stoppedIds), Runnable::run, false)
         .runSubcommand(new byte[][] {"CLUSTER".getBytes(UTF_8), subcommand.getBytes(UTF_8)});
   }
 
@@ -123,7 +126,6 @@ final class SlotMapTest {
   }
 
   @Test
-  @ExpectedToFail("CL-10: a node cannot tell whether it is cut off or its peers are down")
   void isolatedNodeSendsStockClientsToItsPeers() {
     ByteBuf reply = Unpooled.buffer();
     askIsolatedNode("NODES").writeTo(reply, RespVersion.RESP2);
@@ -132,15 +134,36 @@ final class SlotMapTest {
   }
 
   @Test
-  @ExpectedToFail("CL-10: a node cannot tell whether it is cut off or its peers are down")
   void isolatedNodeListsItsPeersInSlots() {
     assertIsolatedNodePrefersItsPeers("SLOTS");
   }
 
   @Test
-  @ExpectedToFail("CL-10: a node cannot tell whether it is cut off or its peers are down")
   void isolatedNodeListsItsPeersInShards() {
     assertIsolatedNodePrefersItsPeers("SHARDS");
+  }
+
+  @Test
+  void isolatedNodeNamesNoStoppedPeerAsAPrimary() {
+    NodeId stoppedId = view.getPeers(SLOW_ID).get(0);
+    ByteBuf reply = Unpooled.buffer();
+    askIsolatedNode("NODES", Set.of(stoppedId)).writeTo(reply, RespVersion.RESP2);
+
+    assertThat(reply.toString(UTF_8))
+        .containsPattern("myself,master .* connected\n")
+        .contains(stoppedId + ":7400@7402 master,fail - 0 0 1 disconnected\n");
+  }
+
+  @Test
+  void lastRunningNodeNamesItselfThePrimaryOfItsRanges() {
+    ByteBuf reply = Unpooled.buffer();
+    askIsolatedNode("NODES", Set.copyOf(view.getPeers(SLOW_ID))).writeTo(reply, RespVersion.RESP2);
+
+    assertThat(reply.toString(UTF_8))
+        .containsPattern(
+            "myself,master .* connected( \\d+-\\d+){"
+                + view.getOwnedPartitions(SLOW_ID).size()
+                + "}\n");
   }
 
   private void assertIsolatedNodePrefersItsPeers(String subcommand) {
