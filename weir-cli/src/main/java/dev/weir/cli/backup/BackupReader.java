@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 
 /** The files that cover a range of slots in a backup directory; checks and restores them. */
@@ -59,21 +60,27 @@ public final class BackupReader {
     return new BackupResult(startedAt, pass.run("checked", files, PartitionFile::readPages));
   }
 
-  public BackupResult restoreFiles(ParallelPass pass, PageClient cluster, boolean hasNewOrigin) {
+  /** {@code presumedReplacedCount} values were skipped because a floor covers them. */
+  public record RestoreResult(BackupResult backup, long presumedReplacedCount) {}
+
+  public RestoreResult restoreFiles(ParallelPass pass, PageClient cluster, boolean hasNewOrigin) {
+    var presumedReplacedCount = new LongAdder();
     BiConsumer<Integer, RestorePage> sender =
         (partitionIndex, body) ->
-            cluster.restorePage(
-                partitionIndex,
-                hasNewOrigin ? new RestorePage(body.page(), body.source().withNewOrigin()) : body);
+            presumedReplacedCount.add(
+                cluster.restorePage(
+                    partitionIndex,
+                    hasNewOrigin
+                        ? new RestorePage(body.page(), body.source().withNewOrigin())
+                        : body));
     try {
-      return new BackupResult(
-          startedAt,
+      ParallelPass.Totals totals =
           pass.run(
               "restored",
               files,
               (file, counter) ->
-                  new FileRestore(file, cluster.getPartitionCount(), sender)
-                      .restorePages(counter)));
+                  new FileRestore(file, cluster.getPartitionCount(), sender).restorePages(counter));
+      return new RestoreResult(new BackupResult(startedAt, totals), presumedReplacedCount.sum());
     } catch (CommandException e) {
       throw new CommandException(
           "the restore is incomplete: " + e.getMessage() + "; it is safe to repeat the command", e);

@@ -105,12 +105,14 @@ public final class PageClient {
     }
   }
 
-  /** Returns once the entries are durable on a quorum. */
-  void restorePage(int partitionIndex, RestorePage page) {
+  /** Returns once the entries are durable on a quorum, with the count of values below a floor. */
+  long restorePage(int partitionIndex, RestorePage page) {
     byte[] bytes = page.toBytes();
-    callWithRetries(
-        partitionIndex,
-        client -> client.postBytes("/v1/restore/page", createParameters(partitionIndex), bytes));
+    return callWithRetries(
+            partitionIndex,
+            client -> client.postBytes("/v1/restore/page", createParameters(partitionIndex), bytes))
+        .path("presumed_replaced_count")
+        .asLong();
   }
 
   /** Tells several nodes, of which one suffices. A node that is down stops collection by itself. */

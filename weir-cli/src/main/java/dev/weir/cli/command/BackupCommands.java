@@ -1,6 +1,7 @@
 package dev.weir.cli.command;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.backup.BackupReader;
 import dev.weir.cli.backup.BackupResult;
 import dev.weir.cli.backup.BackupWriter;
@@ -57,24 +58,27 @@ public final class BackupCommands {
     }
 
     void printResult(String verb, BackupResult result) {
+      host.printMessage(describeResult(verb, result));
+    }
+
+    ObjectNode describeResult(String verb, BackupResult result) {
       ParallelPass.Totals totals = result.totals();
-      host.printMessage(
-          JsonNodeFactory.instance
-              .objectNode()
-              .put("started_at", result.startedAt().toString())
-              .put("slots", slots)
-              .put("partition_count", totals.partitionCount())
-              .put("key_count", totals.keyCount())
-              .put("byte_count", totals.byteCount())
-              .put(
-                  "message",
-                  "%s %,d keys (%,.1f MB) of slots %s, as of %s"
-                      .formatted(
-                          verb,
-                          totals.keyCount(),
-                          totals.byteCount() / 1e6,
-                          slots,
-                          result.startedAt())));
+      return JsonNodeFactory.instance
+          .objectNode()
+          .put("started_at", result.startedAt().toString())
+          .put("slots", slots)
+          .put("partition_count", totals.partitionCount())
+          .put("key_count", totals.keyCount())
+          .put("byte_count", totals.byteCount())
+          .put(
+              "message",
+              "%s %,d keys (%,.1f MB) of slots %s, as of %s"
+                  .formatted(
+                      verb,
+                      totals.keyCount(),
+                      totals.byteCount() / 1e6,
+                      slots,
+                      result.startedAt()));
     }
   }
 
@@ -124,8 +128,21 @@ public final class BackupCommands {
       var hold = new CollectionHold(cluster);
       try (hold) {
         reader.verifyFiles(pass);
-        printResult("restored", reader.restoreFiles(pass, cluster, hasNewOrigin));
+        printRestoreResult(reader.restoreFiles(pass, cluster, hasNewOrigin));
       }
+    }
+
+    private void printRestoreResult(BackupReader.RestoreResult result) {
+      long count = result.presumedReplacedCount();
+      ObjectNode json =
+          describeResult("restored", result.backup()).put("presumed_replaced_count", count);
+      if (count > 0) {
+        json.put(
+            "message",
+            "%s; skipped %,d values as replaced by later writes. After a loss that raised no DATA_LOSS, repeat with --new-origin"
+                .formatted(json.path("message").asText(), count));
+      }
+      host.printMessage(json);
     }
   }
 }

@@ -98,8 +98,10 @@ public final class BackupCoordinator {
   /**
    * Merges the entries of {@code body}, which belong to the partition, into a quorum of its
    * replicas.
+   *
+   * @return the number of values that were skipped because a floor covers them
    */
-  public CompletableFuture<Void> restoreEntries(
+  public CompletableFuture<Integer> restoreEntries(
       ClusterView view, int partitionIndex, RestorePage body) {
     return CompletableFuture.completedFuture(
             new PageRestore(context, topology, isUsable, view, partitionIndex, body))

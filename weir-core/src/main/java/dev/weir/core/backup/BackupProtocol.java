@@ -49,9 +49,6 @@ final class BackupProtocol {
 
   private static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
 
-  private static final Codec<Long> EPOCH =
-      Codec.of((epoch, output) -> output.writeLong(epoch), input -> input.readLong());
-
   private static final Codec<ReadRequest> READ_REQUEST =
       Codec.of(
           (request, output) -> {
@@ -102,8 +99,7 @@ final class BackupProtocol {
                       Wire.readVarInt(input), input.readLong(), PartRequest.CODEC.decode(input))),
           KeyStateCodec.WITH_LOADED_VALUES);
 
-  /** The response is the epoch in which the copy counts, taken once the entries are durable. */
-  static final RpcMethod<RestoreRequest, Long> RESTORE =
+  static final RpcMethod<RestoreRequest, RestoreReply> RESTORE =
       new RpcMethod<>(
           113,
           "backup.restore",
@@ -111,7 +107,7 @@ final class BackupProtocol {
           MessageSafety.CONTROL,
           MessageSafety.REPLICA_DATA,
           RestoreRequest.CODEC,
-          EPOCH);
+          RestoreReply.CODEC);
 
   private BackupProtocol() {}
 }

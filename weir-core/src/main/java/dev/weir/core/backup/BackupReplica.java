@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -225,13 +226,14 @@ public final class BackupReplica {
   /**
    * The page's frame has brought the record of the import, which must be durable before its values.
    */
-  private CompletableFuture<Long> restorePage(NodeId sender, RestoreRequest request) {
+  private CompletableFuture<RestoreReply> restorePage(NodeId sender, RestoreRequest request) {
     context.features().requireOpen("a restore");
     int partitionIndex = request.partitionIndex();
     guard.checkOwnership(sender, partitionIndex);
     RestoreRule rule = request.createRule(context, lossPeriods.apply(partitionIndex));
     List<KeyEntry> entries = request.convertEntries(context);
     List<KeyEntry> deltas = new ArrayList<>();
+    var presumedReplacedCount = new AtomicInteger();
     return context
         .stamps()
         .saveState()
@@ -246,6 +248,8 @@ public final class BackupReplica {
                   (state, index) -> {
                     KeyEntry entry = entries.get(index);
                     deltas.add(new KeyEntry(entry.key(), rule.createDelta(entry.state(), state)));
+                    presumedReplacedCount.addAndGet(
+                        rule.countPresumedReplacedValues(entry.state(), state));
                   });
             })
         .thenCompose(
@@ -253,7 +257,8 @@ public final class BackupReplica {
                 writeEntries(
                     sender,
                     new WriteRequest(
-                        partitionIndex, request.time().horizonMs(), new BackupPage(deltas, null))));
+                        partitionIndex, request.time().horizonMs(), new BackupPage(deltas, null))))
+        .thenApply(epoch -> new RestoreReply(epoch, presumedReplacedCount.get()));
   }
 
   private CompletableFuture<Long> writeEntries(NodeId sender, WriteRequest request) {

@@ -28,6 +28,9 @@ final class PageRestore {
   private final Placement placement;
   private final RestorePage body;
 
+  /** The highest count of any replica. */
+  private int presumedReplacedCount;
+
   PageRestore(
       NodeContext context,
       Topology topology,
@@ -43,7 +46,7 @@ final class PageRestore {
     this.body = body;
   }
 
-  CompletableFuture<Void> restorePage() {
+  CompletableFuture<Integer> restorePage() {
     context.features().requireOpen("a restore");
     if (!context.clock().isConfirmed() || !context.stamps().isStarted()) {
       throw new OperationException(context.describeUnconfirmedClock());
@@ -59,15 +62,17 @@ final class PageRestore {
             time,
             body.source(),
             body.page());
-    return callQuorum(node -> sendPage(node, request).thenAccept(epoch -> checkEpoch(node, epoch)));
+    return callQuorum(node -> sendPage(node, request).thenAccept(reply -> acceptReply(node, reply)))
+        .thenApply(durable -> presumedReplacedCount);
   }
 
-  private CompletableFuture<Long> sendPage(NodeId node, RestoreRequest request) {
+  private CompletableFuture<RestoreReply> sendPage(NodeId node, RestoreRequest request) {
     return context.rpc().call(node, BackupProtocol.RESTORE, request, BackupProtocol.TIMEOUT_MS);
   }
 
-  private void checkEpoch(NodeId node, long epoch) {
-    if (epoch != placement.epoch()) {
+  private void acceptReply(NodeId node, RestoreReply reply) {
+    presumedReplacedCount = Math.max(presumedReplacedCount, reply.presumedReplacedCount());
+    if (reply.quorumEpoch() != placement.epoch()) {
       topology.onEpochMismatch(node);
       throw new OperationException(
           "node %s is not caught up at placementEpoch=%d".formatted(node, placement.epoch()));

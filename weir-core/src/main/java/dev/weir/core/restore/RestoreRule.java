@@ -40,6 +40,19 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
     return addRepairTombstone(selectPart(imported, backup), current);
   }
 
+  /**
+   * Counts the loaded live values of {@code backup} that a floor of {@code current} covers. They
+   * were replaced, unless their cluster lost them without detecting it (journal/bugs/BK-13.md).
+   */
+  public int countPresumedReplacedValues(KeyState backup, KeyState current) {
+    Floors floors = current.vector().getFloors();
+    return floors.isEmpty()
+        ? 0
+        : importBackup(backup, current)
+            .retainVersions(it -> it.value() != null && floors.covers(it))
+            .countLiveVersions(stateImport.time().wallMs());
+  }
+
   private KeyState importBackup(KeyState backup, KeyState current) {
     BackupSource source = stateImport.source();
     KeyState decoded =

@@ -17,7 +17,6 @@ import dev.weir.core.version.WriteTime;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each encoded state is what release 0.3.0 stored in the standby for a backup of the primary. */
 class LegacyImportTest {
@@ -101,9 +100,17 @@ class LegacyImportTest {
   }
 
   @Test
-  @ExpectedToFail("BK-13: a restored version does not record the time of its backup")
-  void thirdClusterAppliesLaterImportEntryAtOnce() {
-    assertThat(readDots(restoreBothToThirdCluster())).containsExactly(SUCCESSOR_DOT);
+  void thirdClusterKeepsValueThatMayHaveBeenHintedDuringTheLaterBackup() {
+    assertThat(restoreState(VALUE, PRIMARY_ID, NOW_MS, KeyState.EMPTY, 3))
+        .as("a backup from after the import entry leaves the same state as one from before it")
+        .isEqualTo(restoreState(VALUE, PRIMARY_ID, START_MS, KeyState.EMPTY, 3));
+    assertThat(
+            IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1)).vector().findCoverage(DOT.actor()))
+        .as("the standby's floor has dropped the deleted range")
+        .isNull();
+
+    assertThat(readDots(restoreBothToThirdCluster().collect(2 * NOW_MS)))
+        .containsExactly(DOT, SUCCESSOR_DOT);
   }
 
   @Test

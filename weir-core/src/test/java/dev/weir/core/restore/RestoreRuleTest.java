@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases that {@link RestoreModelTest} does not generate. */
 class RestoreRuleTest {
@@ -315,11 +314,20 @@ class RestoreRuleTest {
   }
 
   @Test
-  @ExpectedToFail("BK-13: after an undetected loss, a floor covers older values that it never saw")
-  void floorOfItsOwnClusterSparesLostValue() {
+  void valueBelowFloorOfItsOwnClusterIsReportedAndStaysRestorable() {
     clusterId = source.clusterId();
+    KeyState backup = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
+    KeyState afterLoss = createWriteWithFloors();
+    assertThat(rewriteWithFloors(backup, START_MS + HOUR_MS))
+        .as("a key that replaced the value equals one that lost it")
+        .isEqualTo(afterLoss);
 
-    floorOfRewrittenKeySparesRestoredValue();
+    assertThat(createRule().countPresumedReplacedValues(backup, afterLoss)).isOne();
+    assertThat(restoreState(afterLoss, backup)).isEqualTo(afterLoss);
+
+    source = source.withNewOrigin();
+    assertThat(createRule().countPresumedReplacedValues(backup, afterLoss)).isZero();
+    assertThat(listLiveDots(restoreState(afterLoss, backup))).containsAll(listLiveDots(backup));
   }
 
   @Test
@@ -1206,10 +1214,12 @@ class RestoreRuleTest {
   }
 
   private KeyState restoreState(KeyState current, KeyState backup) {
+    return WriteRule.mergeUnchecked(current, createRule().createDelta(backup, current));
+  }
+
+  private RestoreRule createRule() {
     var stateImport = new StateImport(source, clusterId, time, Bounds.DEFAULT_GRACE_MS);
-    return WriteRule.mergeUnchecked(
-        current,
-        new RestoreRule(stateImport, new PinnedLosses(lossPeriods)).createDelta(backup, current));
+    return new RestoreRule(stateImport, new PinnedLosses(lossPeriods));
   }
 
   private List<Dot> listLiveDots(KeyState state) {

@@ -126,7 +126,10 @@ final class BackupRoutes {
     }
     return coordinator
         .restoreEntries(view, partitionIndex, body)
-        .thenApply(durable -> HttpReply.ofJson(200, Map.of("key_count", entries.size())));
+        .thenApply(
+            count ->
+                HttpReply.ofJson(
+                    200, Map.of("key_count", entries.size(), "presumed_replaced_count", count)));
   }
 
   /** An address can pass to another cluster's node during a command that runs for hours. */

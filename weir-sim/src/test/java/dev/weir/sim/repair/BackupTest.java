@@ -447,7 +447,7 @@ class BackupTest {
                     ? droppedPage.getAndSet(true)
                     : id != RepairFixture.SUMMARIZE_MESSAGE_ID);
 
-    CompletableFuture<Void> first = submitRestore(target, earlier);
+    CompletableFuture<Integer> first = submitRestore(target, earlier);
     cluster.runUntil(() -> isConcurrent || first.isDone(), Duration.ofMinutes(1));
     CompletableFuture<Void> both = CompletableFuture.allOf(first, submitRestore(target, later));
     cluster.runUntil(both::isDone, Duration.ofMinutes(1));
@@ -546,6 +546,30 @@ class BackupTest {
     assertThat(cluster.readValues(fixture.first, "key")).containsExactly("after", "lost");
   }
 
+  @Test
+  void restoreCountsValueThatOnlyAFloorCovers() {
+    var fixture = new RepairFixture(configureThreeNodes().setting("tombstone.grace_ms", "5000"));
+    rewriteThroughAllNodes(fixture, "first");
+    RestorePage body = createBody(readBackup(fixture, () -> {}));
+    CompletableFuture<Integer> countBeforeFloor = submitRestore(fixture, body);
+    fixture.waitUntil(countBeforeFloor::isDone, Duration.ofMinutes(1));
+    // A restart gives each coordinator a new actor, and a floor drops the old ones.
+    for (SimulatedHost host : fixture.cluster.getHosts()) {
+      host.crash();
+      host.start();
+      fixture.waitUntilCaughtUp();
+    }
+    rewriteThroughAllNodes(fixture, "second");
+    rewriteThroughAllNodes(fixture, "third");
+
+    CompletableFuture<Integer> countBelowFloor = submitRestore(fixture, body);
+    fixture.waitUntil(countBelowFloor::isDone, Duration.ofMinutes(1));
+
+    assertThat(countBeforeFloor).isCompletedWithValue(0);
+    assertThat(countBelowFloor).isCompletedWithValue(1);
+    assertThat(fixture.cluster.readValues(fixture.first, "key")).containsExactly("third");
+  }
+
   private static void acknowledgeLosses(RepairFixture fixture) {
     for (SimulatedHost host : fixture.cluster.getHosts()) {
       host.getNode().getRepair().getCatchUp().getLossRecords().acknowledgeLosses();
@@ -564,7 +588,7 @@ class BackupTest {
     }
   }
 
-  private static CompletableFuture<Void> submitRestore(RepairFixture target, RestorePage body) {
+  private static CompletableFuture<Integer> submitRestore(RepairFixture target, RestorePage body) {
     ClusterView view = target.cluster.getView();
     return target.cluster.submitCall(
         target.first,
