@@ -1,9 +1,12 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,10 +83,26 @@ final class VerifyRun {
             entries,
             (entry, local) -> {
               KeyState merged = fetcher.collectState(session.target, local.merge(entry.state()));
-              if (fetcher.collectState(session.target, local).lacksWritesOf(merged)) {
+              KeyState collected = fetcher.collectState(session.target, local);
+              if (collected.lacksWritesOf(omitCollectedWrites(merged, collected))) {
                 missing.add(entry);
               }
             })
         .thenApply(visited -> missing);
+  }
+
+  /**
+   * A retry raises the bound of its marker but keeps the first stamp, so repair by write time does
+   * not deliver it. This node may have collected the expired write at the bound of that stamp.
+   */
+  private KeyState omitCollectedWrites(KeyState merged, KeyState local) {
+    long watermarkMs = session.context.store().getWatermarkMs(session.target.partitionIndex());
+    long graceMs = session.context.node().settings().get(StampClock.GRACE);
+    return merged.retainVersions(
+        version ->
+            local.hasVersion(version.dot())
+                || version.expiresAtMs() == Version.NEVER_EXPIRES
+                || !version.dot().actor().isWriter()
+                || Bounds.computeBoundMs(version, version.timestampMs(), graceMs) >= watermarkMs);
   }
 }
