@@ -296,15 +296,15 @@ final class Dispatcher {
     }
   }
 
-  /** A coordinator with an old view finds no quorum, so its refusal covers no other attempt. */
+  /** Asks for an answer that covers the other attempts too. It runs once, so it needs no budget. */
   private void retryForQuorumRefusal(Operation<?> operation, long nowNanos) {
-    if (operation.activeAttemptCount > 0 || operation.hasContext() || operation.isConflictFinal()) {
+    if (operation.hasFinalAttempt || operation.activeAttemptCount > 0 || operation.hasContext() || operation.isConflictFinal()) {
       return;
     }
-    Node next = selectNextNode(operation, nowNanos);
+    Node next = router.selectNode(operation, nowNanos);
     if (next != null
-        && next.health.getState() != NodeHealth.State.UNRESPONSIVE
-        && hedgePolicy.tryReserveAttempt(operation)) {
+        && next.health.getState() != NodeHealth.State.UNRESPONSIVE) {
+      operation.hasFinalAttempt = true;
       startRetry(operation, next, nowNanos);
     }
   }

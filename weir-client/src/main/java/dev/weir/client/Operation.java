@@ -40,8 +40,11 @@ final class Operation<T> implements OutboundRequest {
   /** Attempts that were encoded for a coordinator. */
   int sentAttemptCount;
 
-  /** The latest conflict that voided its own attempt. Only the first one starts another attempt. */
+  /** The latest conflict that voided its own attempt. */
   @Nullable WeirException conflictError;
+
+  /** Set once a refusal that covered no other attempt has started a last one. */
+  boolean hasFinalAttempt;
 
   boolean hasDirectAttempt;
 
@@ -83,7 +86,12 @@ final class Operation<T> implements OutboundRequest {
 
   @Override
   public void encode(ByteBuf output) {
-    command.encode(output);
+    // Release 0.3.0 refuses ATTEMPT, so only the retry of an inconclusive refusal has it.
+    if (hasFinalAttempt && command instanceof WriteCommand write) {
+      write.encodeAttempt(output, 2);
+    } else {
+      command.encode(output);
+    }
   }
 
   @Override

@@ -29,16 +29,23 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   private static final byte[] EPOCH = encodeWord("EPOCH");
   private static final byte[] CONTEXT = encodeWord("CONTEXT");
   private static final byte[] TTL = encodeWord("TTL");
+  private static final byte[] ATTEMPT = encodeWord("ATTEMPT");
 
   @Override
   public void encode(ByteBuf output) {
+    encodeAttempt(output, 1);
+  }
+
+  /** With an {@code attemptNumber} above 1, a refusal holds for the earlier attempts too. */
+  void encodeAttempt(ByteBuf output, int attemptNumber) {
     RespWriter.writeArrayHeader(
         output,
         (value == null ? 2 : 3)
             + (options.writer == null ? 0 : 4)
             + (options.epoch == 0 ? 0 : 2)
             + (options.context == null ? 0 : 2)
-            + (options.ttlSeconds == 0 ? 0 : 2));
+            + (options.ttlSeconds == 0 ? 0 : 2)
+            + (attemptNumber <= 1 ? 0 : 2));
     RespWriter.writeBulkString(output.writeBytes(value == null ? DELETE : PUT), key);
     if (value != null) {
       RespWriter.writeBulkString(output, value);
@@ -55,6 +62,9 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
     }
     if (options.ttlSeconds != 0) {
       RespWriter.writeBulkDecimal(output.writeBytes(TTL), options.ttlSeconds);
+    }
+    if (attemptNumber > 1) {
+      RespWriter.writeBulkDecimal(output.writeBytes(ATTEMPT), attemptNumber);
     }
   }
 

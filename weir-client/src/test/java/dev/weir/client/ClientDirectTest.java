@@ -309,6 +309,23 @@ class ClientDirectTest extends ClientTestBase {
         client.put(key, VALUE, LATE_WRITER), ConflictException.class, ErrorCode.SUPERSEDED);
   }
 
+  @Test
+  void retryOfAnInconclusiveRefusalAnnouncesTheEarlierAttempt() {
+    replicas.forEach(node -> node.directReply = ":0\r\n");
+    for (MockNode node : cluster.nodes) {
+      node.dropFilter =
+          arguments -> {
+            boolean isRetry = arguments.length > 2 && arguments[arguments.length - 2][0] == 'A';
+            node.fixedReply = isRetry ? "+HINTED\r\n" : "-SUPERSEDED replaced\r\n";
+            return false;
+          };
+    }
+
+    assertThat(client.put(key, VALUE, LATE_WRITER).join()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(cluster.nodes.stream().flatMap(node -> node.commands.stream()))
+        .anyMatch(command -> command.endsWith("ATTEMPT 2"));
+  }
+
   private long countCoordinatedLateWrites() {
     return cluster.nodes.stream()
         .flatMap(node -> node.commands.stream())

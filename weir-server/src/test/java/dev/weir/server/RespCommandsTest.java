@@ -81,6 +81,19 @@ class RespCommandsTest extends SharedCluster {
   }
 
   @Test
+  void laterAttemptOfAWriteThatWasReadIsNotRefused() throws Exception {
+    client.call("KV.PUT", "attempts", "old", "WRITER", "w", "SEQ", "1");
+    assertThat(client.call("GET", "attempts")).isEqualTo("old");
+    client.call("KV.PUT", "attempts", "new", "WRITER", "w", "SEQ", "2");
+
+    assertThat(client.call("KV.PUT", "attempts", "old", "WRITER", "w", "SEQ", "1", "ATTEMPT", "2"))
+        .isEqualTo("+HINTED");
+    assertThat(client.call("GET", "attempts")).isEqualTo("new");
+    assertThat(client.callForText("KV.PUT", "attempts", "v", "ATTEMPT", "2"))
+        .isEqualTo("-ERR ATTEMPT needs WRITER and SEQ");
+  }
+
+  @Test
   void answersEachPositionOfARepeatedKeyInASequenceRead() throws Exception {
     client.call("KV.PUT", "twice", "v", "WRITER", "w", "SEQ", "7");
     TestSupport.waitUntil(

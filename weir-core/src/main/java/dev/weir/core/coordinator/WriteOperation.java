@@ -84,7 +84,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The write waits for the first clock samples, for at most half of its timeout. */
   private boolean isAwaitingWallClock;
 
-  /** The requests sent, with any stamp, that no node has refused. */
+  /** The requests sent, with any stamp, that no node has refused, and the client's earlier ones. */
   private int possibleCopyCount;
 
   /** A node may hold the dot of {@link #delta} with an earlier stamp of this write. */
@@ -148,6 +148,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.timeoutNanos = start.deadlineNanos() - start.nowNanos();
     this.deltaFactory = deltaFactory;
     this.request = request;
+    this.possibleCopyCount = request.hasEarlierCopy() ? 1 : 0;
     this.hasContext = request.context() != null;
     this.replaced = token.context();
     this.untrustedToken = token.isTrusted() ? null : token;
@@ -617,13 +618,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private void advanceDispute(SequenceDispute current, long nowNanos) {
     long ageNanos = nowNanos - sentNanos;
     List<Attempt> holders = attempts.stream().filter(it -> isDurable(it) && isOwner(it)).toList();
+    if (holders.isEmpty()
+        && ageNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS
+        && awaitUsableReplica(nowNanos)) {
+      return;
+    }
     if (ageNanos >= Dispatcher.MAX_HEDGE_DELAY_NANOS && current.isMergedOnQuorum()) {
       expire();
-    } else if (holders.isEmpty()) {
-      if (!awaitUsableReplica(nowNanos)) {
-        expire();
-      }
-    } else if (current.mayBeWithoutEffect()) {
+    } else if (!holders.isEmpty() && current.mayBeWithoutEffect()) {
       if (current.tryStartResend(ageNanos)) {
         for (Attempt holder : holders) {
           attempts.remove(holder);
@@ -640,6 +642,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   private void sendMarker(SequenceDispute current, NodeId owner) {
+    possibleCopyCount++;
     var marker = new KeyEntry(key, delta.retainVersions(version -> false));
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(Dispatcher.MAX_HEDGE_DELAY_NANOS);
     Consumer<Boolean> handleResponse =

@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** The commands, most frequent first. */
 enum Command {
   DIRECT_WRITE(Kind.WRITE, 3, 4),
-  KV_PUT(Kind.WRITE, 2, 12),
+  KV_PUT(Kind.WRITE, 2, 14),
   DIRECT_READ(Kind.READ, 2, 2),
   KV_GET(Kind.READ, 1, 2),
   KV_MGET(Kind.READ, 1, Integer.MAX_VALUE),
-  KV_DEL(Kind.WRITE, 1, 9),
+  KV_DEL(Kind.WRITE, 1, 11),
   GET(Kind.READ, 1, 1),
   KV_RANGE(Kind.READ, 1, 13),
   KV_SCAN(Kind.KEYLESS_READ, 0, 10),

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DataCommands {
   private static final List<String> WRITE_OPTIONS =
-      List.of("WRITER", "SEQ", "CONTEXT", "TTL", "EPOCH");
+      List.of("WRITER", "SEQ", "CONTEXT", "TTL", "EPOCH", "ATTEMPT");
 
   /** Bounds what an unordered connection, which gets no backpressure, can queue. */
   private static final int MAX_OPERATION_COUNT = 16_384;
@@ -76,8 +76,7 @@ final class DataCommands {
     if (!admitWrite(session, call)) {
       return QUEUE_FULL;
     }
-    WriteArguments options = parseWriteOptions(arguments, value == null ? 2 : 3);
-    WriteRequest request = options.toRequest(new Key(arguments[1]), value);
+    WriteRequest request = parseWrite(arguments, value);
     session.sequencer.submitOperation(new Write(session, call, request));
     return null;
   }
@@ -180,9 +179,14 @@ final class DataCommands {
         && session.replies.getRequestBytes() < MAX_REQUEST_BYTES;
   }
 
-  private static WriteArguments parseWriteOptions(byte[][] arguments, int firstIndex) {
-    byte[][] values = CommandOptions.parseOptions(WRITE_OPTIONS, arguments, firstIndex);
-    return new WriteArguments(values[0], values[1], values[2], values[3], values[4]);
+  private static WriteRequest parseWrite(byte[][] arguments, byte @Nullable [] value) {
+    byte[][] values = CommandOptions.parseOptions(WRITE_OPTIONS, arguments, value == null ? 2 : 3);
+    WriteRequest request = new WriteArguments(values[0], values[1], values[2], values[3], values[4]).toRequest(new Key(arguments[1]), value);
+    boolean isRetry = values[5] != null && Arguments.parseInteger("ATTEMPT", values[5], 1) > 1;
+    if (isRetry && request.writer() == null) {
+      throw new RequestException("ATTEMPT needs WRITER and SEQ");
+    }
+    return isRetry ? request.withEarlierCopy() : request;
   }
 
   private final class Write extends KeySequencer.Operation implements WriterQueues.Write {

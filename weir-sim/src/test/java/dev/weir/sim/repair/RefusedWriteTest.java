@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a write can still do after replicas have refused it. */
 class RefusedWriteTest extends SingleKeyScenario {
@@ -190,7 +189,6 @@ class RefusedWriteTest extends SingleKeyScenario {
 
   /** The Java client reports an unknown outcome unless the refusal covers its earlier attempt. */
   @Test
-  @ExpectedToFail("VE-8: the coordinator does not know that an earlier attempt was stored")
   void retryOfACopyThatOutlastsTheHigherSequenceHasAKnownOutcome() {
     storeExpiringSequenceOnTwoReplicas();
     var client = new DirectClient(cluster.getSimulator(), () -> 200_000);
@@ -204,10 +202,48 @@ class RefusedWriteTest extends SingleKeyScenario {
     fixture.storeState(KEY, getState(first), third);
     fixture.runSeconds(0.01);
 
-    var retry = cluster.waitForResponse(cluster.submitWrite(first, request));
+    var retry = cluster.waitForResponse(cluster.submitWrite(first, request.withEarlierCopy()));
 
-    assertThat(retry.isSuccess() || retry.getErrorMessage().contains(SupersededTerm.QUORUM_PREFIX))
-        .isTrue();
+    assertThat(retry.getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(replicas).filteredOn(host -> getState(host).vector().countMarkers() == 2).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void retryOfACopyThatWasReadIsAcknowledged() {
+    fixture.runSeconds(5);
+    putSequence(first, 1, 0).getResult();
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+    putSequence(first, 2, 0).getResult();
+
+    assertThat(retryFirstSequence().getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertReplicasHold("writer:2");
+  }
+
+  @Test
+  void retryOfACopyWithoutEffectIsSupersededByAQuorum() {
+    fixture.runSeconds(5);
+    putSequence(first, 2, 0).getResult();
+
+    assertThat(retryFirstSequence().getErrorMessage())
+        .startsWith("SUPERSEDED " + SupersededTerm.QUORUM_PREFIX);
+  }
+
+  private Response<WriteOutcome> retryFirstSequence() {
+    byte[] writer = "writer".getBytes(StandardCharsets.UTF_8);
+    byte[] value = "writer:1".getBytes(StandardCharsets.UTF_8);
+    var request = new WriteRequest(Key.of(KEY), value, writer, 1, null, 0);
+    return cluster.waitForResponse(cluster.submitWrite(first, request.withEarlierCopy()));
+  }
+
+  @Test
+  void copyThatMayOutlastTheHigherSequenceOnAPausedReplicaIsAcknowledged() {
+    fixture.runSeconds(5);
+    third.getLoop().pause();
+    submitWrite(first, "writer", 100, "writer:100", null, 60);
+
+    assertThat(putSequence(first, 50, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(List.of(first, second)).allMatch(host -> getState(host).vector().countMarkers() == 2);
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:100");
   }
 
   private void storeExpiringSequenceOnTwoReplicas() {
