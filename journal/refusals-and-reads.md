@@ -50,7 +50,14 @@ A context does not cover a hidden value. `STALE` reads and backups still have it
 The higher sequence can still replace them in that time, as it does any lower sequence that a fallback acknowledges.
 If the higher sequence itself reached no quorum for a whole grace period, a restart can get `OK` first. The late sequence then hides it until the watermark passes.
 
-## What remains
+## Copies that the coordinator does not see
 
 An independent tester (a model) pipelined a lower sequence without a TTL behind a higher one with a TTL. Just after a replica was paused, 9 of 13,177 such writes got `UNAVAILABLE` instead of `HINTED`.
-Without the pause, 0 of 23,206 did. No answer was wrong, and the cause was not traced.
+Without the pause, 0 of 23,206 did. The coordinator merged the marker only if a replica had reported a copy, and a paused one reports nothing.
+It now merges the marker whenever a copy may exist. In the simulator, 2,400 of 6,000 such writes around a pause got `UNAVAILABLE` before, and none after.
+
+A direct attempt of the Java client is such a copy too, which supersedes the unknown outcome above. After a refusal that covers no other attempt, the client sends one more, with `ATTEMPT 2`.
+The coordinator then counts one possible copy from the start. Sending the option with every retry would save that round trip, but 0.3.0 refuses it.
+The outcome stays unknown if no untried node is left, if the first attempt is over 2 s old, or if the key may forget the higher sequence before a concurrent attempt is stamped.
+
+**Tests.** The `retryOfACopy…` cases and `copyThatMayOutlastTheHigherSequenceOnAPausedReplicaIsAcknowledged` of `RefusedWriteTest`, and `ClientDirectTest.retryOfAnInconclusiveRefusalAnnouncesTheEarlierAttempt`.

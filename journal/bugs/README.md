@@ -43,7 +43,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-5](VE-5.md) | Refused writes entered through a fallback's spare copy | fixed |
 | [VE-6](VE-6.md) | Refused writes lock a key for ever | fixed |
 | [VE-7](VE-7.md) | A retry through a node that had just started revived an expired value | fixed |
-| [VE-8](VE-8.md) | A `SUPERSEDED` write appeared after one disk was lost | partly fixed |
+| [VE-8](VE-8.md) | A `SUPERSEDED` write appeared after one disk was lost | fixed |
 | [VE-9](VE-9.md) | A restarted sequence made a key's quorum reads fail while any member was down | fixed |
 | [VE-10](VE-10.md) | Past 256 writers, a retry revives a deleted value | partly fixed |
 | [VE-11](VE-11.md) | Fast clocks at a restart of all nodes hide live values | fixed, with a documented limit |
@@ -51,7 +51,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-13](VE-13.md) | After fast clocks are corrected, a key without siblings refuses a 65th | fixed |
 | [VE-14](VE-14.md) | A made-up context hides later writes, or stops nodes | fixed |
 | [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | fixed, with a documented limit |
-| [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | partly fixed |
+| [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | fixed |
 | [VE-17](VE-17.md) | One bad horizon spreads, is saved and blocks every write | fixed |
 | [VE-18](VE-18.md) | `repair verify` fails although no write is missing | fixed |
 | [VE-19](VE-19.md) | At the metadata limit, a known writer cannot delete its value | fixed |
@@ -84,7 +84,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-46](VE-46.md) | One lagging copy of a restamped write shortens its TTL | fixed |
 | [VE-47](VE-47.md) | A clock that starts from an overdue sample records a false lag | fixed |
 | [VE-48](VE-48.md) | A process that is paused at its reboot records a false lag | fixed |
-| [VE-49](VE-49.md) | A missed retry fails the verification | open |
+| [VE-49](VE-49.md) | A missed retry fails the verification | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |

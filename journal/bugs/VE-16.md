@@ -1,10 +1,8 @@
 # VE-16: A node that resumes from a memory snapshot reuses dots and keeps its vote
 
-Status: partly fixed
+Status: fixed
 
-Since 0.4.0, [a peer confirms each generated dot](../dot-tokens.md), which ends the loss under "Remainder" for one resumed node. The stale read is a limit, proved below.
-
-**Open.** If that peer resumes too, a write is lost although both of its disks are intact. `GeneratedDotTest.resumedCoordinatorAndIssuerLoseNoWrite` is the expected failure. Digests beside the tokens were not tried.
+Since 0.4.0, [the nodes that can acknowledge a write confirm its generated dot](../dot-tokens.md#witnesses). That ends the loss under "Remainder" while either disk of the write is intact. The stale read is a limit, proved below.
 
 **Found by** a review of the design (a model). It was never shown on real processes, and the simulator cannot restore memory, so the tests use suspensions. CRIU 3.17 could not start on the test kernel.
 

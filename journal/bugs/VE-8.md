@@ -1,9 +1,9 @@
 # VE-8: A `SUPERSEDED` write appeared after one disk was lost
 
-Status: partly fixed
+Status: fixed
 
 Since 0.4.0, [refusals report recent reads](../refusals-and-reads.md). That ends the overlapping read, and a coordinator's unknown outcome without a fault. The oracle and the promise check no longer excuse that read.
-The Java client still reports an unknown outcome if its direct attempt had an effect and all replicas refuse its retry. A fix needs the retry to tell the coordinator of that attempt. The rest of this entry describes 0.3.0.
+The same entry has the fixes for a direct attempt that had an effect, and for a paused replica. The rest of this entry describes 0.3.0.
 
 **Found by** the independent design review, and shown on real processes by the independent history tester (both models).
 

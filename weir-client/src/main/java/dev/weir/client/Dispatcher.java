@@ -298,12 +298,14 @@ final class Dispatcher {
 
   /** Asks for an answer that covers the other attempts too. It runs once, so it needs no budget. */
   private void retryForQuorumRefusal(Operation<?> operation, long nowNanos) {
-    if (operation.hasFinalAttempt || operation.activeAttemptCount > 0 || operation.hasContext() || operation.isConflictFinal()) {
+    if (operation.hasFinalAttempt
+        || operation.activeAttemptCount > 0
+        || operation.hasContext()
+        || operation.isConflictFinal()) {
       return;
     }
     Node next = router.selectNode(operation, nowNanos);
-    if (next != null
-        && next.health.getState() != NodeHealth.State.UNRESPONSIVE) {
+    if (next != null && next.health.getState() != NodeHealth.State.UNRESPONSIVE) {
       operation.hasFinalAttempt = true;
       startRetry(operation, next, nowNanos);
     }

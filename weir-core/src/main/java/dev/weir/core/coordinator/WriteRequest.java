@@ -28,7 +28,14 @@ public record WriteRequest(
       "the context has seen a write that is on no quorum of the replicas; read the key again";
 
   /** A first attempt. */
-  public WriteRequest(Key key, byte @Nullable [] value, byte @Nullable [] writer, long epoch, long sequence, byte @Nullable [] context, long ttlSeconds) {
+  public WriteRequest(
+      Key key,
+      byte @Nullable [] value,
+      byte @Nullable [] writer,
+      long epoch,
+      long sequence,
+      byte @Nullable [] context,
+      long ttlSeconds) {
     this(key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ false);
   }
 
@@ -44,7 +51,8 @@ public record WriteRequest(
   }
 
   public WriteRequest withEarlierCopy() {
-    return new WriteRequest(key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ true);
+    return new WriteRequest(
+        key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ true);
   }
 
   /** Fails {@code callback} and returns false if every coordinator would refuse this request. */

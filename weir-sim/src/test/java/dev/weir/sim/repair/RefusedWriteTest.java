@@ -205,7 +205,9 @@ class RefusedWriteTest extends SingleKeyScenario {
     var retry = cluster.waitForResponse(cluster.submitWrite(first, request.withEarlierCopy()));
 
     assertThat(retry.getResult()).isEqualTo(WriteOutcome.HINTED);
-    assertThat(replicas).filteredOn(host -> getState(host).vector().countMarkers() == 2).hasSizeGreaterThan(1);
+    assertThat(replicas)
+        .filteredOn(host -> getState(host).vector().countMarkers() == 2)
+        .hasSizeGreaterThan(1);
   }
 
   @Test
@@ -242,7 +244,8 @@ class RefusedWriteTest extends SingleKeyScenario {
     submitWrite(first, "writer", 100, "writer:100", null, 60);
 
     assertThat(putSequence(first, 50, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
-    assertThat(List.of(first, second)).allMatch(host -> getState(host).vector().countMarkers() == 2);
+    assertThat(List.of(first, second))
+        .allMatch(host -> getState(host).vector().countMarkers() == 2);
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:100");
   }
 
