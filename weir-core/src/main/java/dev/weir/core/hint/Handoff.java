@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -216,10 +215,6 @@ public final class Handoff {
         && placement.epoch() == partition.epoch
         && Set.copyOf(partition.owners)
             .equals(Set.copyOf(HintedPartition.listRequiredOwners(placement, topology)));
-  }
-
-  private ClusterView requireView() {
-    return Objects.requireNonNull(topology.getView());
   }
 
   private void offerNewKeys(HintedPartition partition) {
