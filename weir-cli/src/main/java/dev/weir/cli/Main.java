@@ -8,6 +8,7 @@ import dev.weir.cli.command.ClusterCommand;
 import dev.weir.cli.command.DataCommands;
 import dev.weir.cli.command.FaultCommand;
 import dev.weir.cli.command.HostCommand;
+import dev.weir.cli.command.HotKeysCommand;
 import dev.weir.cli.command.NodeCommand;
 import dev.weir.cli.command.RangeCommand;
 import dev.weir.cli.command.RepairCommand;
@@ -50,6 +51,7 @@ public final class Main {
           StatusCommands.Status.class,
           StatusCommands.Ring.class,
           StatusCommands.Locate.class,
+          HotKeysCommand.class,
           DataCommands.Put.class,
           DataCommands.Get.class,
           DataCommands.Delete.class,

@@ -22,6 +22,7 @@ final class MultiGetBatch {
   private static final int RETRY_VALUE_BYTES = 512 << 10;
 
   private static final byte[] NAME = "KV.MGET".getBytes(UTF_8);
+  private static final byte[] STALE_NAME = "KV.MGETSTALE".getBytes(UTF_8);
 
   private final int firstSlot;
   private final int maxKeyCount;
@@ -29,14 +30,15 @@ final class MultiGetBatch {
   /** The nodes that have already failed these keys. */
   private final List<Node> triedNodes;
 
-  private final List<byte[]> arguments = new ArrayList<>(List.of(NAME));
+  private final List<byte[]> arguments = new ArrayList<>();
   private final List<CompletableFuture<ReadResult>> futures = new ArrayList<>();
 
-  MultiGetBatch(int firstSlot) {
-    this(firstSlot, MAX_KEY_COUNT, List.of());
+  MultiGetBatch(int firstSlot, boolean allowsStale) {
+    this(allowsStale ? STALE_NAME : NAME, firstSlot, MAX_KEY_COUNT, List.of());
   }
 
-  private MultiGetBatch(int firstSlot, int maxKeyCount, List<Node> triedNodes) {
+  private MultiGetBatch(byte[] commandName, int firstSlot, int maxKeyCount, List<Node> triedNodes) {
+    arguments.add(commandName);
     this.maxKeyCount = maxKeyCount;
     this.triedNodes = triedNodes;
     this.firstSlot = firstSlot;
@@ -127,7 +129,10 @@ final class MultiGetBatch {
       long bytesPerKey = 1 + valueBytes / Math.max(1, reads.size() - failuresByIndex.size());
       int keyCount = (int) Math.max(1, Math.min(reads.size() / 2, RETRY_VALUE_BYTES / bytesPerKey));
       return new MultiGetBatch(
-          slot, keyCount, Stream.concat(triedNodes.stream(), failedNodes.stream()).toList());
+          arguments.get(0),
+          slot,
+          keyCount,
+          Stream.concat(triedNodes.stream(), failedNodes.stream()).toList());
     }
 
     /** Replaces each failure with the read that {@code retry} returns for its key. */

@@ -173,8 +173,19 @@ public final class WeirClient implements AutoCloseable {
    * @return one future per key, in the order of {@code keys}; each succeeds or fails by itself
    */
   public List<CompletableFuture<ReadResult>> multiGet(List<byte[]> keys) {
+    return submitReads(keys, /* allowsStale= */ false);
+  }
+
+  /** As {@link #multiGet}, but reads each key as {@link #getStale} does. */
+  public List<CompletableFuture<ReadResult>> multiGetStale(List<byte[]> keys) {
+    return submitReads(keys, /* allowsStale= */ true);
+  }
+
+  private List<CompletableFuture<ReadResult>> submitReads(List<byte[]> keys, boolean allowsStale) {
     if (directRequests && keys.size() <= MAX_DIRECT_KEY_COUNT) {
-      return keys.stream().map(this::get).collect(Collectors.toCollection(ArrayList::new));
+      return keys.stream()
+          .map(key -> allowsStale ? getStale(key) : get(key))
+          .collect(Collectors.toCollection(ArrayList::new));
     }
     Topology topology = refresher.getTopology();
     List<CompletableFuture<ReadResult>> futures = new ArrayList<>(keys.size());
@@ -187,7 +198,8 @@ public final class WeirClient implements AutoCloseable {
       int slot = Slots.getSlot(key);
       int nodeIndex = topology.getFirstNodeIndex(slot);
       MultiGetBatch batch =
-          batchesByNodeIndex.computeIfAbsent(nodeIndex, unused -> new MultiGetBatch(slot));
+          batchesByNodeIndex.computeIfAbsent(
+              nodeIndex, unused -> new MultiGetBatch(slot, allowsStale));
       futures.add(batch.addKey(key.clone()));
       if (batch.isFull()) {
         batchesByNodeIndex.remove(nodeIndex);

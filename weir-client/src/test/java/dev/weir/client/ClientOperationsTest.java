@@ -10,6 +10,7 @@ import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,20 @@ class ClientOperationsTest extends ClientTestBase {
         .containsOnly(
             "KV.PUT " + keyText + " v WRITER w SEQ 9223372036854775807 CONTEXT c TTL 2",
             "KV.DEL " + keyText + " CONTEXT c");
+  }
+
+  @Test
+  void staleBatchesAskForStaleReadsAtAnySize() {
+    connectClient();
+    for (int keyCount : new int[] {2, 300}) {
+      List<byte[]> keys = Collections.nCopies(keyCount, key);
+      assertThat(client.multiGetStale(keys))
+          .extracting(read -> read.join().source())
+          .containsOnly(ReadSource.STALE);
+      assertThat(client.multiGet(keys))
+          .extracting(read -> read.join().source())
+          .containsOnly(ReadSource.QUORUM);
+    }
   }
 
   @Test

@@ -237,13 +237,13 @@ final class MockNode {
       case "KV.GET" ->
           writeReadResult(output, arguments[1], arguments.length == 2 ? "QUORUM" : "STALE");
       case "KV.LOCAL" -> writeReadResult(output, arguments[1], "LOCAL");
-      case "KV.MGET" -> {
+      case "KV.MGET", "KV.MGETSTALE" -> {
         RespWriter.writeArrayHeader(output, arguments.length - 1);
         for (byte[] key : Arrays.copyOfRange(arguments, 1, arguments.length)) {
           if (Arrays.equals(key, unavailableKey)) {
             RespWriter.writeError(output, multiGetError);
           } else {
-            writeReadResult(output, key, "QUORUM");
+            writeReadResult(output, key, name.equals("KV.MGET") ? "QUORUM" : "STALE");
           }
         }
       }

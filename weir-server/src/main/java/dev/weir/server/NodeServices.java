@@ -8,6 +8,7 @@ import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.data.DataService;
+import dev.weir.server.health.CatchUpProbe;
 import dev.weir.server.health.Readiness;
 import dev.weir.server.health.ReadinessMonitor;
 import dev.weir.server.http.Access;
@@ -39,6 +40,7 @@ final class NodeServices {
   private final NodeContext context;
   private final DataService service;
   private final ReadinessMonitor readiness;
+  private final CatchUpProbe catchUpProbe;
 
   NodeServices(
       NodeContext context,
@@ -54,6 +56,7 @@ final class NodeServices {
     readiness =
         new ReadinessMonitor(
             node, service::isDraining, network::hasRecentRefusal, network::isPortClosed);
+    catchUpProbe = new CatchUpProbe(node.getAdmin(), loop);
     respServer =
         RespServer.createForNode(
             new RespServer.Context(
@@ -68,7 +71,7 @@ final class NodeServices {
             readiness);
     node.getActivityMonitor().setShedCounter(() -> respServer.getStatus().shedRequestCount());
     node.getAdmin().setCredentialSource(credentials::getStatus);
-    DataRoutes.register(router, service);
+    DataRoutes.register(router, service, valueBudget);
     AdminRoutes.registerRoutes(router, node, context.settings(), diskFaults);
     DashboardRoutes.registerRoutes(router);
     router
@@ -83,8 +86,17 @@ final class NodeServices {
     for (String method : List.of("GET", "HEAD", "OPTIONS")) {
       router
           .addRoute(method, "/healthz", Access.PUBLIC, call -> replyStatus("alive"))
-          .addRoute(method, "/readyz", Access.PUBLIC, call -> checkReadiness());
+          .addRoute(method, "/readyz", Access.PUBLIC, call -> checkReadiness())
+          .addRoute(method, "/readyz/caught-up", Access.PUBLIC, call -> checkCaughtUp());
     }
+  }
+
+  /** For an orchestrator that stops the next node once this one counts for all its quorums. */
+  private CompletableFuture<HttpReply> checkCaughtUp() {
+    if (!catchUpProbe.isCaughtUp()) {
+      throw new HttpError(503, "UNAVAILABLE", "this node has not caught up, or cannot write");
+    }
+    return checkReadiness();
   }
 
   private CompletableFuture<HttpReply> checkReadiness() {

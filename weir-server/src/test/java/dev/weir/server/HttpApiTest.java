@@ -10,14 +10,33 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpApiTest extends SharedCluster {
+  @Test
+  void exportsEveryMetricOfTheGrafanaDashboard() throws IOException {
+    String metrics = http.get("/metrics").text() + http.get("/metrics/cluster").text();
+    String dashboard = Files.readString(Path.of("../deploy/grafana/weir.json"));
+    assertThat(
+            Pattern.compile("(\\w+)\\{job=")
+                .matcher(dashboard)
+                .results()
+                .map(match -> match.group(1)))
+        .hasSizeGreaterThan(20)
+        .filteredOn(
+            name -> !metrics.contains("\n" + name + " ") && !metrics.contains("\n" + name + "{"))
+        .as("only this metric has no series before the first automatic action")
+        .containsExactly("weir_cluster_automatic_action_timestamp_seconds");
+  }
+
   @Test
   void sharesBinaryKeysWithResp() throws IOException {
     String path = "/v1/kv/a/b+c;%20%FF%2F%3F";

@@ -5,6 +5,7 @@ import static dev.weir.server.RespTestClient.getValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
@@ -25,6 +26,54 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RespCommandsTest extends SharedCluster {
+  @Test
+  void listsAndKillsClients() throws IOException {
+    try (RespTestClient other = cluster.connect(0)) {
+      other.call("CLIENT", "SETNAME", "gateway 1\n");
+      String id = other.call("CLIENT", "ID").toString();
+      String line = client.callForText("CLIENT", "LIST", "ID", id);
+      assertThat(line)
+          .hasLineCount(1)
+          .startsWith("id=" + id + " addr=127.0.0.1:")
+          .contains(" name=gateway?1? ", " tot-cmds=2 ", " cmd=client ");
+      assertThat(client.callForText("CLIENT", "LIST"))
+          .contains("id=" + id + " ", "id=" + client.call("CLIENT", "ID") + " ");
+
+      assertThat(client.callForText("CLIENT", "KILL", "SKIPME", "no")).startsWith("-ERR");
+      assertThat(client.callForText("CLIENT", "KILL", "127.0.0.1:1"))
+          .isEqualTo("-ERR No such client");
+      assertThat(client.call("CLIENT", "KILL", "ID", id, "NAME", "another")).isEqualTo(0L);
+      assertThat(client.call("CLIENT", "KILL", "ADDR", line.split("[ =]", -1)[3])).isEqualTo(1L);
+      assertThat(other.readRawToEnd()).isEmpty();
+    }
+    String ownId = client.call("CLIENT", "ID").toString();
+    assertThat(client.call("CLIENT", "KILL", "ID", ownId)).isEqualTo(0L);
+    assertThat(client.call("CLIENT", "KILL", "ID", ownId, "SKIPME", "no")).isEqualTo(1L);
+    assertThat(client.readRawToEnd()).isEmpty();
+  }
+
+  @Test
+  void readsABatchOverHttpAndReportsItsHotKey() throws IOException {
+    client.call("KV.PUT", "hot,key", "value");
+    var thirdNode = new HttpTestClient(cluster.getPort(2));
+    String uri = "/v1/kv?stale&key=absent&key=" + "k".repeat(2000) + "&key=hot,key".repeat(254);
+
+    JsonNode entries = thirdNode.get(uri).getJson().path("entries");
+
+    assertThat(entries).hasSize(256);
+    assertThat(entries.at("/0/siblings").toString()).isEqualTo("[]");
+    assertThat(entries.at("/1/error").asText()).isEqualTo("TOOLARGE");
+    assertThat(entries.at("/255/siblings/0/value").binaryValue()).asString().isEqualTo("value");
+    assertThat(thirdNode.get(uri + "&key=excess").status()).isEqualTo(400);
+    assertThat(thirdNode.get("/v1/hot-keys").getJson().at("/hot_keys/0/key").binaryValue())
+        .asString()
+        .isEqualTo("hot,key");
+    try (RespTestClient other = cluster.connect(2)) {
+      assertThat(asList(other.callForList("KV.HOTKEYS").get(0)).subList(0, 2))
+          .isEqualTo(List.of("hot,key", "0.0"));
+    }
+  }
+
   @Test
   void returnsWriterSequenceAndSourceThroughAnotherNode() throws IOException {
     String sequence = Long.toString(Long.MAX_VALUE);

@@ -98,7 +98,12 @@ class SecurityTest {
         String header = "Authorization: Bearer old";
         assertThat(writer.call("KV.PUT", "{t}k", "stored")).isEqualTo("+OK");
         for (String command :
-            List.of("KV.PUT {t}k other", "KV.DEL {t}k", "DIRECT.WRITE {t}k w header")) {
+            List.of(
+                "KV.PUT {t}k other",
+                "KV.DEL {t}k",
+                "DIRECT.WRITE {t}k w header",
+                "CLIENT LIST",
+                "CLIENT KILL TYPE normal")) {
           assertThat(reader.callForText(command.split(" "))).startsWith("-NOAUTH the read-only");
         }
         for (String method : List.of("PUT", "DELETE")) {

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,34 @@ class UnavailableKeyTest {
   void closePort() throws IOException {
     client.close();
     port.close();
+  }
+
+  @Test
+  void multiGetIsStaleOnlyOnRequest() throws IOException {
+    freezeTwoReplicas(SimulatedCluster.builder());
+    client.call("READONLY");
+    assertThat(client.callForList("KV.MGET", "key0").get(0)).asString().startsWith("-UNAVAILABLE");
+    assertStaleBatch("KV.MGETSTALE");
+    client.call("READONLY", "STALE");
+    client.call("READONLY");
+    assertStaleBatch("KV.MGET");
+    client.call("READWRITE");
+    assertThat(client.callForList("KV.MGET", "key0").get(0)).asString().startsWith("-UNAVAILABLE");
+  }
+
+  private void assertStaleBatch(String command) throws IOException {
+    List<String> keys =
+        Collections.nCopies(32, replicas.keySet()).stream().flatMap(Set::stream).toList();
+    assertThat(
+            client.callForList(
+                Stream.concat(Stream.of(command), keys.stream()).toArray(String[]::new)))
+        .zipSatisfy(
+            keys,
+            (reply, key) -> {
+              assertThat(RespTestClient.getValues(reply)).containsExactly(key);
+              assertThat(RespTestClient.asList(reply).get(2))
+                  .isEqualTo(replicas.get(key).containsAll(frozenNames) ? "STALE" : "QUORUM");
+            });
   }
 
   @Test

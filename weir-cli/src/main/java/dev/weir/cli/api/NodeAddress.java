@@ -29,7 +29,9 @@ public record NodeAddress(String host, int clientPort) {
   }
 
   URI toHttpUri(String scheme, String pathAndQuery) {
-    return URI.create(scheme + "://" + host + ":" + getHttpPort() + pathAndQuery);
+    // A status reply has IPv6 hosts without brackets.
+    String uriHost = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
+    return URI.create(scheme + "://" + uriHost + ":" + getHttpPort() + pathAndQuery);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -170,11 +171,36 @@ public final class StatusCommands {
           "keys",
           "hints",
           "disk_mib");
+      printHosts(out, status);
       printAutomaticActions(out, status.path("automatic_actions"));
       if (!status.path("unjoined_nodes").isEmpty()) {
         out.println();
         out.println("Started but not joined: " + Table.formatCell(status.path("unjoined_nodes")));
       }
+    }
+
+    /** Prints nothing where the table would only repeat the nodes or the whole cluster. */
+    private static void printHosts(PrintWriter out, JsonNode status) {
+      JsonNode hosts = status.path("hosts");
+      if (hosts.size() <= 1 || hosts.size() == status.path("nodes").size()) {
+        return;
+      }
+      List<JsonNode> rows = new ArrayList<>();
+      for (JsonNode host : hosts) {
+        rows.add(
+            ((ObjectNode) host)
+                .deepCopy()
+                .put("host_id", host.path("id").asText())
+                .put(
+                    "nodes",
+                    host.path("states").properties().stream()
+                        .map(state -> state.getValue() + " " + state.getKey())
+                        .collect(Collectors.joining(", ")))
+                .put("replicas", host.path("replica_count").asInt())
+                .put("disk_mib", host.path("disk_bytes").asLong() >> 20));
+      }
+      out.println();
+      Table.printRows(out, rows, "host_id", "zones", "nodes", "replicas", "disk_mib");
     }
 
     private static void printAutomaticActions(PrintWriter out, JsonNode actions) {

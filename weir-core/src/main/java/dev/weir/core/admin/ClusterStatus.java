@@ -1,5 +1,6 @@
 package dev.weir.core.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.weir.core.durability.DataLoss;
 import dev.weir.core.membership.QuorumStatus;
@@ -36,6 +37,11 @@ public record ClusterStatus(
     List<AutomaticAction> automaticActions,
     @Nullable QuorumStatus metadata,
     @Nullable UpgradeStatus upgrade) {
+
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public List<HostStatus> getHosts() {
+    return HostStatus.listHosts(nodes);
+  }
 
   /** A failed check. {@code message} names the cause and the next command. */
   public record HealthCheck(HealthCode code, String message) {}

@@ -18,6 +18,7 @@ import dev.weir.server.loop.NettyEventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /**
  * The path from RESP and HTTP to the coordinator. It feeds the batching policy, and refuses
@@ -31,6 +32,7 @@ public final class DataService implements DataBackend {
   private final DirectService direct;
   private final RangeCoordinator ranges;
   private final RequestMetrics rangeMetrics;
+  private final HotKeys hotKeys;
   private boolean isDraining;
 
   public DataService(
@@ -40,6 +42,8 @@ public final class DataService implements DataBackend {
     this.coordinator = coordinator;
     this.ranges = ranges;
     rangeMetrics = new RequestMetrics(loop);
+    hotKeys = new HotKeys(loop::getNanos, new SplittableRandom());
+    loop.scheduleRepeating(HotKeys.WINDOW_MS, hotKeys::startWindow);
   }
 
   @Override
@@ -55,6 +59,10 @@ public final class DataService implements DataBackend {
     }
   }
 
+  public HotKeys getHotKeys() {
+    return hotKeys;
+  }
+
   public DirectService getDirect() {
     return direct;
   }
@@ -65,6 +73,7 @@ public final class DataService implements DataBackend {
       long receivedNanos,
       long deadlineStartNanos,
       ResultCallback<WriteOutcome> callback) {
+    hotKeys.recordWrite(request.key());
     coordinator.write(request, receivedNanos, deadlineStartNanos, callback);
   }
 
@@ -80,6 +89,7 @@ public final class DataService implements DataBackend {
       long receivedNanos,
       long deadlineStartNanos,
       ResultCallback<ReadResult> callback) {
+    hotKeys.recordRead(key);
     coordinator.read(key, allowsStale, receivedNanos, deadlineStartNanos, callback);
   }
 

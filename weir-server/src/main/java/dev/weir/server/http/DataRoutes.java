@@ -7,6 +7,7 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.range.PageQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
@@ -34,14 +35,14 @@ public final class DataRoutes {
 
   private record WriteBody(WriteOutcome outcome) {}
 
-  private record ReadBody(String context, List<SiblingBody> siblings, ReadSource source) {}
+  record ReadBody(String context, List<SiblingBody> siblings, ReadSource source) {}
 
   private record RangeBody(@Nullable String cursor, List<EntryBody> entries) {}
 
-  private record EntryBody(byte[] key, @JsonUnwrapped ReadBody read) {}
+  record EntryBody(byte[] key, @JsonUnwrapped ReadBody read) {}
 
   /** The sequence is a string because JavaScript's numbers end at 2^53. */
-  private record SiblingBody(
+  record SiblingBody(
       byte @Nullable [] value,
       byte @Nullable [] writer,
       @Nullable String sequence,
@@ -49,11 +50,19 @@ public final class DataRoutes {
 
   private DataRoutes() {}
 
-  public static void register(Router router, DataService service) {
+  public static void register(Router router, DataService service, ValueBudget valueBudget) {
     router
         .addRoute("PUT", PATH, Access.CLIENT, call -> write(service, call, call.body()))
         .addRoute("DELETE", PATH, Access.CLIENT, call -> write(service, call, null))
         .addRoute("GET", PATH, Access.CLIENT, call -> read(service, call))
+        .addListRoute(
+            "/v1/kv",
+            "key",
+            call ->
+                valueBudget.runWithReservation(
+                    ValueBudget.Use.RESULT,
+                    reservation -> new BatchRead(call, reservation).readKeys(service)))
+        .addRoute("GET", "/v1/hot-keys", Access.OPERATOR, call -> listHotKeys(service, call))
         .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call))
         .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call));
   }
@@ -158,12 +167,22 @@ public final class DataRoutes {
   private static HttpReply describePage(RangeResult page) {
     List<EntryBody> entries =
         page.entries().stream()
-            .map(entry -> new EntryBody(entry.key().getBytes(), createReadBody(entry.result())))
+            .map(entry -> describeEntry(entry.key().getBytes(), entry.result()))
             .toList();
     return HttpReply.ofValues(
         200,
         new RangeBody(RangeArguments.encodeCursor(page), entries),
         page.entries().stream().mapToLong(entry -> entry.result().getValueBytes()).sum());
+  }
+
+  static EntryBody describeEntry(byte[] key, ReadResult result) {
+    return new EntryBody(key, createReadBody(result));
+  }
+
+  private static CompletableFuture<HttpReply> listHotKeys(DataService service, HttpCall call) {
+    call.checkParameterNames(Set.of());
+    return CompletableFuture.completedFuture(
+        HttpReply.ofJson(200, Map.of("hot_keys", service.getHotKeys().listKeys())));
   }
 
   private static ReadBody createReadBody(ReadResult result) {

@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,11 +13,13 @@ import org.jspecify.annotations.Nullable;
  * An authenticated HTTP request.
  *
  * @param parameters the path and query parameters, percent-decoded; keys and writers are binary
+ * @param repeatedValues the values of the parameter that {@link Router#addListRoute} names
  * @param receivedNanos {@link System#nanoTime} at receipt
  * @param isConnected false once no reply can reach the client; thread-safe
  */
 public record HttpCall(
     Map<String, byte[]> parameters,
+    List<byte[]> repeatedValues,
     byte[] body,
     String remoteAddress,
     long receivedNanos,

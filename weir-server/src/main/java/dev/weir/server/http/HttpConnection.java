@@ -267,6 +267,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       var call =
           new HttpCall(
               match.parameters(),
+              match.repeatedValues(),
               bytes,
               remoteAddress,
               startedNanos,

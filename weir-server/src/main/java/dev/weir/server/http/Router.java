@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Maps a method and a path to a {@link Route}. Filled before the HTTP server starts. */
 public final class Router {
@@ -21,11 +22,17 @@ public final class Router {
       String method,
       Pattern path,
       List<String> parameterNames,
+      @Nullable String repeatedName,
       Access access,
       int maxBodyBytes,
       Route route) {}
 
-  record Match(Access access, int maxBodyBytes, Route route, Map<String, byte[]> parameters) {}
+  record Match(
+      Access access,
+      int maxBodyBytes,
+      Route route,
+      Map<String, byte[]> parameters,
+      List<byte[]> repeatedValues) {}
 
   /**
    * Adds a route. In {@code pathTemplate}, {@code {name}} matches one or more characters, slashes
@@ -38,11 +45,26 @@ public final class Router {
   /** Adds a route whose request bodies may be larger than one value. */
   public Router addRoute(
       String method, String pathTemplate, Access access, int maxBodyBytes, Route route) {
+    return addEntry(method, pathTemplate, null, access, maxBodyBytes, route);
+  }
+
+  /** Adds a client's GET route whose query may repeat the parameter {@code repeatedName}. */
+  Router addListRoute(String path, String repeatedName, Route route) {
+    return addEntry("GET", path, repeatedName, Access.CLIENT, 0, route);
+  }
+
+  private Router addEntry(
+      String method,
+      String pathTemplate,
+      @Nullable String repeatedName,
+      Access access,
+      int maxBodyBytes,
+      Route route) {
     Matcher parameters = PATH_PARAMETER.matcher(pathTemplate);
     List<String> names = parameters.results().map(result -> result.group(1)).toList();
     Pattern path =
         Pattern.compile("\\Q" + parameters.replaceAll("\\\\E(.+)\\\\Q") + "\\E", Pattern.DOTALL);
-    entries.add(new Entry(method, path, names, access, maxBodyBytes, route));
+    entries.add(new Entry(method, path, names, repeatedName, access, maxBodyBytes, route));
     return this;
   }
 
@@ -63,7 +85,10 @@ public final class Router {
               entry.access(),
               entry.maxBodyBytes(),
               entry.route(),
-              decodeParameters(entry, matcher, decoder));
+              decodeParameters(entry, matcher, decoder),
+              decoder.parameters().getOrDefault(entry.repeatedName(), List.of()).stream()
+                  .map(value -> value.getBytes(ISO_8859_1))
+                  .toList());
         }
         allowedMethods.add(entry.method());
       }
@@ -88,7 +113,8 @@ public final class Router {
         .forEach(
             (name, values) -> {
               for (String value : values) {
-                if (parameters.put(name, value.getBytes(ISO_8859_1)) != null) {
+                if (parameters.put(name, value.getBytes(ISO_8859_1)) != null
+                    && !name.equals(entry.repeatedName())) {
                   throw HttpError.createBadRequest("parameter " + name + " is given twice");
                 }
               }

@@ -3,10 +3,15 @@ package dev.weir.server.metrics;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.ClusterStatus;
 import dev.weir.core.admin.HealthCode;
+import dev.weir.core.admin.HostStatus;
+import dev.weir.core.ring.AutomaticAction;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpReply;
 import dev.weir.server.http.Route;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -38,6 +43,29 @@ public record ClusterMetricsRoute(ClusterAdmin admin) implements Route {
       String[] labels = {"node", node.name(), "state", node.state().getLabel()};
       metrics.addGauge("weir_cluster_node_state", "1 for each member's state.", 1, labels);
     }
+    for (HostStatus host : status.getHosts()) {
+      int unhealthyCount = host.nodes().size() - host.states().getOrDefault("healthy", 0);
+      metrics.addGauge(
+          "weir_cluster_host_unhealthy_nodes",
+          "A host's members in any other state than healthy.",
+          unhealthyCount,
+          "host",
+          host.id());
+    }
+    Map<List<String>, Long> actionTimes = new HashMap<>();
+    for (AutomaticAction action : status.automaticActions()) {
+      actionTimes.merge(
+          List.of("node", action.node().name(), "action", action.kind().getLabel()),
+          action.timeMs(),
+          Math::max);
+    }
+    actionTimes.forEach(
+        (labels, timeMs) ->
+            metrics.addGauge(
+                "weir_cluster_automatic_action_timestamp_seconds",
+                "The time of each recent automatic action.",
+                timeMs / 1000.0,
+                labels.toArray(String[]::new)));
     return metrics.encodeText();
   }
 }

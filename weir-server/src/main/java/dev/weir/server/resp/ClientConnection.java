@@ -103,6 +103,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     long nowNanos = scheduler.getNanos();
+    session.lastInputNanos = nowNanos;
+    session.receivedBytes += ((ByteBuf) message).readableBytes();
     input.addChunk((ByteBuf) message, readSizer.isLastReadFull(), nowNanos);
     if (!channel.config().isAutoRead()
         && scheduler.isInputOverflowing()
@@ -265,6 +267,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void shedCommands(int commandCount, long nowNanos) {
     // An ordered connection's small read-ahead is shed at once; more turns would delay the errors.
     turnArgumentCount += replies.isUnordered() ? commandCount : 0;
+    session.commandCount += commandCount;
     scheduler.recordShedRequests(commandCount);
     replies.refuseCommands(SHED, commandCount, nowNanos);
   }
@@ -322,6 +325,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       turnRequestNanos = scheduler.getNanos();
       scheduler.requestTurn(this);
     }
+  }
+
+  Session getSession() {
+    return session;
   }
 
   boolean isAuthenticated() {

@@ -15,6 +15,7 @@ enum Command {
   DIRECT_READ(Kind.READ, 2, 2),
   KV_GET(Kind.READ, 1, 2),
   KV_MGET(Kind.READ, 1, Integer.MAX_VALUE),
+  KV_MGETSTALE(Kind.READ, 1, Integer.MAX_VALUE),
   KV_DEL(Kind.WRITE, 1, 11),
   GET(Kind.READ, 1, 1),
   KV_RANGE(Kind.READ, 1, 13),
@@ -34,9 +35,10 @@ enum Command {
   INFO(Kind.OTHER, 0, 32),
   COMMAND(Kind.OTHER, 0, Integer.MAX_VALUE),
   CLIENT(Kind.OTHER, 1, Integer.MAX_VALUE),
+  KV_HOTKEYS(Kind.OTHER, 0, 0),
   CLUSTER(Kind.OTHER, 1, 2),
   SELECT(Kind.OTHER, 1, 1),
-  READONLY(Kind.OTHER, 0, 0),
+  READONLY(Kind.OTHER, 0, 1),
   READWRITE(Kind.OTHER, 0, 0),
   MULTI(Kind.OTHER, 0, 0),
   EXEC(Kind.OTHER, 0, 0),
@@ -92,6 +94,10 @@ enum Command {
     }
   }
 
+  String getLowerCaseName() {
+    return wireName.toLowerCase(Locale.ROOT);
+  }
+
   boolean isWrite() {
     return kind == Kind.WRITE;
   }
@@ -128,7 +134,7 @@ enum Command {
           case BARRIER, OTHER -> "fast";
         };
     return ReplyWriter.ofArray(
-        ReplyWriter.ofText(wireName.toLowerCase(Locale.ROOT)),
+        ReplyWriter.ofText(getLowerCaseName()),
         ReplyWriter.ofInteger(minArgumentCount == maxArgumentCount ? arity : -arity),
         ReplyWriter.ofArray(ReplyWriter.ofStatus(flag)),
         keyIndex,

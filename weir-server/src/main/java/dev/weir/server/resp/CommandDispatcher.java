@@ -88,7 +88,10 @@ record CommandDispatcher(
   }
 
   static int estimateRequestBytes(@Nullable Command command, byte[][] arguments) {
-    int requestBytes = command == Command.KV_MGET ? arguments.length * KEY_OPERATION_BYTES : 0;
+    int requestBytes =
+        command == Command.KV_MGET || command == Command.KV_MGETSTALE
+            ? arguments.length * KEY_OPERATION_BYTES
+            : 0;
     for (byte[] argument : arguments) {
       requestBytes += RequestDecoder.ARGUMENT_OVERHEAD_BYTES + argument.length;
     }
@@ -123,9 +126,10 @@ record CommandDispatcher(
       case KV_PUT -> data.startWrite(session, call, arguments, arguments[2]);
       case KV_DEL -> data.startWrite(session, call, arguments, null);
       case KV_GET, KV_LOCAL, GET -> data.startRead(session, call, command, arguments);
-      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, KV_RANGE, KV_SCAN, KV_REPLICAS ->
+      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, KV_RANGE, KV_SCAN, KV_REPLICAS, KV_HOTKEYS ->
           endpoint.startCommand(session, call, command, arguments);
-      case KV_MGET -> data.startMultiRead(session, call, arguments);
+      case KV_MGET -> data.startMultiRead(session, call, arguments, session.allowsStaleBatches);
+      case KV_MGETSTALE -> data.startMultiRead(session, call, arguments, true);
       case KV_LOCALSEQ -> data.startSequenceRead(session, call, arguments);
       case SET ->
           throw new RequestException(
@@ -138,12 +142,13 @@ record CommandDispatcher(
       case ECHO -> ReplyWriter.ofBytes(arguments[1]);
       case AUTH -> sessions.authenticate(session, arguments[arguments.length - 1]);
       case HELLO -> sessions.runHello(session, arguments);
-      case CLIENT -> SessionCommands.runClient(session, arguments);
+      case CLIENT -> sessions.runClient(session, call, arguments);
+      case READONLY, READWRITE -> SessionCommands.setReadMode(session, arguments);
       case COMMAND -> SessionCommands.describeCommands(arguments);
       case SELECT -> SessionCommands.selectDatabase(arguments[1]);
       case CLUSTER -> cluster.startSubcommand(session, call, arguments);
       case INFO -> info.startInfo(session, call, arguments);
-      case READONLY, READWRITE, MULTI, DISCARD -> ReplyWriter.OK;
+      case MULTI, DISCARD -> ReplyWriter.OK;
       case EXEC ->
           (output, version) -> RespWriter.writeError(output, "EXECABORT " + TRANSACTION_MESSAGE);
       case KV_UNORDERED -> {

@@ -96,7 +96,8 @@ final class DataCommands {
     return null;
   }
 
-  @Nullable ReplyWriter startMultiRead(Session session, Call call, byte[][] arguments) {
+  @Nullable ReplyWriter startMultiRead(
+      Session session, Call call, byte[][] arguments, boolean allowsStale) {
     if (!admitCall(session, call)) {
       return QUEUE_FULL;
     }
@@ -115,7 +116,13 @@ final class DataCommands {
           };
       session.sequencer.submitOperation(
           new MultiKeyRead(
-              session, call, new Key(arguments[index + 1]), receiver, window, progress));
+              session,
+              call,
+              new Key(arguments[index + 1]),
+              allowsStale,
+              receiver,
+              window,
+              progress));
     }
     return null;
   }
@@ -338,10 +345,11 @@ final class DataCommands {
         Session session,
         Call call,
         Key key,
+        boolean allowsStale,
         Consumer<ReplyWriter> receiver,
         MultiReadWindow window,
         Progress progress) {
-      super(session, call, Command.KV_GET, key, false, receiver);
+      super(session, call, Command.KV_GET, key, allowsStale, receiver);
       this.window = window;
       this.progress = progress;
     }

@@ -57,6 +57,7 @@ record DirectCommands(DataCommands data, DataService service) {
             header.sequence(),
             null,
             header.ttlSeconds());
+    service.getHotKeys().recordWrite(request.key());
     service
         .getDirect()
         .write(
@@ -72,8 +73,10 @@ record DirectCommands(DataCommands data, DataService service) {
     if (!data.admitCall(session, call)) {
       return DataCommands.QUEUE_FULL;
     }
+    var key = new Key(arguments[1]);
+    service.getHotKeys().recordRead(key);
     session.sequencer.submitOperation(
-        new Read(service, session, call, new Key(arguments[1]), parseRole(arguments[2])));
+        new Read(service, session, call, key, parseRole(arguments[2])));
     return null;
   }
 

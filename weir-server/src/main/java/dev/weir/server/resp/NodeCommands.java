@@ -2,6 +2,7 @@ package dev.weir.server.resp;
 
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.data.DataService;
+import dev.weir.server.data.HotKeys;
 import org.jspecify.annotations.Nullable;
 
 /** A node's {@link EndpointCommands}. Thread ownership: the event loop only. */
@@ -21,6 +22,13 @@ final class NodeCommands implements EndpointCommands {
     direct = new DirectCommands(data, service);
   }
 
+  private static ReplyWriter describeHotKey(HotKeys.HotKey hotKey) {
+    return ReplyWriter.ofArray(
+        ReplyWriter.ofBytes(hotKey.key()),
+        ReplyWriter.ofText(Double.toString(hotKey.writesPerSecond())),
+        ReplyWriter.ofText(Double.toString(hotKey.readsPerSecond())));
+  }
+
   @Override
   public @Nullable ReplyWriter startCommand(
       Session session, Call call, Command command, byte[][] arguments) {
@@ -34,6 +42,9 @@ final class NodeCommands implements EndpointCommands {
       case KV_SCAN ->
           data.startPageRead(
               new RangeRead(loop, service, session, call, ScanOptions.parseQuery(arguments)));
+      case KV_HOTKEYS ->
+          ReplyWriter.ofArray(
+              service.getHotKeys().listKeys().stream().map(NodeCommands::describeHotKey).toList());
       case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
       default -> throw new IllegalArgumentException("not an endpoint command: " + command);
     };

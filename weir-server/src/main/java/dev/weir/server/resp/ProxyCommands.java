@@ -12,7 +12,7 @@ record ProxyCommands(EventLoop loop, Upstream upstream, DataCommands data)
   public @Nullable ReplyWriter startCommand(
       Session session, Call call, Command command, byte[][] arguments) {
     return switch (command) {
-      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK ->
+      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, KV_HOTKEYS ->
           throw new RequestException(
               "a proxy stores no copy; send "
                   + Arguments.quoteArgument(arguments[0])

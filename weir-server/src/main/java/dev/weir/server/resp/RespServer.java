@@ -124,7 +124,7 @@ public final class RespServer {
         new CommandDispatcher(
             commands.data(),
             commands.endpoint(),
-            new SessionCommands(context.authenticator()),
+            new SessionCommands(context.authenticator(), new ClientAdministration(connections)),
             commands.cluster(),
             new InfoCommand(
                 context.self(), loop, commands.cluster(), context.worker(), connections::size));

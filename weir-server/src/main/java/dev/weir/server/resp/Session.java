@@ -24,6 +24,7 @@ final class Session {
   private static final int MAX_WRITER_CREDIT = 1024;
 
   final long id;
+  final long connectedNanos;
   final ReplyQueue replies;
   final KeySequencer sequencer;
   final DeadlinePolicy deadlines;
@@ -46,6 +47,15 @@ final class Session {
   /** The client has set {@link RoutingNotice#CLIENT_FIELD}. */
   boolean acceptsRoutingNotices;
 
+  /** The client has sent {@code READONLY STALE}. */
+  boolean allowsStaleBatches;
+
+  // For CLIENT LIST.
+  long commandCount;
+  long receivedBytes;
+  long lastInputNanos;
+  @Nullable Command lastCommand;
+
   private boolean wasUnsuitable;
 
   /** No further command is read, and the connection closes after the outstanding replies. */
@@ -66,6 +76,8 @@ final class Session {
       boolean isPasswordRequired,
       long connectedNanos) {
     this.id = id;
+    this.connectedNanos = connectedNanos;
+    lastInputNanos = connectedNanos;
     this.replies = replies;
     this.sequencer = sequencer;
     this.deadlines = deadlines;
@@ -90,6 +102,8 @@ final class Session {
   }
 
   void recordCommand(@Nullable Command command, int argumentCount) {
+    commandCount++;
+    lastCommand = command;
     boolean isWrite = command != null && command.isWrite();
     if (isWrite && writerRole != Role.DIRECT_WRITER) {
       writerRole = command == Command.DIRECT_WRITE ? Role.DIRECT_WRITER : Role.WRITER;

@@ -16,7 +16,7 @@ import dev.weir.server.resp.ReplyWriter.Field;
 import java.util.stream.Stream;
 
 /** The commands with which a client library sets up a connection. */
-record SessionCommands(Authenticator authenticator) {
+record SessionCommands(Authenticator authenticator, ClientAdministration clients) {
   /** Client libraries choose their features by this version. */
   static final String REDIS_VERSION = "7.0.0";
 
@@ -93,7 +93,26 @@ record SessionCommands(Authenticator authenticator) {
         new Field("modules", ReplyWriter.ofArray()));
   }
 
-  static ReplyWriter runClient(Session session, byte[][] arguments) {
+  /** Stock clients send a plain {@code READONLY} by themselves, so it changes nothing. */
+  static ReplyWriter setReadMode(Session session, byte[][] arguments) {
+    if (arguments.length > 1) {
+      if (!matchesKeyword(arguments[1], "STALE")) {
+        throw new RequestException("expected STALE, but found " + quoteArgument(arguments[1]));
+      }
+      session.allowsStaleBatches = true;
+    } else if (matchesKeyword(arguments[0], "READWRITE")) {
+      session.allowsStaleBatches = false;
+    }
+    return ReplyWriter.OK;
+  }
+
+  ReplyWriter runClient(Session session, Call call, byte[][] arguments) {
+    if (matchesKeyword(arguments[1], "LIST")) {
+      return clients.listClients(session, call, arguments);
+    }
+    if (matchesKeyword(arguments[1], "KILL")) {
+      return clients.killClients(session, arguments);
+    }
     if (matchesSubcommand(arguments, "SETNAME", 1)) {
       setName(session, arguments[2]);
       return ReplyWriter.OK;
@@ -109,7 +128,8 @@ record SessionCommands(Authenticator authenticator) {
       session.acceptsRoutingNotices |= matchesKeyword(arguments[2], RoutingNotice.CLIENT_FIELD);
       return ReplyWriter.OK;
     }
-    throw createSubcommandError(arguments, "CLIENT SETNAME name|GETNAME|ID|SETINFO field value");
+    throw createSubcommandError(
+        arguments, "CLIENT SETNAME name|GETNAME|ID|SETINFO field value|LIST|KILL filter...");
   }
 
   static ReplyWriter describeCommands(byte[][] arguments) {

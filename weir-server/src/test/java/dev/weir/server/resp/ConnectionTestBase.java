@@ -64,7 +64,8 @@ abstract class ConnectionTestBase {
         new CommandDispatcher(
             null,
             null,
-            new SessionCommands(new Authenticator(() -> Credentials.UNSET)),
+            new SessionCommands(
+                new Authenticator(() -> Credentials.UNSET), new ClientAdministration(List.of())),
             cluster,
             info);
     var deadlines = new DeadlinePolicy(MILLISECONDS.toNanos(1_500));

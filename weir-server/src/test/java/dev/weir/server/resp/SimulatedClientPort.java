@@ -72,7 +72,9 @@ public final class SimulatedClientPort implements AutoCloseable {
             new CommandDispatcher(
                 data,
                 new NodeCommands(loop, service, data, clusterCommands),
-                new SessionCommands(new Authenticator(() -> Credentials.UNSET)),
+                new SessionCommands(
+                    new Authenticator(() -> Credentials.UNSET),
+                    new ClientAdministration(List.of())),
                 clusterCommands,
                 null),
             new DeadlinePolicy(

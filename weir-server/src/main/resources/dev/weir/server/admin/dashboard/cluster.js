@@ -2,6 +2,7 @@ import { createElement, createTable, formatBytes, formatDuration, formatMillis, 
 
 const MAX_DETAILED_NODE_COUNT = 24;
 const MAX_TRANSFER_ROW_COUNT = 8;
+const MAX_HOST_ROW_COUNT = 12;
 const MAX_TASK_ROW_COUNT = 6;
 /** Equals HealthRules.STALLED_TRANSFER_IDLE_MS. */
 const STALLED_TRANSFER_IDLE_MS = 5_000;
@@ -131,6 +132,30 @@ function renderNodes(rows) {
   getElement("node-detail").textContent = selectedNode ? describeNode(selectedNode) : "Select a node for details.";
 }
 
+/** Hosts with unhealthy nodes come first. */
+function renderHosts(hosts) {
+  const getSeverity = (state) => STATE_SEVERITIES[state] ?? "info";
+  const getRank = (host) => Math.min(...Object.keys(host.states).map((state) => SEVERITY_ORDER.indexOf(getSeverity(state))));
+  const sortedHosts = [...hosts].sort((a, b) => getRank(a) - getRank(b) || NAME_COLLATOR.compare(a.id, b.id));
+  const rows = sortedHosts.slice(0, MAX_HOST_ROW_COUNT).map((host) => [
+    host.id,
+    host.zones.join(", ") || "-",
+    createElement("span", SEVERITY_ORDER[getRank(host)], Object.entries(host.states).map(([state, count]) => `${count} ${state.replace("_", " ")}`).join(", ")),
+    formatNumber(host.replica_count),
+    formatBytes(host.disk_bytes),
+  ]);
+  getElement("host-summary").textContent = hosts.length > rows.length ? `${rows.length} of ${hosts.length}, unhealthy first` : "";
+  getElement("hosts").replaceChildren(createTable(["Host", "Zone", "Nodes", "Replicas", "Disk"], rows));
+}
+
+function renderAutomaticActions(actions, absences) {
+  const rows = [...actions].reverse().map(({ time_ms, node, kind }) => [new Date(time_ms).toLocaleString("en-GB"), node, kind.replaceAll("_", " ")]);
+  const notes = [...groupBy(absences.filter((absence) => absence.obstacle), (absence) => absence.obstacle)].map(([obstacle, group]) =>
+    createElement("p", "warning", `The restoration of ${group.map((absence) => absence.node).join(", ")} is suspended because ${obstacle}.`),
+  );
+  getElement("actions").replaceChildren(...notes, rows.length > 0 ? createTable(["Time", "Node", "Action"], rows) : createElement("p", "secondary", "None."));
+}
+
 function renderTasks(tasks) {
   const rows = tasks.slice(0, MAX_TASK_ROW_COUNT).map(({ kind, node, running, unit, progress }) => [
     kind.replace("_", "-") + (node ? ` of ${node}` : ""),
@@ -163,6 +188,8 @@ export function renderCluster(status) {
   renderHealth(status.health, status.address);
   renderTasks(status.tasks);
   renderNodes(status.nodes);
+  renderHosts(status.hosts);
+  renderAutomaticActions(status.automatic_actions, status.absences);
 }
 
 /** `reply` is the body of /v1/transfers, which is an error on a node without a ring. */
