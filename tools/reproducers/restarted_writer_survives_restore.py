@@ -43,7 +43,10 @@ def lose_sequence(cluster, names):
     for name in names:
         shutil.rmtree(cluster.directory / name)
         (cluster.directory / f"{name}-copy").rename(cluster.directory / name)
-    start_and_wait(cluster, names)
+    cluster.start_nodes(names)
+    time.sleep(20)
+    cluster.require_cli("n0", "repair", "acknowledge-loss")
+    cluster.require_cli("n0", "status", "--wait")
 
 
 def run_scenario():
