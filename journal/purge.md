@@ -52,8 +52,25 @@ Four more errors were outside the model:
 | A node raised its minimum horizon only when its view showed an overdue member. | Two random seeds: the floor refused writes without a writer, which cannot always be stamped again. | Every node raises it, whatever its view. |
 | Quorum reads hid every restart until the watermark had passed the higher sequence. | An independent tester (a model): once a purged marker had returned, 100 of 100 restarts with an `OK` read as empty. | A restart that was stamped more than the timeout after that bound is shown. All nodes need the same timeout. |
 
-**Open.** A purged replica cannot tell a returning marker from that of an old disk, so `LateMarkers` keeps a late value that it covers, without its writer. It failed 3 of 500 seeds of `PURGES`.
-Ignoring the markers below the purge time would let an old disk's marker remove an acknowledged restart.
+## A purged marker that returns
+
+A complete copy that lacks a marker took it for [that of an old disk](orphaned-writes.md#040-never-discard), and kept the values that it covers without their writer.
+After a purge that was wrong, and 3 of 500 seeds of `PURGES` failed.
+
+| Option | Assessment |
+|---|---|
+| No marker below the purge time is late | Reasoned. An old disk's marker would remove an acknowledged restart. |
+| Purge no key that was written below the complete time | Reasoned. Nothing would be freed during the first TTL of an outage. |
+| Flag each value that arrives below the purge time | Reasoned. Every write of a returning zone would need a second version. |
+| Keep the value under its writer, with another digest | Reasoned. A context that saw the value would not replace it. |
+| Trust a marker whose source is complete beyond it | Reasoned. A complete replica can pass on an old disk's marker. |
+| **An old disk reports itself** | Chosen. It costs nothing until one returns. |
+
+The horizon needs each member's report, so a disk is old if a peer's horizon exceeds the disk's last contact with any peer. That includes a fenced node.
+It then publishes the end of its stamps (`OldDiskReturn`), which precedes every frame until the horizon has passed the return, and which every node saves.
+A marker that a purge can have removed is late only if it was stamped before that end (`PurgedMarkers`).
+
+One number stands for all old disks. A marker from before the return of any of them therefore still counts as late, which keeps the value.
 
 ## Measured
 

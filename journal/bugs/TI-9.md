@@ -10,7 +10,7 @@ Status: open (tried)
 
 **Tried.** A rebooted copy counted once one replica had answered and shown no rollback. Of 300 seeds of `PARTITIONED_ROLLBACKS`, 48 then missed an acknowledged write or showed a replaced one. The running replica cannot tell a reboot from a rollback that only the absent one saw.
 
-Leaving unreachable children out of the horizon's tree was not enough to make the collection test pass. The [purge](../purge.md) has since fixed that part.
+Leaving unreachable children out of the horizon's tree was not enough to make the collection test pass. The [purge](../purge.md) has since fixed that part. It first left [a sibling without its writer](../purge.md#a-purged-marker-that-returns), which `PurgeTest.lateLowerSequenceKeepsItsWriter` showed and which is fixed.
 
 Counting a process at an unrecorded address as a copy kept the writes flowing on 3 nodes. `ClonedDiskTest.cloneIsNotOneOfTheTwoCopiesOfAWrite` then failed.
 

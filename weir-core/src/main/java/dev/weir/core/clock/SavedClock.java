@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hostTime the host's clocks at {@code stampMs}; null if 0.2.0 saved it
  * @param ages null if a release before 0.4.0 saved it
+ * @param contactStampMs the clock at the last state from a peer; 0 before release 0.4.0
  */
 public record SavedClock(
     long stampMs,
@@ -34,7 +35,8 @@ public record SavedClock(
     @Nullable HostTime hostTime,
     @Nullable AgeSnapshot ages,
     long uptimeMs,
-    OffsetHistory offsets) {
+    OffsetHistory offsets,
+ OldDiskReturn oldDisk, long contactStampMs) {
 
   /**
    * Processes with one {@code lineageId} ran in one boot.
@@ -69,6 +71,7 @@ public record SavedClock(
 
   /** An older blob omits these records. */
   public SavedClock {
+    oldDisk = Objects.requireNonNullElse(oldDisk, OldDiskReturn.NONE);
     offsets = Objects.requireNonNullElse(offsets, OffsetHistory.EMPTY);
     assumedOutage = Objects.requireNonNullElse(assumedOutage, Downtime.NONE);
     restores = Objects.requireNonNullElse(restores, RestorePeriod.NONE);
@@ -81,7 +84,7 @@ public record SavedClock(
       @Nullable HostTime hostTime,
       @Nullable AgeSnapshot ages,
       long uptimeMs,
-      OffsetHistory offsets) {
+      OffsetHistory offsets, long contactStampMs) {
     return new SavedClock(
         state.stampMs(),
         state.horizonMs(),
@@ -96,7 +99,7 @@ public record SavedClock(
         hostTime,
         ages,
         uptimeMs,
-        offsets);
+        offsets, state.extension().oldDisk(), contactStampMs);
   }
 
   /**
@@ -155,7 +158,7 @@ public record SavedClock(
             mayHaveJumped ? 0 : saved.timeline().id(),
             /* continuousSinceMs= */ 0,
             /* isJumpCheckPending= */ false,
-            List.of()));
+            List.of(), oldDisk));
   }
 
   /** Returns the time since the save if one monotonic clock has measured it, or else 0. */

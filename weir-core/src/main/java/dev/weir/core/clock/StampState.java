@@ -95,8 +95,9 @@ public record StampState(
       timeline.encodeExtension(output);
       StampExtension.CODEC.encode(extension, output);
     }
-    if (hasWrites) {
+    if (hasWrites || !extension.oldDisk().equals(OldDiskReturn.NONE)) {
       timeline.encodeTagsAndGaps(output);
+      OldDiskReturn.CODEC.encode(extension.oldDisk(), output);
     }
   }
 
@@ -107,8 +108,9 @@ public record StampState(
     }
     Timeline timeline = base.timeline.decodeExtension(input);
     StampExtension extension = StampExtension.CODEC.decode(input);
-    return base.withTimeline(
-        input.isReadable() ? timeline.decodeTagsAndGaps(input) : timeline, extension);
+    return input.isReadable()
+        ? base.withTimeline(timeline.decodeTagsAndGaps(input), extension.withOldDisk(OldDiskReturn.CODEC.decode(input)))
+        : base.withTimeline(timeline, extension);
   }
 
   private StampState withTimeline(Timeline newTimeline, StampExtension newExtension) {

@@ -14,6 +14,7 @@ import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.EarlyRestarts;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
 import dev.weir.protocol.ErrorCode;
@@ -179,7 +180,7 @@ final class ReadOperation extends Operation<ReadResult> {
       staleState = staleState == null ? state : staleState.merge(state);
     }
     if (values != null) {
-      KeyState counted = ReplicaCopy.mergeCopies(countedCopies);
+      KeyState counted = mergeCountedCopies();
       KeyState stale = Objects.requireNonNullElse(staleState, KeyState.EMPTY);
       values.retainValues(
           dot -> counted.findVersion(dot) != null || stale.findVersion(dot) != null, maxValueBytes);
@@ -303,9 +304,13 @@ final class ReadOperation extends Operation<ReadResult> {
     return false;
   }
 
+  private KeyState mergeCountedCopies() {
+    return ReplicaCopy.mergeCopies(countedCopies, Absence.getPurgedMarkers(dispatcher.context, dispatcher.purgeDelayMs));
+  }
+
   /** Only a result with an expiring version waits for a starting process to confirm its clock. */
   private void finishWithQuorum(long nowNanos) {
-    KeyState merged = attachValues(ReplicaCopy.mergeCopies(countedCopies));
+    KeyState merged = attachValues(mergeCountedCopies());
     boolean lacksClock =
         !dispatcher.context.stamps().canDetectExpiry() && merged.hasExpiringVersion();
     boolean isStaleDue = allowsStale && nowNanos - startNanos >= STALE_DELAY_NANOS;

@@ -14,11 +14,11 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three zones is absent, so that no copy moves and no watermark advances. */
 class PurgeTest {
@@ -132,33 +132,12 @@ class PurgeTest {
   }
 
   @Test
-  @ExpectedToFail("TI-9: a replica that has purged a marker takes it for that of an old disk")
   void lateLowerSequenceKeepsItsWriter() {
     putSequence(coordinator, KEY, 100, 30);
     cluster.runFor(Duration.ofSeconds(20));
-    SimulatedHost fallback =
-        zone.stream()
-            .filter(host -> !cluster.getReplicas(KEY).contains(host))
-            .findFirst()
-            .orElseThrow();
-    var dot = new Dot(new Actor(true, "writer".getBytes(UTF_8)), 1, 0);
-    Version version =
-        Version.ofValue(
-            dot,
-            cluster.getSimulator().getWallClockMillis(),
-            Version.NEVER_EXPIRES,
-            "1".getBytes(UTF_8));
+    SimulatedHost fallback = findFallback(zone);
     zone.forEach(cluster::isolateHost);
-    fallback
-        .getStore()
-        .apply(
-            cluster.getPlacement(KEY).partitionIndex(),
-            Key.of(KEY),
-            KeyState.ofWrite(
-                version.withStamp(version.timestampMs(), version.timestampMs()),
-                VersionVector.EMPTY),
-            Origin.HINT,
-            result -> {});
+    storeHint(fallback, 1, Version.NEVER_EXPIRES);
     waitUntilPurged();
     zone.stream().filter(host -> !host.equals(fallback)).forEach(SimulatedHost::crash);
     cluster.getNetwork().heal();
@@ -169,6 +148,49 @@ class PurgeTest {
     putSequence(coordinator, KEY, 200, 0);
 
     assertThat(cluster.readValues(coordinator, KEY)).containsExactly("200");
+  }
+
+  @Test
+  void expiredMarkerOfAnOldDiskRemovesNoAcknowledgedValue() {
+    SimulatedHost fallback = findFallback(survivors);
+    cluster.isolateHost(fallback);
+    storeHint(fallback, 50, cluster.getSimulator().getWallClockMillis() + 60_000);
+    cluster.runFor(Duration.ofSeconds(1));
+    DiskImage oldImage = fallback.getDisk().getImage().copy();
+    fallback.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    fallback.start();
+    cluster.runFor(Duration.ofSeconds(40));
+    zone.forEach(SimulatedHost::cutPower);
+    assertThat(putSequence(coordinator, KEY, 1, 0)).isEqualTo(WriteOutcome.OK);
+    cluster.runFor(Duration.ofSeconds(90));
+
+    fallback.replaceDisk(oldImage);
+    fallback.start();
+    cluster.runFor(Duration.ofSeconds(20));
+    zone.forEach(SimulatedHost::start);
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("1");
+  }
+
+  private SimulatedHost findFallback(List<SimulatedHost> hosts) {
+    return hosts.stream().filter(host -> !cluster.getReplicas(KEY).contains(host)).findFirst().orElseThrow();
+  }
+
+  private void storeHint(SimulatedHost fallback, long sequence, long expiresAtMs) {
+    Version version =
+        Version.ofValue(
+            new Dot(new Actor(true, "writer".getBytes(UTF_8)), sequence, 0),
+            cluster.getSimulator().getWallClockMillis(),
+            expiresAtMs,
+            String.valueOf(sequence).getBytes(UTF_8));
+    fallback.getStore().apply(
+            cluster.getPlacement(KEY).partitionIndex(),
+            Key.of(KEY),
+            KeyState.ofWrite(version, VersionVector.EMPTY),
+            Origin.HINT,
+            result -> {});
   }
 
   private void waitUntilPurged() {

@@ -201,7 +201,7 @@ class UpgradeTest extends SingleKeyScenario {
                         null,
                         null,
                         0,
-                        OffsetHistory.EMPTY))));
+                        OffsetHistory.EMPTY, 0))));
     host.cutPower();
   }
 }

@@ -2,8 +2,10 @@ package dev.weir.core.repair.sync;
 
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.PurgedMarkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,7 @@ final class LateMarkerGuard {
     if (oldIndexes.isEmpty()) {
       return CompletableFuture.completedFuture(deltas);
     }
+    PurgedMarkers purged = Absence.getPurgedMarkers(context.node(), Absence.getPurgeDelayMs(context.node().settings()));
     List<Integer> coveringIndexes = new ArrayList<>();
     List<KeyEntry> extended = new ArrayList<>(deltas);
     return context
@@ -49,7 +52,7 @@ final class LateMarkerGuard {
             oldIndexes.stream().map(index -> deltas.get(index).key()).toList(),
             (local, i) -> {
               int index = oldIndexes.get(i);
-              if (LateMarkers.coversValue(local, completeMs, deltas.get(index).state())) {
+              if (LateMarkers.coversValue(local, completeMs, purged, deltas.get(index).state())) {
                 coveringIndexes.add(index);
               }
             })
@@ -60,7 +63,7 @@ final class LateMarkerGuard {
                     coveringIndexes,
                     1,
                     index ->
-                        extendDelta(partitionIndex, completeMs, deltas.get(index))
+                        extendDelta(partitionIndex, completeMs, purged, deltas.get(index))
                             .thenAccept(delta -> extended.set(index, delta))))
         .thenApply(
             loaded -> {
@@ -76,18 +79,18 @@ final class LateMarkerGuard {
   }
 
   private CompletableFuture<KeyEntry> extendDelta(
-      int partitionIndex, long completeMs, KeyEntry delta) {
+      int partitionIndex, long completeMs, PurgedMarkers purged, KeyEntry delta) {
     KeyState remote = delta.state();
     return context
         .store()
         .readStates(
             partitionIndex,
             List.of(delta.key()),
-            states -> List.of(LateMarkers.selectCoveredValues(states.get(0), completeMs, remote)))
+            states -> List.of(LateMarkers.selectCoveredValues(states.get(0), completeMs, purged, remote)))
         .thenApply(
             states ->
                 new KeyEntry(
                     delta.key(),
-                    remote.merge(LateMarkers.preserveValues(states.get(0), completeMs, remote))));
+                    remote.merge(LateMarkers.preserveValues(states.get(0), completeMs, purged, remote))));
   }
 }

@@ -16,6 +16,7 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.PurgedMarkers;
 import dev.weir.core.version.Version;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -280,7 +281,7 @@ final class SyncRun {
    * late for the source, only the source can preserve the values that it covers.
    */
   private void recordCorrection(KeyEntry entry, KeyState local) {
-    if (LateMarkers.coversValue(entry.state(), session.getSourceCompleteTimeMs(), local)) {
+    if (LateMarkers.coversValue(entry.state(), session.getSourceCompleteTimeMs(), PurgedMarkers.NONE, local)) {
       corrections.add(entry.key());
     } else {
       recordMissingMarker(entry, local);
