@@ -63,13 +63,20 @@ under slow clocks is therefore hidden for good if they are corrected around a re
 - *`CLOCK_BOOTTIME` can drive the stamp clock.* A kernel can take the length of a suspension from the real-time clock, and the cluster adopts the highest stamp clock. One wrong host would hide every value for ever. Weir uses only the fact of the suspension.
 - *A second stop cannot be told from a longer first one.* That holds only if both nodes stop.
 
+## A lag that shrinks
+
+A node that stops after a lagging write jumps by the lag plus that stop ([VE-12](bugs/VE-12.md)). A lag therefore names the timelines of its writes (`LagSource`).
+A node that has not stopped since it had such a timeline sums its jumps, and the sum is final once its clock is confirmed. Reads use the highest sum when every timeline has a final one.
+
+The highest, and not the least: two nodes of the timeline can have a hidden pause, and their sums include it. Freeing and the watermark keep the upper bound.
+A lag from release 0.3.0 or from a hidden pause never shrinks. All lags still share one range and one length, so the longest applies to the writes of each, as far as their wall times allow.
+
 ## Left open
 
-In the rest of VE-12 and VE-41, one node knows that a value is older than its lag says, and a lag can only grow. Both expire late, and lose nothing. These were reasoned, and not built:
+In the rest of VE-41, one node knows that a value is older than its lag says. The value expires late, and nothing is lost. These were reasoned, and not built:
 
 | Option | Objection |
 |---|---|
-| The least lag of a timeline tag wins | Two nodes of that timeline can have a hidden pause, whose lag it would erase. |
 | A running peer reports the last stamp at which it agreed with the paused node | A node that resumes from a memory snapshot uses those stamps again, so live values would be hidden. |
 | A freed copy hides the others in a read | It misses a quorum of the two stopped nodes, and a file that is still open proves no age. |
 | A node that frees such a value removes its version, and repair spreads that | A key without versions is invisible to the comparison by time. |

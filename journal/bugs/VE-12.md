@@ -1,6 +1,6 @@
 # VE-12: The lag of two restarted nodes prolongs other nodes' values
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the promise check, and shown again by the independent history tester (a model): values with a TTL of 5 s were read up to 27 s late.
 
@@ -37,4 +37,5 @@ This supersedes the remainders and expected failures above; see [copy-age.md](..
 
 `Version.timelineTag` replaces the mark in the TTL. It names the clock that issued the stamp, so it also separates two unconfirmed groups, and `lagProlongsNoValueOfTheOtherNodesWhileNoClockIsConfirmed` passes. The tag is not hashed, which answers the objection about direct writes. No tag is set until every member is upgraded.
 
-A second stop of both nodes is a limit, whose test is `secondStopOfThePairDoesNotCountTowardsItsOwnWrites`. The proof does not cover a second stop of only one, because the other has measured the true lag. That stays open, and `secondStopOfOneNodeOfThePairProlongsNoValue` is expected to fail.
+A second stop of both nodes is a limit, whose test is `secondStopOfThePairDoesNotCountTowardsItsOwnWrites`. The proof does not cover a second stop of only one, because the other has measured the true lag. That node now [publishes its measurement](../copy-age.md#a-lag-that-shrinks). `secondStopOfOneNodeOfThePairProlongsNoValue` failed without it.
+`nodeThatKeptRunningCorrectsTheLagThatItsPartnerHasPublished` has the other order. `measurementOfOneTimelineShortensNoLagOfAnother` and `measurementErasesNoHiddenPauseOfTwoNodesOfItsTimeline` guard live values.

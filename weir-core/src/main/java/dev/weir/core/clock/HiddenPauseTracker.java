@@ -223,6 +223,10 @@ final class HiddenPauseTracker {
 
   private StampLag createLag(WriteRange writes) {
     return new StampLag(
-        writes, totalJumpMs, reported.writes().maxOffsetMs() + totalJumpMs, reported.gaps());
+        writes,
+        totalJumpMs,
+        reported.writes().maxOffsetMs() + totalJumpMs,
+        reported.gaps(),
+        /* sources= */ List.of());
   }
 }

@@ -1,9 +1,13 @@
 package dev.weir.core.clock;
 
 import dev.weir.core.clock.Timeline.Unconfirmed;
+import dev.weir.core.version.LagSource;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,12 @@ final class LagTracker {
   private static final long RESERVED_MS = 30_000;
 
   private static final long RESERVED_OFFSET_MS = TOLERANCE_MS / 2;
+
+  /** The sum of the jumps since the clock had each timeline with writes, and has not stopped. */
+  private final Map<Long, Long> jumpsMsByTimelineId = new HashMap<>();
+
+  /** Those sums at the last confirmation. A node that has stopped may publish its lag later. */
+  private List<LagSource> finalMeasurements = List.of();
 
   private long timelineId;
 
@@ -64,6 +74,7 @@ final class LagTracker {
 
   /** Records that the clock may have stopped. */
   void startTimeline(long newTimelineId) {
+    jumpsMsByTimelineId.clear();
     previousTimelineId = timelineId;
     timelineId = newTimelineId;
     isTracking = false;
@@ -72,7 +83,31 @@ final class LagTracker {
     }
   }
 
+  private void startMeasurement() {
+    if (unconfirmed != null && unconfirmed.hasWrites() && unconfirmed.timelineId() == timelineId) {
+      jumpsMsByTimelineId.putIfAbsent(timelineId, 0L);
+    }
+  }
+
+  private List<LagSource> listMeasurements(boolean isFinal) {
+    return jumpsMsByTimelineId.entrySet().stream()
+        .map(entry -> new LagSource(entry.getKey(), entry.getValue(), isFinal))
+        .toList();
+  }
+
+  private void addMeasurements(List<LagSource> measurements) {
+    for (int i = 0; i < measurements.size(); i++) {
+      lag = lag.addMeasurement(measurements.get(i));
+    }
+  }
+
   void confirmClock() {
+    startMeasurement();
+    if (!jumpsMsByTimelineId.isEmpty()) {
+      finalMeasurements = listMeasurements(/* isFinal= */ true);
+      jumpsMsByTimelineId.clear();
+      addMeasurements(finalMeasurements);
+    }
     unconfirmed = null;
     isTracking = false;
   }
@@ -88,6 +123,8 @@ final class LagTracker {
    */
   void recordJump(
       long jumpMs, long maxUsedMs, long peerTimelineId, long peerPreviousId, long newTimelineId) {
+    startMeasurement();
+    jumpsMsByTimelineId.replaceAll((id, sumMs) -> sumMs + jumpMs);
     previousTimelineId = previousTimelineId == peerTimelineId ? peerTimelineId : peerPreviousId;
     timelineId = newTimelineId;
     if (unconfirmed != null
@@ -97,13 +134,26 @@ final class LagTracker {
       long lagMs = unconfirmed.earlierLagMs() + jumpMs;
       long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
       long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;
-      lag = lag.merge(new StampLag(unconfirmed.writes().limitStamps(maxUsedMs), lagMs, offsetMs));
+      List<LagSource> sources =
+          unconfirmed.writes().equals(WriteRange.EMPTY)
+              ? lag.sources()
+              : List.of(new LagSource(unconfirmed.timelineId(), 0, /* isFinal= */ false));
+      lag =
+          lag.merge(
+              new StampLag(
+                  unconfirmed.writes().limitStamps(maxUsedMs),
+                  lagMs,
+                  offsetMs,
+                  List.of(),
+                  sources));
+      addMeasurements(listMeasurements(/* isFinal= */ false));
       unconfirmed = new Unconfirmed(newTimelineId, WriteRange.EMPTY, lagMs);
     }
   }
 
   /** A round trip has shown that the clock equals that of {@code peer}. The older id wins. */
   void joinTimeline(Timeline peer) {
+    startMeasurement();
     long newId = Math.min(timelineId, peer.id());
     Unconfirmed other = peer.unconfirmed();
     if (other == null) {
@@ -124,6 +174,7 @@ final class LagTracker {
    */
   boolean mergeTimeline(Timeline peer, long peerLagMs, boolean mayBeOutdated, long horizonMs) {
     lag = lag.merge(peer.lag().dropIfPassed(horizonMs));
+    addMeasurements(finalMeasurements);
     Unconfirmed other = peer.unconfirmed();
     if (other != null) {
       startTracking();

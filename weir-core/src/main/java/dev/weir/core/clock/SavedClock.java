@@ -36,7 +36,8 @@ public record SavedClock(
     @Nullable AgeSnapshot ages,
     long uptimeMs,
     OffsetHistory offsets,
- OldDiskReturn oldDisk, long contactStampMs) {
+    OldDiskReturn oldDisk,
+    long contactStampMs) {
 
   /**
    * Processes with one {@code lineageId} ran in one boot.
@@ -84,7 +85,8 @@ public record SavedClock(
       @Nullable HostTime hostTime,
       @Nullable AgeSnapshot ages,
       long uptimeMs,
-      OffsetHistory offsets, long contactStampMs) {
+      OffsetHistory offsets,
+      long contactStampMs) {
     return new SavedClock(
         state.stampMs(),
         state.horizonMs(),
@@ -99,7 +101,9 @@ public record SavedClock(
         hostTime,
         ages,
         uptimeMs,
-        offsets, state.extension().oldDisk(), contactStampMs);
+        offsets,
+        state.extension().oldDisk(),
+        contactStampMs);
   }
 
   /**
@@ -158,7 +162,8 @@ public record SavedClock(
             mayHaveJumped ? 0 : saved.timeline().id(),
             /* continuousSinceMs= */ 0,
             /* isJumpCheckPending= */ false,
-            List.of(), oldDisk));
+            List.of(),
+            oldDisk));
   }
 
   /** Returns the time since the save if one monotonic clock has measured it, or else 0. */

@@ -154,7 +154,8 @@ public final class StampClock {
                 null,
                 AgeSnapshot.EMPTY,
                 0,
-                OffsetHistory.EMPTY, /* contactStampMs= */ 0)
+                OffsetHistory.EMPTY,
+                /* contactStampMs= */ 0)
             : SavedClock.CODEC.fromBytes(bytes);
     suspendedMs = loop.readSuspendedMillis();
     SavedClock.HostTime now = readHostTime();
@@ -168,7 +169,8 @@ public final class StampClock {
     continuousSinceMs = saved.stampMs();
     hiddenPauses.dropRecentWrites(saved.stampMs());
 
-    contactStampMs = savedClock.contactStampMs() == 0 ? savedClock.stampMs() : savedClock.contactStampMs();
+    contactStampMs =
+        savedClock.contactStampMs() == 0 ? savedClock.stampMs() : savedClock.contactStampMs();
     oldDisk = saved.extension().oldDisk();
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
@@ -395,7 +397,8 @@ public final class StampClock {
             lags.getPreviousTimelineId(),
             timeline.lag().lagMs() == 0 ? 0 : continuousSinceMs,
             isJumpCheckPending(),
-            relayedReports, oldDisk));
+            relayedReports,
+            oldDisk));
   }
 
   /**
@@ -407,7 +410,8 @@ public final class StampClock {
     return isStarted()
             && (!lags.isConfirmed()
                 || lags.getLag().lagMs() != 0
-                || hasRecentImport || horizonMs < oldDisk.returnStampMs()
+                || hasRecentImport
+                || horizonMs < oldDisk.returnStampMs()
                 || hiddenPauses.hasReport())
         ? getState()
         : null;
@@ -650,7 +654,8 @@ public final class StampClock {
                         hostTime,
                         agesSnapshot,
                         ages.getUptimeMs(),
-                        downtimes.getOffsets(), contactStampMs)))
+                        downtimes.getOffsets(),
+                        contactStampMs)))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {

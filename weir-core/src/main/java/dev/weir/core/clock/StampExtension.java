@@ -38,7 +38,8 @@ record StampExtension(
           0,
           0,
           false,
-          List.of(), OldDiskReturn.NONE);
+          List.of(),
+          OldDiskReturn.NONE);
 
   static final Codec<StampExtension> CODEC =
       Codec.of(
@@ -61,9 +62,19 @@ record StampExtension(
                   input.readLong(),
                   input.readLong(),
                   input.readBoolean(),
-                  REPORTS_CODEC.decode(input), OldDiskReturn.NONE));
+                  REPORTS_CODEC.decode(input),
+                  OldDiskReturn.NONE));
 
   StampExtension withOldDisk(OldDiskReturn newOldDisk) {
-    return new StampExtension(assumedOutage, outageEndStampMs, restores, pauseReport, previousTimelineId, continuousSinceMs, isJumpCheckPending, relayedReports, newOldDisk);
+    return new StampExtension(
+        assumedOutage,
+        outageEndStampMs,
+        restores,
+        pauseReport,
+        previousTimelineId,
+        continuousSinceMs,
+        isJumpCheckPending,
+        relayedReports,
+        newOldDisk);
   }
 }

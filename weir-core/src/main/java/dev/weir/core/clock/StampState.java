@@ -109,7 +109,9 @@ public record StampState(
     Timeline timeline = base.timeline.decodeExtension(input);
     StampExtension extension = StampExtension.CODEC.decode(input);
     return input.isReadable()
-        ? base.withTimeline(timeline.decodeTagsAndGaps(input), extension.withOldDisk(OldDiskReturn.CODEC.decode(input)))
+        ? base.withTimeline(
+            timeline.decodeTagsAndGaps(input),
+            extension.withOldDisk(OldDiskReturn.CODEC.decode(input)))
         : base.withTimeline(timeline, extension);
   }
 

@@ -2,6 +2,7 @@ package dev.weir.core.clock;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Interval;
+import dev.weir.core.version.LagSource;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.WriteRange;
 import io.netty.buffer.ByteBuf;
@@ -60,6 +61,7 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
   void encodeTagsAndGaps(ByteBuf output) {
     Interval.CODEC.encode(lag.writes().timelineTags(), output);
     GAPS_CODEC.encode(lag.gaps(), output);
+    LagSource.LIST_CODEC.encode(lag.sources(), output);
     if (unconfirmed != null) {
       Interval.CODEC.encode(unconfirmed.writes.timelineTags(), output);
     }
@@ -70,7 +72,11 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
         writes -> writes.withTimelineTags(Interval.CODEC.decode(input));
     return mapWrites(
         new StampLag(
-            decoder.apply(lag.writes()), lag.lagMs(), lag.offsetMs(), GAPS_CODEC.decode(input)),
+            decoder.apply(lag.writes()),
+            lag.lagMs(),
+            lag.offsetMs(),
+            GAPS_CODEC.decode(input),
+            LagSource.LIST_CODEC.decode(input)),
         decoder);
   }
 

@@ -1,11 +1,11 @@
 package dev.weir.core.ring;
 
-import dev.weir.core.context.NodeContext;
-import dev.weir.core.version.PurgedMarkers;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.version.PurgedMarkers;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +66,7 @@ public record Absence(
   public static PurgedMarkers getPurgedMarkers(NodeContext context, long purgeDelayMs) {
     return context.features().isOpen()
         ? new PurgedMarkers(
-            context.stamps().getMillis() - purgeDelayMs,
-            context.stamps().getOldDiskEndStampMs())
+            context.stamps().getMillis() - purgeDelayMs, context.stamps().getOldDiskEndStampMs())
         : PurgedMarkers.NONE;
   }
 

@@ -7,8 +7,9 @@ import java.util.List;
  * Keeps the writes of an old disk from replacing a sequence that restarted while it was away.
  *
  * <p>A marker is <em>late</em> for a copy that lacks it, although the copy is complete beyond its
- * stamp and has not {@linkplain PurgedMarkers purged} it. Only a disk that was out of service can bring one. The key may have accepted lower
- * sequences meanwhile, which the marker would have refused and now covers.
+ * stamp and has not {@linkplain PurgedMarkers purged} it. Only a disk that was out of service can
+ * bring one. The key may have accepted lower sequences meanwhile, which the marker would have
+ * refused and now covers.
  *
  * <p>Invariant: a late marker removes no value that was written after it. The merge is unchanged:
  * whoever merges such a marker adds one more write with that value. It has no writer, and every
@@ -35,7 +36,8 @@ public final class LateMarkers {
    * Returns the writes that keep the values of {@code copy}, which is complete to {@code
    * completeMs}, from the late markers of {@code other}. They are loaded where {@code copy} is.
    */
-  public static KeyState preserveValues(KeyState copy, long completeMs, PurgedMarkers purged, KeyState other) {
+  public static KeyState preserveValues(
+      KeyState copy, long completeMs, PurgedMarkers purged, KeyState other) {
     KeyState writes = KeyState.EMPTY;
     List<Version> versions = copy.versions();
     for (int i = 0; i < versions.size(); i++) {
@@ -51,7 +53,8 @@ public final class LateMarkers {
   }
 
   /** Returns whether {@link #preserveValues} has a write to return. */
-  public static boolean coversValue(KeyState copy, long completeMs, PurgedMarkers purged, KeyState other) {
+  public static boolean coversValue(
+      KeyState copy, long completeMs, PurgedMarkers purged, KeyState other) {
     for (Version version : copy.versions()) {
       if (isCoveredOnlyByLateMarkers(version, completeMs, purged, other)) {
         return true;
@@ -61,8 +64,10 @@ public final class LateMarkers {
   }
 
   /** Returns the part of {@code copy} that {@link #preserveValues} writes again. */
-  public static KeyState selectCoveredValues(KeyState copy, long completeMs, PurgedMarkers purged, KeyState other) {
-    return copy.retainVersions(version -> isCoveredOnlyByLateMarkers(version, completeMs, purged, other));
+  public static KeyState selectCoveredValues(
+      KeyState copy, long completeMs, PurgedMarkers purged, KeyState other) {
+    return copy.retainVersions(
+        version -> isCoveredOnlyByLateMarkers(version, completeMs, purged, other));
   }
 
   /** Returns whether higher sequences cover {@code version}, and all are late and precede it. */
@@ -78,7 +83,8 @@ public final class LateMarkers {
     for (Marker marker : writer.markers) {
       if (marker.dot().comparePosition(version.dot()) > 0
           && marker.boundMs() >= version.horizonMs()) {
-        if (getStampMs(other, marker) >= Math.min(completeMs, version.horizonMs()) || purged.contains(marker, completeMs)) {
+        if (getStampMs(other, marker) >= Math.min(completeMs, version.horizonMs())
+            || purged.contains(marker, completeMs)) {
           return false;
         }
         isCovered = true;

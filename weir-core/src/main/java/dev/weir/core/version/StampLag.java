@@ -13,13 +13,15 @@ import java.util.stream.Stream;
  *
  * @param offsetMs the highest stamp minus wall time that any of them would have had without a lag
  * @param gaps the stamps between separate lags, which none of the writes has, in ascending order
+ * @param sources the timelines of the writes, whose measurements can shorten the lag for reads
  */
-public record StampLag(WriteRange writes, long lagMs, long offsetMs, List<Interval> gaps) {
+public record StampLag(
+    WriteRange writes, long lagMs, long offsetMs, List<Interval> gaps, List<LagSource> sources) {
   private static final int MAX_GAP_COUNT = 8;
 
   public static final StampLag NONE = new StampLag(WriteRange.EMPTY, 0, Long.MIN_VALUE);
 
-  /** Omits {@code gaps}, and so decodes to a superset. */
+  /** Omits {@code gaps} and {@code sources}, and so decodes to a superset. */
   public static final Codec<StampLag> CODEC =
       Codec.of(
           (lag, output) -> {
@@ -29,20 +31,37 @@ public record StampLag(WriteRange writes, long lagMs, long offsetMs, List<Interv
           input ->
               new StampLag(WriteRange.CODEC.decode(input), input.readLong(), input.readLong()));
 
-  /** A blob of release 0.3.0 has no gaps. */
+  /** A blob of release 0.3.0 has no gaps and no sources. */
   public StampLag {
     gaps = Objects.requireNonNullElse(gaps, List.of());
+    sources = Objects.requireNonNullElse(sources, List.of());
+    if (sources.isEmpty() && lagMs != 0) {
+      sources = List.of(LagSource.ofFixedLag(lagMs));
+    }
   }
 
   public StampLag(WriteRange writes, long lagMs, long offsetMs) {
-    this(writes, lagMs, offsetMs, List.of());
+    this(writes, lagMs, offsetMs, List.of(), List.of());
   }
 
   public long getLagMs(Version version) {
     return writes.contains(version)
             && gaps.stream().noneMatch(gap -> gap.contains(version.timestampMs()))
-        ? Math.min(lagMs, Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
+        ? Math.min(
+            getLimitMs(), Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
         : 0;
+  }
+
+  private long getLimitMs() {
+    return Math.min(lagMs, sources.stream().mapToLong(LagSource::getLimitMs).max().orElse(0));
+  }
+
+  /** Returns this object if the timeline of {@code measurement} stamped none of the writes. */
+  public StampLag addMeasurement(LagSource measurement) {
+    return sources.stream().anyMatch(source -> source.timelineId() == measurement.timelineId())
+        ? new StampLag(
+            writes, lagMs, offsetMs, gaps, LagSource.mergeSources(sources, List.of(measurement)))
+        : this;
   }
 
   public StampLag merge(StampLag other) {
@@ -53,7 +72,8 @@ public record StampLag(WriteRange writes, long lagMs, long offsetMs, List<Interv
         writes.merge(other.writes),
         Math.max(lagMs, other.lagMs),
         Math.max(offsetMs, other.offsetMs),
-        findGaps(Stream.concat(streamStamps(), other.streamStamps())));
+        findGaps(Stream.concat(streamStamps(), other.streamStamps())),
+        LagSource.mergeSources(sources, other.sources));
   }
 
   private Stream<Interval> streamStamps() {

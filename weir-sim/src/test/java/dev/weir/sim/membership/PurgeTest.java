@@ -175,7 +175,10 @@ class PurgeTest {
   }
 
   private SimulatedHost findFallback(List<SimulatedHost> hosts) {
-    return hosts.stream().filter(host -> !cluster.getReplicas(KEY).contains(host)).findFirst().orElseThrow();
+    return hosts.stream()
+        .filter(host -> !cluster.getReplicas(KEY).contains(host))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void storeHint(SimulatedHost fallback, long sequence, long expiresAtMs) {
@@ -185,7 +188,9 @@ class PurgeTest {
             cluster.getSimulator().getWallClockMillis(),
             expiresAtMs,
             String.valueOf(sequence).getBytes(UTF_8));
-    fallback.getStore().apply(
+    fallback
+        .getStore()
+        .apply(
             cluster.getPlacement(KEY).partitionIndex(),
             Key.of(KEY),
             KeyState.ofWrite(version, VersionVector.EMPTY),

@@ -547,7 +547,6 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-12: the longer of the two nodes' lags counts")
   void secondStopOfOneNodeOfThePairProlongsNoValue() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();
@@ -561,6 +560,60 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(10);
 
     assertThat(cluster.readValues(second, KEY)).isEmpty();
+  }
+
+  @Test
+  void nodeThatKeptRunningCorrectsTheLagThatItsPartnerHasPublished() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    second.cutPower();
+    fixture.runSeconds(30);
+    healFaults();
+    separateHosts(List.of(first));
+    second.start();
+    fixture.runSeconds(10);
+    assertThat(getStamps(third).getLag().lagMs()).isGreaterThan((OUTAGE_SECONDS + 25) * 1_000);
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 42);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+
+    fixture.runSeconds(4);
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+    rebootAllHosts(1);
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  void measurementOfOneTimelineShortensNoLagOfAnother() {
+    fallbacks.forEach(SimulatedHost::crashAndResetMonotonicClock);
+    restartInIsolation(pair, 0);
+    writeKey(first, "other", 1, "other:1", null, 3 * OUTAGE_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(5);
+    restartInIsolation(fallbacks, 0);
+    putSequence(fallbacks.get(0), 1, TTL_SECONDS).getResult();
+    fallbacks.forEach(SimulatedHost::cutPower);
+    healFaults();
+    fallbacks.forEach(SimulatedHost::start);
+    fixture.runSeconds(TTL_SECONDS - 10);
+
+    assertThat(cluster.readValues(third, KEY)).contains("writer:1");
+  }
+
+  @Test
+  void measurementErasesNoHiddenPauseOfTwoNodesOfItsTimeline() {
+    restartInIsolation(List.of(first, second, fallbacks.get(0)), 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(3);
+    cluster.getNetwork().heal();
+    pauseBothClocks(pair);
+    putSequence(first, 2, TTL_SECONDS).getResult();
+    cluster.getNetwork().heal();
+    fixture.runSeconds(10);
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 20);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:2");
   }
 
   private void checkValueAfterHiddenPause(boolean isPartnerRestarted) {

@@ -201,7 +201,8 @@ class UpgradeTest extends SingleKeyScenario {
                         null,
                         null,
                         0,
-                        OffsetHistory.EMPTY, 0))));
+                        OffsetHistory.EMPTY,
+                        0))));
     host.cutPower();
   }
 }

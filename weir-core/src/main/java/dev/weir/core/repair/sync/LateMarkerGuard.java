@@ -1,8 +1,8 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.ring.Absence;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.ring.Absence;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.PurgedMarkers;
@@ -41,7 +41,9 @@ final class LateMarkerGuard {
     if (oldIndexes.isEmpty()) {
       return CompletableFuture.completedFuture(deltas);
     }
-    PurgedMarkers purged = Absence.getPurgedMarkers(context.node(), Absence.getPurgeDelayMs(context.node().settings()));
+    PurgedMarkers purged =
+        Absence.getPurgedMarkers(
+            context.node(), Absence.getPurgeDelayMs(context.node().settings()));
     List<Integer> coveringIndexes = new ArrayList<>();
     List<KeyEntry> extended = new ArrayList<>(deltas);
     return context
@@ -86,11 +88,13 @@ final class LateMarkerGuard {
         .readStates(
             partitionIndex,
             List.of(delta.key()),
-            states -> List.of(LateMarkers.selectCoveredValues(states.get(0), completeMs, purged, remote)))
+            states ->
+                List.of(LateMarkers.selectCoveredValues(states.get(0), completeMs, purged, remote)))
         .thenApply(
             states ->
                 new KeyEntry(
                     delta.key(),
-                    remote.merge(LateMarkers.preserveValues(states.get(0), completeMs, purged, remote))));
+                    remote.merge(
+                        LateMarkers.preserveValues(states.get(0), completeMs, purged, remote))));
   }
 }

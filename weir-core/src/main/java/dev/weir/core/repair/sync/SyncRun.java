@@ -281,7 +281,8 @@ final class SyncRun {
    * late for the source, only the source can preserve the values that it covers.
    */
   private void recordCorrection(KeyEntry entry, KeyState local) {
-    if (LateMarkers.coversValue(entry.state(), session.getSourceCompleteTimeMs(), PurgedMarkers.NONE, local)) {
+    if (LateMarkers.coversValue(
+        entry.state(), session.getSourceCompleteTimeMs(), PurgedMarkers.NONE, local)) {
       corrections.add(entry.key());
     } else {
       recordMissingMarker(entry, local);
