@@ -1,10 +1,10 @@
 # Fencing an absent member by proof
 
-Status: modelled in `model/holders.pml`. The [fence](#what-is-built) is built in `FenceProof`. The bound on the holders is not built.
+Status: modelled in `model/holders.pml`. It is built in `Holders`, `HolderReporter` and `ReleaseProof`.
 
 ## Problem
 
-Any two members may acknowledge any write. So the watermark, a forced removal, an address change and the confirmation after a reboot all need every member, and two unrelated dead nodes block each
+Any two members could acknowledge any write. So the watermark, a forced removal, an address change and the confirmation after a reboot all needed every member, and two unrelated dead nodes blocked each
 other's removal. The [purge](purge.md) keeps the disks flat, but ends none of these waits.
 
 ## Options
@@ -12,7 +12,7 @@ other's removal. The [purge](purge.md) keeps the disks flat, but ends none of th
 | Option | Assessment |
 |---|---|
 | A ban after a timeout | It discards what may be the last copy of a write. |
-| Leave out one absent host, without bounding the holders | Reasoned. It is sound, but a second absence or a reboot anywhere in the cluster blocks it. |
+| Leave out one absent host, without bounding the holders | Built first, as `FenceProof` at 179f05c9. It is sound, but a second absence or a reboot anywhere in the cluster blocks it. |
 | A member state `FENCED`, with a refusal of fenced coordinators | Reasoned. A returning node could not write until the metadata log readmits it. |
 | **List each partition's possible holders, and release a former one by proof** | Chosen. A member is fenced if no partition lists it, which needs no further state. |
 
@@ -41,26 +41,37 @@ The fallbacks give each of the replicas' zones a second holder on another host, 
 ## Limits
 
 - Two listed nodes on different hosts that fall silent together may hold a write's only copies. So may one that is silent when another reboots. Both cases wait for a return or an operator, and the purge runs meanwhile.
-- A partition's holders span up to 22 ring positions. Below about 40 nodes, nearly any two are therefore listed together, and only successive losses are fenced.
+- A partition's holders span about 8 ring positions. Below about 16 nodes, nearly any two are therefore listed together, and only successive losses are fenced. With the earlier fallbacks, any 4 peers of the first replica, they spanned up to 22.
 - A disk that is rolled back to before a release has an old view. If it reaches only the released node, the two can acknowledge a write that the others do not wait for. To both, that equals a reboot
   in an isolated zone, which must write. The write is merged like any old disk's. The search `OLD_VIEW_ACKNOWLEDGES` shows it.
 
 ## What is built
 
-The code is the model's special case in which every member is a holder of every partition. A member stops being one when its copies are restored, and the release is the phase `FENCED`.
-
 | Model | Code |
 |---|---|
-| A reply's placement epoch | `WriteReply.fenceEpoch`. The leader publishes it only after all other members have saved that view, so it delays no write of theirs. |
-| The reports | The leader's poll, and `LastCopyTracker.isReplicatedWithout` |
+| The placement epoch | `FormerHolders.viewEpoch`. A new placement epoch would restart catch-ups, transfers and the watermark for a change of fallbacks. |
+| A reply from a later epoch does not count. | It names the later holders, and only their copies count. |
+| The reports | `HolderReport`, in the leader's poll. A replica names those from which it has not pulled, and they count as omitted. |
+| A lost disk | `LastCopyTracker` polls the related nodes. An old disk's view may lack some, so it first reads the committed epoch from the leader. |
+| Not modelled | A banned node is a former holder. That replaces the voters' record of its loss. |
+| Not modelled | After an upgrade, all members count as listed until each has delivered its hints. |
+
+**Wrong at first.** A reply from a later epoch made the write wait for that view, as in the model. In 3 of 300 seeds, a write with two or three durable copies then failed.
 
 Two things do not use the fence:
 
 - A context's floor stays at the watermark from before it, until the member returns or is removed. Otherwise it could cover the write in the last limit above, and one rolled-back disk would lose a value.
 - After a reboot of all other hosts, the stamp clocks stay unconfirmed. The fenced node may have kept running, and its return would then hide values early.
 
-Bounding the holders needs a list of former holders in `Placement`, a second holder in each zone, and `FallbackSelector` without its search. Until then, a cluster in which some host is always down fences
-none, and relies on the purge.
+## Direct writes
+
+A replica approves a fallback only if its view has it as a holder, and a fallback gives a receipt only if its own view does, after the write is stored. A released client chooses any peer, and goes to a coordinator if it
+needs that copy. The slot table now lists the fallbacks as ranges without slots, which every released client ignores. A second command would have needed a retry for nodes of 0.3.0.
+
+## The horizon's tree
+
+Reasoned: the tree consisted of the unfenced members, so each fence outdated all reports, also the last one of a member that was down. If some member is always down and not yet fenced, no horizon is ever complete.
+In `HorizonTree`, a fenced member keeps its index, and outdates only its ancestors' reports. Collecting the floors in the leader's poll would be simpler, but the tree must stay for the upgrade.
 
 ## Bounds of the model
 

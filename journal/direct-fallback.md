@@ -11,7 +11,7 @@ went to a coordinator that waited for the slow disk before it answered `HINTED`.
 |---|---|
 | Hedge sooner to a coordinator | Reasoned only. It takes the hedge delay plus two round trips, and adds the costliest requests when nodes are short of CPU time. |
 | A second reply from the primary, once its spare copy is durable | Reasoned only. It does not help when the primary pauses. |
-| Fallbacks in `CLUSTER SLOTTABLE` | The released client parses that table. Any active member can hold a hint, so the client picks a peer of the replicas. |
+| Fallbacks in `CLUSTER SLOTTABLE` | The released client parses that table. Any active member can hold a hint, so the client picks a peer of the replicas. Superseded by [bounded holders](bounded-holders.md#direct-writes). |
 | **The client sends the spare copy, and counts it once the second replica is late** | Chosen. It is two of three again, in one round trip, and no server forwards. |
 
 A removed fallback may not know of its removal, and the client has no view. So the header names the fallback, and the replica's vote approves it if the replica's

@@ -1,5 +1,7 @@
 # Writing to any two reachable nodes
 
+Superseded by [bounded holders](bounded-holders.md): the search is deleted, and only the holders are probed.
+
 ## Problem
 
 A write tried its 3 replicas, up to 4 fallbacks and its coordinator. With 4 of 12 nodes cut off, about 7% of their writes found

@@ -16,8 +16,9 @@ Counting a process at an unrecorded address as a copy kept the writes flowing on
 
 A node that moves while a member that is no peer is down needs an operator, which it did not in 0.2.0. Requiring answers only from peers restored that, and `ClonedDiskTest.copyDoesNotDisplaceAWriteWhoseSecondNodeIsNoPeer` then failed.
 The rule stays, because [ME-27](ME-27.md) can lose a write, while this leaves the node's partitions with two working replicas.
+[Bounded holders](../bounded-holders.md) have since narrowed it to related nodes, as they have the removal and the fence. `BoundedHoldersTest` covers both sides.
 
-**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns`, `addressChangeNeedsNoOperatorWhileAMemberThatIsNoPeerIsDown` and `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` are the expected failures.
+**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns` and `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` are the expected failures.
 
 An independent tester (a model) moved a node while another was down. On 3 nodes, `node replace --accept-data-loss` timed out and all requests failed, as on 0.2.0. On 5 nodes it worked, and 38% of the keys stayed unreadable.
 
@@ -29,6 +30,7 @@ In each row, the running nodes have the same disks and get the same messages in 
 |---|---|
 | A quorum read: C is down, and B has rebooted. | B and C acknowledged a write that A has not seen, and B was rolled back to just before it. The read would miss it. |
 | A write to A and to B at a new address, while the others are down | That process is a clone, and the others run behind a partition with the original. It is discarded without any check, which leaves one copy. |
-| B moves by itself while F, which is no peer, is down. | That process is a copy from just before B and F acknowledged a write behind a partition, and F is destroyed. The move gives up the last copy. |
+| B moves by itself while F, which is related, is down. | That process is a copy from just before B and F acknowledged a write behind a partition, and F is destroyed. The move gives up the last copy. |
+| Two related hosts die together, and are fenced or removed. | They are cut off together, and have acknowledged a write. `AbsenceFenceTest.nodeWithTheLastCopyOfAWriteIsNotFenced` shows that it survives. |
 | A write to two empty nodes, while the others are down | The others have removed both names behind a partition. No member would ever take the write. |
 | A key is collected while F is down, and F's hint of an earlier sequence is dropped later. | No later sequence was written, and the hint's second disk was rolled back unseen. The hint is the last copy of an acknowledged write. |

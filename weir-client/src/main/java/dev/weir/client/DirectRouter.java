@@ -3,7 +3,6 @@ package dev.weir.client;
 import dev.weir.protocol.direct.NodeClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -106,7 +105,7 @@ final class DirectRouter {
     // answer.
     Connection fallback =
         isWrite && reliableCount > 0 && storingCount < REPLICA_COUNT
-            ? findFallback(replicas, recipients, operation.slot, nowNanos)
+            ? findFallback(operation.slot, nowNanos)
             : null;
     if (fallback == null && !hasPromptQuorum(recipients, nowNanos)) {
       return Result.NEEDS_COORDINATOR;
@@ -202,27 +201,17 @@ final class DirectRouter {
     return connection.isVoting && isPrompt(connection, nowNanos);
   }
 
-  /**
-   * Prefers a peer of the first two recipients, which is in the zone of the third replica. The slot
-   * selects among them, so that the hints of one key merge.
-   */
-  private @Nullable Connection findFallback(
-      Node[] replicas, List<Connection> recipients, int slot, long nowNanos) {
-    List<Node> candidates = recipients.get(0).node.peers;
-    List<Node> preferred = recipients.get(Math.min(1, recipients.size() - 1)).node.peers;
-    Connection best = null;
-    for (int offset = 0; offset < candidates.size(); offset++) {
-      Node node = candidates.get((slot + offset) % candidates.size());
-      Connection connection =
-          Arrays.asList(replicas).contains(node) ? null : findAvailable(node, nowNanos);
+  /** The slot selects among the fallbacks, so that the hints of one key merge. */
+  private @Nullable Connection findFallback(int slot, long nowNanos) {
+    List<Endpoint> fallbacks = router.getFallbacks(slot);
+    for (int offset = 0; offset < fallbacks.size(); offset++) {
+      Node node = router.findNode(fallbacks.get((slot + offset) % fallbacks.size()));
+      Connection connection = node == null ? null : findAvailable(node, nowNanos);
       if (connection != null && connection.hasRoomForCopy() && canBePrimary(connection, nowNanos)) {
-        if (preferred.contains(node)) {
-          return connection;
-        }
-        best = best == null ? connection : best;
+        return connection;
       }
     }
-    return best;
+    return null;
   }
 
   void recordLatency(long latencyNanos) {

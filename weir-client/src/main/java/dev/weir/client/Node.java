@@ -3,8 +3,6 @@ package dev.weir.client;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RoutingNotice;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,9 +18,6 @@ final class Node {
 
   /** Shared, because an overload refuses hundreds of thousands of operations per second. */
   final RefusedException overloadRefusal;
-
-  /** The nodes that share a slot range with this one, itself included. */
-  final List<Node> peers = new ArrayList<>();
 
   private final Dispatcher dispatcher;
   private @Nullable Connection connection;

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the node for each attempt. Event loop only. */
@@ -36,16 +35,25 @@ final class Router {
     return replicasBySlot[slot];
   }
 
+  List<Endpoint> getFallbacks(int slot) {
+    return topology == null ? List.of() : topology.getFallbacks(slot);
+  }
+
+  /** Returns null for an address that is no replica of any slot. */
+  @Nullable Node findNode(Endpoint address) {
+    return nodesByAddress.get(address);
+  }
+
   /** Routes by {@code newTopology} and retires the idle nodes outside it. */
   void installTopology(Topology newTopology) {
     if (newTopology != topology) {
       topology = newTopology;
       members = findNodes(newTopology.getNodes());
-      nodes.forEach(node -> node.peers.clear());
+
       for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
         List<Endpoint> replicas = newTopology.getReplicas(slot);
         boolean sameRange = slot > 0 && replicas.equals(newTopology.getReplicas(slot - 1));
-        replicasBySlot[slot] = sameRange ? replicasBySlot[slot - 1] : linkReplicas(replicas);
+        replicasBySlot[slot] = sameRange ? replicasBySlot[slot - 1] : findNodes(replicas);
       }
     }
     Set<Node> memberSet = Set.of(members);
@@ -156,14 +164,6 @@ final class Router {
     return addresses.stream()
         .map(address -> nodesByAddress.computeIfAbsent(address, this::addNode))
         .toArray(Node[]::new);
-  }
-
-  private Node[] linkReplicas(List<Endpoint> addresses) {
-    Node[] replicas = findNodes(addresses);
-    for (Node node : replicas) {
-      Stream.of(replicas).filter(peer -> !node.peers.contains(peer)).forEach(node.peers::add);
-    }
-    return replicas;
   }
 
   private Node addNode(Endpoint endpoint) {

@@ -13,11 +13,14 @@ import java.util.function.Function;
 
 /** An immutable snapshot of {@code CLUSTER SLOTTABLE}, with resolved addresses. */
 final class Topology {
-  private record Range(int firstSlot, int lastSlot, List<Endpoint> replicas) {}
+  private record Range(
+      int firstSlot, int lastSlot, List<Endpoint> replicas, List<Endpoint> fallbacks) {}
 
   private final List<Range> ranges;
   private final List<Endpoint> nodes;
   private final List<List<Endpoint>> replicasBySlot;
+  private final List<List<Endpoint>> fallbacksBySlot =
+      new ArrayList<>(Collections.nCopies(Slots.SLOT_COUNT, List.of()));
   private final int[] firstNodeIndexBySlot = new int[Slots.SLOT_COUNT];
 
   /** Slots outside {@code ranges} go to {@code seeds}, since any node accepts any key. */
@@ -27,6 +30,8 @@ final class Topology {
     for (Range range : ranges) {
       Collections.fill(
           replicasBySlot.subList(range.firstSlot(), range.lastSlot() + 1), range.replicas());
+      Collections.fill(
+          fallbacksBySlot.subList(range.firstSlot(), range.lastSlot() + 1), range.fallbacks());
     }
     nodes = replicasBySlot.stream().flatMap(List::stream).distinct().toList();
     // Only first replicas are numbered, so that consecutive numbers spread over the event loops.
@@ -47,7 +52,12 @@ final class Topology {
     for (SlotTable.Range range : table.ranges()) {
       List<Endpoint> replicas = range.replicas().stream().map(resolver).toList();
       if (!replicas.isEmpty()) {
-        newRanges.add(new Range(range.firstSlot(), range.lastSlot(), replicas));
+        newRanges.add(
+            new Range(
+                range.firstSlot(),
+                range.lastSlot(),
+                replicas,
+                range.fallbacks().stream().map(resolver).toList()));
       }
     }
     return newRanges.equals(ranges) ? this : new Topology(newRanges, seeds);
@@ -67,6 +77,10 @@ final class Topology {
 
   List<Endpoint> getReplicas(int slot) {
     return replicasBySlot.get(slot);
+  }
+
+  List<Endpoint> getFallbacks(int slot) {
+    return fallbacksBySlot.get(slot);
   }
 
   /** Returns a number that is equal for exactly the slots that have the same first replica. */

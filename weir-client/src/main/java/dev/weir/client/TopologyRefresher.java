@@ -106,7 +106,11 @@ final class TopologyRefresher implements AutoCloseable {
       Reply reply = submitter.apply(new Operation<>(SLOT_TABLE, Operation.NO_SLOT, targets)).join();
       SlotTable table = SlotTable.decode(Replies.getBytes(reply));
       Map<InetSocketAddress, List<Endpoint>> endpoints =
-          resolveAddresses(table.ranges().stream().flatMap(range -> range.replicas().stream()));
+          resolveAddresses(
+              table.ranges().stream()
+                  .flatMap(
+                      range ->
+                          Stream.concat(range.replicas().stream(), range.fallbacks().stream())));
       topology =
           topology.applyTable(
               table, address -> requireNonNull(endpoints.get(address)).get(0), resolvedSeeds);

@@ -65,14 +65,20 @@ final class MockCluster implements AutoCloseable {
   void writeSlots(ByteBuf output) {
     List<SlotTable.Range> ranges = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
-      List<InetSocketAddress> replicas = new ArrayList<>();
-      for (int offset = 0; offset < Math.min(3, nodes.size()); offset++) {
-        replicas.add(
+      List<InetSocketAddress> holders = new ArrayList<>();
+      for (int offset = 0; offset < nodes.size(); offset++) {
+        holders.add(
             InetSocketAddress.createUnresolved(
                 "127.0.0.1",
                 nodes.get((index + rotation + offset) % nodes.size()).address.getPort()));
       }
-      ranges.add(new SlotTable.Range(getFirstSlot(index), getFirstSlot(index + 1) - 1, replicas));
+      int replicaCount = Math.min(3, nodes.size());
+      ranges.add(
+          new SlotTable.Range(
+              getFirstSlot(index),
+              getFirstSlot(index + 1) - 1,
+              holders.subList(0, replicaCount),
+              holders.subList(replicaCount, holders.size())));
     }
     RespWriter.writeBulkString(output, new SlotTable(ranges).encode());
   }

@@ -13,6 +13,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.DirectService;
 import dev.weir.core.durability.LossRecords;
+import dev.weir.core.durability.copies.HolderReporter;
 import dev.weir.core.durability.copies.LastCopyTracker;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
@@ -87,7 +88,12 @@ public final class Node {
             context,
             topology,
             lastCopies,
-            new MemberPoller(context, topology, fanOut, repair.getCollectionHolds()));
+            new MemberPoller(
+                context,
+                topology,
+                fanOut,
+                repair.getCollectionHolds(),
+                new HolderReporter(context, topology, repair, handoff, fanOut, lastCopies)));
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
     hintReceiver =
@@ -148,7 +154,7 @@ public final class Node {
     coordinator.start();
     admin.start();
     activity.start();
-    lastCopies.start();
+    lastCopies.start(operations::readCommittedEpoch);
     lossEpochs.start();
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();

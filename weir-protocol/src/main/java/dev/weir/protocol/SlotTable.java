@@ -17,16 +17,25 @@ import java.util.Map;
  */
 public record SlotTable(List<Range> ranges) {
   /** The first replica is the node to try first. Decoded addresses are unresolved. */
-  public record Range(int firstSlot, int lastSlot, List<InetSocketAddress> replicas) {}
+  public record Range(
+      int firstSlot,
+      int lastSlot,
+      List<InetSocketAddress> replicas,
+      List<InetSocketAddress> fallbacks) {
+    public Range(int firstSlot, int lastSlot, List<InetSocketAddress> replicas) {
+      this(firstSlot, lastSlot, replicas, List.of());
+    }
+  }
 
   public byte[] encode() {
     Map<InetSocketAddress, Integer> indexes = new LinkedHashMap<>();
     ByteBuf encodedRanges = Unpooled.buffer();
     for (Range range : ranges) {
-      encodedRanges.writeShort(range.firstSlot()).writeShort(range.lastSlot());
-      encodedRanges.writeByte(range.replicas().size());
-      for (InetSocketAddress replica : range.replicas()) {
-        encodedRanges.writeShort(indexes.computeIfAbsent(replica, unused -> indexes.size()));
+      writeEntry(range.firstSlot(), range.lastSlot(), range.replicas(), indexes, encodedRanges);
+      if (!range.fallbacks().isEmpty()) {
+        // A client that knows no fallbacks ignores an entry without slots.
+        writeEntry(
+            range.lastSlot() + 1, range.lastSlot(), range.fallbacks(), indexes, encodedRanges);
       }
     }
     ByteBuf output = Unpooled.buffer().writeShort(indexes.size());
@@ -35,6 +44,18 @@ public record SlotTable(List<Range> ranges) {
       output.writeShort(host.length).writeBytes(host).writeShort(address.getPort());
     }
     return ByteBufUtil.getBytes(output.writeBytes(encodedRanges));
+  }
+
+  private static void writeEntry(
+      int firstSlot,
+      int lastSlot,
+      List<InetSocketAddress> nodes,
+      Map<InetSocketAddress, Integer> indexes,
+      ByteBuf output) {
+    output.writeShort(firstSlot).writeShort(lastSlot).writeByte(nodes.size());
+    for (InetSocketAddress node : nodes) {
+      output.writeShort(indexes.computeIfAbsent(node, unused -> indexes.size()));
+    }
   }
 
   /** Throws {@link IllegalArgumentException} or {@link IndexOutOfBoundsException} if malformed. */
@@ -52,11 +73,16 @@ public record SlotTable(List<Range> ranges) {
     while (input.isReadable()) {
       int firstSlot = input.readUnsignedShort();
       int lastSlot = input.readUnsignedShort();
-      List<InetSocketAddress> replicas = new ArrayList<>();
+      List<InetSocketAddress> nodes = new ArrayList<>();
       for (int count = input.readUnsignedByte(); count > 0; count--) {
-        replicas.add(addresses.get(input.readUnsignedShort()));
+        nodes.add(addresses.get(input.readUnsignedShort()));
       }
-      ranges.add(new Range(firstSlot, lastSlot, replicas));
+      if (firstSlot == lastSlot + 1) {
+        Range range = ranges.remove(ranges.size() - 1);
+        ranges.add(new Range(range.firstSlot(), range.lastSlot(), range.replicas(), nodes));
+      } else {
+        ranges.add(new Range(firstSlot, lastSlot, nodes));
+      }
     }
     return new SlotTable(ranges);
   }

@@ -7,15 +7,17 @@ import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Every write succeeds while its coordinator reaches two healthy nodes, whichever they are. */
+/** A write succeeds exactly if its coordinator reaches two healthy holders, whichever they are. */
 class ReachablePairTest {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(3);
 
@@ -28,11 +30,28 @@ class ReachablePairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 4, 2000", "120, 2, 200"})
+  @CsvSource({"12, 4, 2000", "40, 2, 200"})
   void minorityAcceptsWritesFromTheStartOfAPartition(
       int nodeCount, int healthyCount, int writesPerSecond) {
     checkWrites(
         new Random(1), nodeCount, healthyCount, writesPerSecond, List.of(Outage.PARTITIONED));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 2", "24, 3", "20, 5"})
+  void isolatedZoneAcceptsEveryKey(int nodeCount, int zoneCount) {
+    var builder = SimulatedCluster.builder().nodeCount(nodeCount).zoneCount(zoneCount);
+    SimulatedCluster cluster = builder.partitionCount(32).build();
+    cluster.getHosts().stream()
+        .filter(host -> !host.getDescriptor().zone().equals("z0"))
+        .forEach(cluster::isolateHost);
+
+    List<Response<WriteOutcome>> responses =
+        IntStream.range(0, 200)
+            .mapToObj(index -> cluster.submitWrite(cluster.getHost(0), "key" + index, "value"))
+            .toList();
+
+    assertThat(responses).allMatch(response -> cluster.waitForResponse(response).isSuccess());
   }
 
   static LongStream listSeeds() {
@@ -63,6 +82,9 @@ class ReachablePairTest {
     cluster.runFor(Duration.ofMillis(random.nextInt(1_000, 2_000)));
     List<SimulatedHost> hosts = new ArrayList<>(cluster.getHosts());
     Collections.shuffle(hosts, random);
+    List<SimulatedHost> pair =
+        hosts.stream().filter(host -> isHolder(cluster, host, "key0")).limit(2).toList();
+    hosts.sort(Comparator.comparing(host -> !pair.contains(host)));
     List<SimulatedHost> healthy = hosts.subList(0, healthyCount);
     for (SimulatedHost host : hosts.subList(healthyCount, nodeCount)) {
       switch (outages.get(random.nextInt(outages.size()))) {
@@ -84,9 +106,17 @@ class ReachablePairTest {
           cluster.submitWrite(healthy.get(random.nextInt(healthyCount)), "key" + index, "value"));
       cluster.runFor(Duration.ofSeconds(1).dividedBy(writesPerSecond));
     }
-    assertThat(
-            responses.stream().map(cluster::waitForResponse).map(Response::getErrorCode).distinct())
-        .containsOnlyNulls();
+    List<String> storedKeys = new ArrayList<>();
+    for (int index = 0; index < responses.size(); index++) {
+      String key = "key" + index;
+      boolean isAcknowledged = cluster.waitForResponse(responses.get(index)).isSuccess();
+      assertThat(isAcknowledged)
+          .as(key)
+          .isEqualTo(healthy.stream().filter(host -> isHolder(cluster, host, key)).count() >= 2);
+      if (isAcknowledged) {
+        storedKeys.add(key);
+      }
+    }
 
     cluster.getNetwork().heal();
     for (SimulatedHost host : hosts) {
@@ -94,10 +124,14 @@ class ReachablePairTest {
       host.start();
     }
     cluster.waitUntilConverged();
-    for (int index = 0; index < responses.size(); index++) {
-      for (SimulatedHost replica : cluster.getReplicas("key" + index)) {
-        assertThat(cluster.getDurableValues(replica, "key" + index)).containsExactly("value");
+    for (String key : storedKeys) {
+      for (SimulatedHost replica : cluster.getReplicas(key)) {
+        assertThat(cluster.getDurableValues(replica, key)).containsExactly("value");
       }
     }
+  }
+
+  private static boolean isHolder(SimulatedCluster cluster, SimulatedHost host, String key) {
+    return cluster.getReplicas(key).contains(host) || cluster.getFallbacks(key).contains(host);
   }
 }

@@ -9,21 +9,28 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.ViewEditor;
 import dev.weir.core.transfer.PlacementGoal;
 import dev.weir.core.transfer.TransferPlanner;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One round's decisions, which hold only while the members are those of {@code base}.
  *
  * @param goal null unless {@code memberList} differs from that of {@code base}
+ * @param released the placements of {@code base} whose former holders are released
  */
 public record AbsenceChange(
-    ClusterView base, MemberList memberList, @Nullable PlacementGoal goal, AbsenceState state) {
+    ClusterView base,
+    MemberList memberList,
+    @Nullable PlacementGoal goal,
+    AbsenceState state,
+    List<Placement> released) {
 
   public boolean isEmpty() {
-    return goal == null && state.equals(base.getControl().absence());
+    return goal == null && released.isEmpty() && state.equals(base.getControl().absence());
   }
 
   public void applyTo(ViewEditor editor, TransferPlanner planner) {
+    released.forEach(it -> editor.releaseFormerHolders(it.partitionIndex(), it.formerHolders()));
     if (!editor.getMemberList().getMembers().equals(base.getMembers())) {
       return;
     }

@@ -51,17 +51,15 @@ public final class AbsenceSupervisor {
   private final long timeoutMs;
   private final long presencePeriodMs;
   private final PresenceTracker presence;
-  private final FenceProof fenceProof;
+
   private @Nullable Long lastOutageMs;
 
   public AbsenceSupervisor(
-      NodeContext context,
-      MemberPoll poll,
-      ReplicationCheck check,
-      Supplier<ClusterView> committedView) {
+      NodeContext context, MemberPoll poll, Supplier<ClusterView> committedView) {
+
     this.context = context;
     this.poll = poll;
-    this.fenceProof = new FenceProof(context.loop(), check);
+
     this.committedView = committedView;
     this.timeoutMs = context.settings().get(Absence.TIMEOUT_MS).orElse(Long.MAX_VALUE);
     this.presencePeriodMs = Math.min(MAX_PRESENCE_PERIOD_MS, timeoutMs / 4);
@@ -75,27 +73,20 @@ public final class AbsenceSupervisor {
         .loop()
         .delayMillis(presencePeriodMs / 10 + POLL_DELAY_MS_PER_MEMBER * memberCount)
         .thenCompose(elapsed -> poll.pollMembers(committedView.get()))
-        .thenCompose(
-            result -> {
-              ClusterView view = committedView.get();
-              return fenceProof
-                  .advanceProof(view, result.reports())
-                  .thenCompose(fence -> new Round(view, result, fence).planChange());
-            });
+        .thenCompose(result -> new Round(committedView.get(), result).planChange());
   }
 
   /** The decisions that follow one poll. */
   private final class Round {
     private final long nowMs = context.stamps().getMillis();
     private final ClusterView view;
-    private final FenceProof.Progress fence;
+
     private final Map<NodeId, MemberReport> reports;
     private final List<Absence> absences;
     private final Set<NodeId> absentNodes;
     private final @Nullable Obstacle outage;
 
-    Round(ClusterView view, MemberPoll.Result result, FenceProof.Progress fence) {
-      this.fence = fence;
+    Round(ClusterView view, MemberPoll.Result result) {
       this.view = view;
       reports = result.reports();
       absences = presence.updateAbsences(view, result, nowMs);
@@ -192,7 +183,9 @@ public final class AbsenceSupervisor {
           view,
           memberList,
           goal,
-          new AbsenceState(updated, actions, isPurgeHeld, fence.fenceEpoch()));
+          new AbsenceState(
+              updated, actions, isPurgeHeld, ReleaseProof.hasUnboundedHints(view, reports)),
+          ReleaseProof.listReleasablePlacements(view, reports));
     }
 
     /** A leaving member gives up its partitions on the operator's command, whatever the outage. */
@@ -205,7 +198,9 @@ public final class AbsenceSupervisor {
       if (view.getFences().fencedNodes().contains(node)) {
         return absence;
       }
-      if (fence.fencedNodes().contains(node)) {
+      if (absence.phase() == Phase.RESTORED
+          && memberList.hasState(node, MemberState.ABSENT)
+          && view.getHolders().findListingPlacements(node).isEmpty()) {
         return absence.withFence(
             reports.values().stream().mapToLong(MemberReport::watermarkMs).max().orElse(0));
       }

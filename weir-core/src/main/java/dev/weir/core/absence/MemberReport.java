@@ -14,4 +14,5 @@ public record MemberReport(
     boolean diskLow,
     boolean restoring,
     long durableEpoch,
-    long watermarkMs) {}
+    long watermarkMs,
+    HolderReport holders) {}

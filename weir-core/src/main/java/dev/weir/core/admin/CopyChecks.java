@@ -64,7 +64,7 @@ final class CopyChecks {
     checkNodes(
         causes,
         it -> it.copies().unconfirmedNodeCount() > 0,
-        "%s recorded a possible loss of copies, and not every member has replicated its writes since then");
+        "%s recorded a possible loss of copies, and not every related node has replicated its writes since then");
     return causes;
   }
 

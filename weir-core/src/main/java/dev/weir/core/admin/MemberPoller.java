@@ -1,8 +1,10 @@
 package dev.weir.core.admin;
 
+import dev.weir.core.absence.HolderReport;
 import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.absence.MemberReport;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.durability.copies.HolderReporter;
 import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.ring.ClusterView;
@@ -25,9 +27,15 @@ public final class MemberPoller implements MemberPoll {
   private final Topology topology;
   private final FanOut fanOut;
   private final CollectionHolds holds;
+  private final HolderReporter holderReporter;
 
   public MemberPoller(
-      NodeContext context, Topology topology, FanOut fanOut, CollectionHolds holds) {
+      NodeContext context,
+      Topology topology,
+      FanOut fanOut,
+      CollectionHolds holds,
+      HolderReporter holderReporter) {
+    this.holderReporter = holderReporter;
     this.holds = holds;
     this.context = context;
     this.topology = topology;
@@ -65,6 +73,7 @@ public final class MemberPoller implements MemberPoll {
         store.diskLow(),
         holds.hasHold(),
         durableView == null ? 0 : durableView.getEpoch(),
-        view == null ? 0 : findMaxWatermarkMs(view));
+        view == null ? 0 : findMaxWatermarkMs(view),
+        isWorking ? holderReporter.createReport() : HolderReport.EMPTY);
   }
 }

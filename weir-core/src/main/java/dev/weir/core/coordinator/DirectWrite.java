@@ -127,7 +127,7 @@ final class DirectWrite extends Operation<Long> {
       case DURABLE ->
           succeed(
               isFallback
-                  ? Vote.createReceipt(view.getClusterId(), placement.epoch())
+                  ? service.votes.getReceipt(placement.partitionIndex())
                   : getWriteVote(result));
       case SUPERSEDED -> {
         long vote =

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 final class DotAllocator {
-  /** A selection can visit every member, so the writes of a partition share it for this long. */
+  /** A selection visits every holder, so the writes of a partition share it for this long. */
   private static final long SELECTION_TTL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A write with a dot that is not confirmed yet. */

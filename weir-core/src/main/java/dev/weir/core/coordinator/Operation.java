@@ -167,7 +167,12 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
     Attempt attempt = addAttempt(peer);
     var write =
         new ReplicaProtocol.Write(
-            attempt.requestId, placement.partitionIndex(), key, delta, isSpare);
+            attempt.requestId,
+            placement.partitionIndex(),
+            key,
+            delta,
+            isSpare,
+            placement.formerHolders().viewEpoch());
     dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, getWriteBytes(delta), nowNanos);
     return attempt;
   }

@@ -5,13 +5,11 @@ import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,23 +35,8 @@ final class WitnessSelector {
 
   /** Returns null while a write must wait for a session to open. */
   @Nullable WitnessSet selectWitnesses(ClusterView view, Placement placement, long nowNanos) {
-    Stream<NodeId> holders =
-        Stream.of(
-                placement.replicas(),
-                placement.getNextReplicas(),
-                placement.fallbacks(),
-                List.of(selfId))
-            .flatMap(List::stream)
-            .distinct()
-            .filter(node -> view.getMember(node) != null && !view.isBanned(node));
-    List<NodeId> nodes = selectNodes(view, placement, holders.toList(), nowNanos);
-    if (!spansTwoHosts(view, filterUsable(nodes))) {
-      Stream<NodeId> members =
-          view.getMembers().stream()
-              .map(Member::id)
-              .filter(node -> FallbackSelector.acceptsWrites(view, placement, node));
-      nodes = selectNodes(view, placement, members.toList(), nowNanos);
-    }
+    List<NodeId> holders = dispatcher.fallbacks.listHolders(view, placement.partitionIndex());
+    List<NodeId> nodes = selectNodes(view, placement, holders, nowNanos);
     if (!spansTwoHosts(view, nodes) || !nodes.stream().allMatch(this::isReady)) {
       return null;
     }

@@ -67,6 +67,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The nodes that confirmed the generated dot. Null if the copy of any node counts. */
   private @Nullable WitnessSet witnesses;
 
+  /** The latest that a reply has named, so that no write waits for a view. */
+  private ReplicaProtocol.@Nullable NewerHolders newerHolders;
+
   /** Set while the write is in the {@link DotAllocator}. */
   private @Nullable CompletableFuture<Void> dotAllocation;
 
@@ -230,7 +233,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** Returns whether a copy on {@code node} can be one of the two that acknowledge the write. */
   boolean isWitness(NodeId node) {
-    return witnesses == null || witnesses.nodes().contains(node);
+    return (witnesses == null || witnesses.nodes().contains(node))
+        && getLatestView().getHolders().countsCopy(placement.partitionIndex(), node)
+        && (newerHolders == null || newerHolders.nodes().contains(node));
   }
 
   /** Returns the time from the start to the deadline. */
@@ -384,7 +389,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (!isActive() || !attempts.contains(attempt)) {
       return;
     }
-    if (stamps != null && shouldRestamp(attempt.peer.getId(), nowNanos)) {
+    if (stamps != null && shouldRestamp(attempt.peer.getId())) {
       restampWrite(/* isDotReused= */ false, nowNanos);
       return;
     }
@@ -398,6 +403,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
             isOwner(attempt)
                 && checkEpoch(attempt, reply.epoch())
                 && (laggingOwnerMask & placement.getOwnerBit(attempt.peer.getId())) == 0;
+        ReplicaProtocol.NewerHolders holders = reply.holders();
+        if (holders != null
+            && (newerHolders == null || holders.holderEpoch() > newerHolders.holderEpoch())) {
+          newerHolders = holders;
+          dispatcher.topology.onEpochMismatch(attempt.peer.getId());
+        }
         attempt.fenceEpoch = reply.fenceEpoch();
         if (reply.fenceEpoch() > view.getEpoch()) {
           dispatcher.topology.onEpochMismatch(attempt.peer.getId());
@@ -450,14 +461,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
    * A new stamp discards the other nodes' replies, so a node that refuses every stamp would fail
    * the write. It gets a second new stamp only if no usable node can take its copy.
    */
-  private boolean shouldRestamp(NodeId refusingNode, long nowNanos) {
+  private boolean shouldRestamp(NodeId refusingNode) {
     if (stampRefusers == null) {
       stampRefusers = new HashSet<>();
     }
     if (stampRefusers.add(refusingNode)) {
       return true;
     }
-    Peer next = dispatcher.fallbacks.findNextPeer(this, nowNanos);
+    Peer next = dispatcher.fallbacks.findNextPeer(this);
     int spareCount = next != null && next.isUsable() ? 1 : 0;
     return countExpectedCopies(startNanos) + spareCount < QUORUM_SIZE;
   }
@@ -598,12 +609,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
     if (!hasPendingAttempt() && !sendToNextNode(nowNanos)) {
       boolean awaitsOwnCopy = deferredOwnAttempt != null && countDurableCopies() > 0;
-      if (attempts.isEmpty() || !(awaitsOwnCopy || dispatcher.fallbacks.hasUntriedMember(this))) {
+      if (attempts.isEmpty() || !(awaitsOwnCopy || dispatcher.fallbacks.hasUntriedHolder(this))) {
         expire();
       }
     } else if (nowNanos - sentNanos >= hedgeDelayNanos
         && countExpectedCopies(nowNanos - hedgeDelayNanos) < QUORUM_SIZE) {
-      Peer next = dispatcher.fallbacks.findNextPeer(this, nowNanos);
+      Peer next = dispatcher.fallbacks.findNextPeer(this);
       if (next != null && dispatcher.tryAcquireHedge()) {
         sendWrite(next, false, nowNanos);
       }
@@ -851,7 +862,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     NodeId first = null;
     for (int i = 0; i < attempts.size(); i++) {
       NodeId node = attempts.get(i).peer.getId();
-      if (isDurable(attempts.get(i)) && isOutsideFences(attempts.get(i)) && isWitness(node)) {
+      if (isDurable(attempts.get(i)) && isCountedCopy(attempts.get(i))) {
         if (first == null) {
           first = node;
         } else if (!dispatcher.topology.sharesHost(view, first, node)) {
@@ -863,15 +874,18 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   /** Uses the latest view, so that a write can finish once that has arrived. */
-  private boolean isOutsideFences(Attempt attempt) {
-    ClusterView latest = Objects.requireNonNull(dispatcher.topology.getView());
-    return attempt.fenceEpoch <= latest.getEpoch()
-        && !latest.getFences().restoredNodes().contains(attempt.peer.getId())
+  private boolean isCountedCopy(Attempt attempt) {
+    return attempt.fenceEpoch <= getLatestView().getEpoch()
+        && isWitness(attempt.peer.getId())
         && !dispatcher.topology.isUnrecorded(attempt.peer.getId());
   }
 
+  ClusterView getLatestView() {
+    return Objects.requireNonNull(dispatcher.topology.getView());
+  }
+
   private boolean sendToNextNode(long nowNanos) {
-    return sendIfPresent(dispatcher.fallbacks.findNextPeer(this, nowNanos), false, nowNanos);
+    return sendIfPresent(dispatcher.fallbacks.findNextPeer(this), false, nowNanos);
   }
 
   private boolean sendToFirst(

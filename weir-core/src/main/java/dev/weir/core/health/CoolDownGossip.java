@@ -33,20 +33,18 @@ final class CoolDownGossip {
   /** Of two reports of one {@code reporter}, the younger replaces the other. */
   private record Report(NodeId reporter, int ageRounds, List<NodeId> cooledNodes) {}
 
-  private static final Codec<NodeId> ID_CODEC =
-      Codec.of(
-          (id, output) -> Wire.writeString(output, id.name()),
-          input -> new NodeId(Wire.readString(input)));
-  private static final Codec<List<NodeId>> IDS_CODEC = Codec.listOf(ID_CODEC);
   private static final Codec<Report> REPORT_CODEC =
       Codec.of(
           (report, output) -> {
-            ID_CODEC.encode(report.reporter, output);
+            NodeId.CODEC.encode(report.reporter, output);
             Wire.writeVarLong(output, report.ageRounds);
-            IDS_CODEC.encode(report.cooledNodes, output);
+            NodeId.LIST_CODEC.encode(report.cooledNodes, output);
           },
           input ->
-              new Report(ID_CODEC.decode(input), Wire.readVarInt(input), IDS_CODEC.decode(input)));
+              new Report(
+                  NodeId.CODEC.decode(input),
+                  Wire.readVarInt(input),
+                  NodeId.LIST_CODEC.decode(input)));
   private static final MessageType<List<Report>> REPORTS =
       new MessageType<>(
           17, TrafficClass.CONTROL, MessageSafety.CONTROL, Codec.listOf(REPORT_CODEC));

@@ -117,6 +117,13 @@ public final class Handoff {
             .collect(Collectors.toCollection(HashSet::new)));
   }
 
+  /** Returns whether the owners have every hint that the partition had here at {@code nanos}. */
+  public boolean hasDeliveredSince(int partitionIndex, long nanos) {
+    HintedPartition partition = partitions.get(partitionIndex);
+    Long deliveredNanos = partition == null ? null : partition.deliveredNanos;
+    return !holdsHints(partitionIndex) || (deliveredNanos != null && deliveredNanos - nanos > 0);
+  }
+
   private boolean holdsHints(int partitionIndex) {
     ClusterView view = topology.getView();
     return view != null
@@ -364,6 +371,7 @@ public final class Handoff {
               if (partition.scanCursor == null) {
                 if (partition.scanOwners.equals(partition.owners)) {
                   partition.deferredSinceNanos = null;
+                  partition.deliveredNanos = partition.scanStartNanos;
                   waiters.recordScan(partition.index, partition.scanStartNanos);
                 }
                 partition.scanOwners.clear();

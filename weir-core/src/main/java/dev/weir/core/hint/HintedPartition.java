@@ -61,6 +61,9 @@ final class HintedPartition {
   long scanStartNanos;
   boolean isOfferingScanPage;
 
+  /** The start of the last scan that all owners confirmed. */
+  @Nullable Long deliveredNanos;
+
   /** Whether the next scan waits for the timer, so that a failing one cannot spin. */
   boolean isScanDeferred;
 

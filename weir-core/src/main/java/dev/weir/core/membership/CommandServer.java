@@ -91,7 +91,7 @@ final class CommandServer {
       leader = null;
     }
     if (leader == null && log != null && log.getRole() == RaftRole.LEADER) {
-      leader = new MetadataLeader(context, views, log, monitor, poll, lossCheck);
+      leader = new MetadataLeader(context, views, log, monitor, poll);
       leader.start();
     }
   }
@@ -139,6 +139,7 @@ final class CommandServer {
       return transfers.forceTransfer(force);
     } else if (command instanceof Command.AdvanceTransfer advance) {
       return transfers.advanceTransfer(advance);
+
     } else if (command instanceof Command.RaiseLossEpoch raise) {
       return current.submitEdit(
           editor ->

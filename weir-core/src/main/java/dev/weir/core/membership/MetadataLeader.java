@@ -66,8 +66,7 @@ final class MetadataLeader {
       ViewStore views,
       MetadataLog log,
       TransferMonitor monitor,
-      MemberPoll poll,
-      DataLossCheck lossCheck) {
+      MemberPoll poll) {
     this.context = context;
     this.views = views;
     this.log = log;
@@ -77,7 +76,7 @@ final class MetadataLeader {
     this.departures = new DepartureTracker(context.loop());
     this.voterSelector = new VoterSelector(context, log);
     this.upgrade = new UpgradeTracker(context);
-    this.absences = new AbsenceSupervisor(context, poll, lossCheck, this::getView);
+    this.absences = new AbsenceSupervisor(context, poll, this::getView);
   }
 
   void start() {

@@ -10,6 +10,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,9 +90,24 @@ public final class FanOut {
   /** Calls every member that is not lost, or only this node if {@code view} is null. */
   public <Q, R> CompletableFuture<Result<R>> callMembers(
       @Nullable ClusterView view, Command<Q, R> command, Q argument, long timeoutMs) {
-    NodeId self = context.selfId();
     RelayTree tree =
-        view == null ? new RelayTree(List.of()) : RelayTree.computeFrom(self, view.getMemberList());
+        view == null
+            ? new RelayTree(List.of())
+            : RelayTree.computeFrom(context.selfId(), view.getMemberList());
+    return callTree(
+        tree, view == null || !view.isBanned(context.selfId()), command, argument, timeoutMs);
+  }
+
+  /** Calls {@code nodes}. It relays through no other member, but may open connections. */
+  public <Q, R> CompletableFuture<Result<R>> callNodes(
+      Collection<NodeId> nodes, Command<Q, R> command, Q argument, long timeoutMs) {
+    List<NodeId> others = nodes.stream().filter(node -> !node.equals(context.selfId())).toList();
+    return callTree(
+        RelayTree.ofNodes(others), nodes.contains(context.selfId()), command, argument, timeoutMs);
+  }
+
+  private <Q, R> CompletableFuture<Result<R>> callTree(
+      RelayTree tree, boolean includesSelf, Command<Q, R> command, Q argument, long timeoutMs) {
     var query =
         new Query(
             context.loop().getRandom().nextLong(),
@@ -99,7 +115,7 @@ public final class FanOut {
             command.argumentCodec().toBytes(argument));
     List<NodeId> members =
         Stream.concat(
-                Stream.of(self).filter(node -> view == null || !view.isBanned(node)),
+                Stream.of(context.selfId()).filter(node -> includesSelf),
                 tree.hops().stream().map(RelayTree.Hop::node))
             .sorted()
             .toList();

@@ -5,6 +5,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
+import dev.weir.core.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +19,19 @@ record RelayTree(List<Hop> hops) {
   record Hop(NodeId node, int descendantCount) {}
 
   record Branch(NodeId node, RelayTree descendants) {}
+
+  /** Exceeds the usual number of related nodes, which therefore need no relay. */
+  private static final int MAX_CHILD_COUNT = 32;
+
+  /** Returns a tree of at most two levels. */
+  static RelayTree ofNodes(List<NodeId> nodes) {
+    List<Hop> hops = new ArrayList<>();
+    for (List<NodeId> branch : Futures.splitList(nodes, nodes.size() / MAX_CHILD_COUNT + 1)) {
+      hops.add(new Hop(branch.get(0), branch.size() - 1));
+      branch.stream().skip(1).forEach(node -> hops.add(new Hop(node, 0)));
+    }
+    return new RelayTree(hops);
+  }
 
   /** Returns a tree of shortest {@link Overlay} paths to the other members that are not lost. */
   static RelayTree computeFrom(NodeId root, MemberList memberList) {

@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -95,9 +96,17 @@ public final class Repair {
     return exchange.getSyncLagsMs();
   }
 
+  /**
+   * Returns whether this replica has all that {@code peer} had of the partition at {@code nanos}.
+   */
+  public boolean hasSyncedSince(int partitionIndex, NodeId peer, long nanos) {
+    return exchange.getSyncLagMs(partitionIndex, peer)
+        < TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - nanos);
+  }
+
   /** Returns whether this node may hold old writes that no other replica has found yet. */
-  public boolean hasPendingBackfill() {
-    return context.partitions().hasBackfillRequests();
+  public boolean hasPendingBackfill(int partitionIndex) {
+    return context.partitions().hasBackfillRequest(partitionIndex);
   }
 
   /** See {@link Exchange#isFarBehind}. */

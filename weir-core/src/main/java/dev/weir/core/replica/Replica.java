@@ -54,6 +54,9 @@ public final class Replica {
   /** Counts since the process started. */
   public record Status(long writeCount, long hintWriteCount, long readCount) {}
 
+  /** What the reply to a write needs. A stalled disk must not retain its value. */
+  private record WriteHeader(long requestId, int partitionIndex, long holderEpoch) {}
+
   private static final long MAX_WAITING_BYTES = 16 << 20;
   private static final long HEAP_BYTES_PER_ENTRY = 256;
 
@@ -213,9 +216,10 @@ public final class Replica {
   private void handleWrite(NodeId coordinator, Write write) {
     long requestId = write.requestId();
     int partitionIndex = write.partitionIndex();
+    var header = new WriteHeader(requestId, partitionIndex, write.holderEpoch());
     Placement placement = findPlacement(coordinator, partitionIndex);
     if (placement == null || (write.isSpare() && isDiskSpaceLow())) {
-      sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED, CopyEffect.NONE);
+      sendWriteReply(coordinator, header, ApplyResult.FAILED, CopyEffect.NONE);
       return;
     }
     boolean isOwner = placement.isOwner(context.selfId());
@@ -225,8 +229,7 @@ public final class Replica {
         coordinator.equals(context.selfId())
             && !context.stamps().tryAcceptOwnStamp(version.timestampMs());
     if (isUnchecked || isUnrecorded() || (!isOwner && !isEligibleFallback())) {
-      sendWriteReply(
-          coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED, CopyEffect.NONE);
+      sendWriteReply(coordinator, header, ApplyResult.NOT_ADMITTED, CopyEffect.NONE);
       return;
     }
     if (!tryCheckWriteAge(coordinator, version)
@@ -238,7 +241,8 @@ public final class Replica {
               ApplyResult.FAILED,
               CopyEffect.NONE,
               context.stamps().getState(),
-              /* fenceEpoch= */ 0);
+              /* fenceEpoch= */ 0,
+              /* holders= */ null);
       context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
       return;
     }
@@ -250,9 +254,7 @@ public final class Replica {
         key,
         write.delta(),
         write.isSpare(),
-        result ->
-            sendWriteReply(
-                coordinator, requestId, partitionIndex, result, assessCopies(key, dot, result)));
+        result -> sendWriteReply(coordinator, header, result, assessCopies(key, dot, result)));
   }
 
   /** A connection keeps its order, so the response precedes the restamped write. */
@@ -391,11 +393,8 @@ public final class Replica {
   }
 
   private void sendWriteReply(
-      NodeId coordinator,
-      long requestId,
-      int partitionIndex,
-      ApplyResult result,
-      CopyEffect effect) {
+      NodeId coordinator, WriteHeader header, ApplyResult result, CopyEffect effect) {
+    int partitionIndex = header.partitionIndex();
     // A coordinator of release 0.3.0 takes each counted refusal for one without an effect.
     CopyEffect sentEffect = context.features().isOpen() ? effect : CopyEffect.NONE;
     long epoch =
@@ -403,19 +402,32 @@ public final class Replica {
             ? getQuorumEpoch(partitionIndex)
             : ReplicaProtocol.NO_EPOCH;
     var reply =
-        new WriteReply(requestId, epoch, result, sentEffect, null, getFenceEpoch(coordinator));
+        new WriteReply(
+            header.requestId(),
+            epoch,
+            result,
+            sentEffect,
+            null,
+            getFenceEpoch(coordinator),
+            result.status() == ApplyResult.Status.DURABLE ? findNewerHolders(header) : null);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 
   /** A displaced {@code coordinator} must learn of the move before it counts its own copy. */
   private long getFenceEpoch(NodeId coordinator) {
     ClusterView view = topology.getView();
-    if (view == null) {
-      return 0;
-    }
-    return topology.isUnrecorded(coordinator) && context.features().isOpen()
+    return view != null && topology.isUnrecorded(coordinator) && context.features().isOpen()
         ? view.getEpoch()
-        : view.getControl().absence().fenceEpoch();
+        : 0;
+  }
+
+  private ReplicaProtocol.@Nullable NewerHolders findNewerHolders(WriteHeader header) {
+    ClusterView view = Objects.requireNonNull(topology.getView());
+    Placement placement = view.getPlacement(header.partitionIndex());
+    long holderEpoch = placement.formerHolders().viewEpoch();
+    return holderEpoch > header.holderEpoch()
+        ? new ReplicaProtocol.NewerHolders(holderEpoch, view.getHolders().listHolders(placement))
+        : null;
   }
 
   private void handleRead(NodeId coordinator, Read read) {

@@ -5,6 +5,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.ApplyResult;
@@ -39,11 +40,19 @@ public final class ReplicaProtocol {
    *
    * @param isSpare whether a replica has already stored the write. The recipient applies it as a
    *     hint, and may refuse it to save space.
+   * @param holderEpoch that of the partition's former holders in the coordinator's view
    */
   public record Write(
-      long requestId, int partitionIndex, Key key, KeyState delta, boolean isSpare) {
+      long requestId,
+      int partitionIndex,
+      Key key,
+      KeyState delta,
+      boolean isSpare,
+      long holderEpoch) {
     private void encode(ByteBuf output) {
-      output.writeLong(requestId).writeShort(partitionIndex).writeBoolean(isSpare);
+      output.writeLong(requestId).writeShort(partitionIndex);
+      // The epoch is 0 during an upgrade, and release 0.3.0 reads this as a boolean.
+      Wire.writeVarLong(output, holderEpoch << 1 | (isSpare ? 1 : 0));
       Key.CODEC.encode(key, output);
       KeyStateCodec.WITH_VALUES.encode(delta, output);
     }
@@ -51,14 +60,26 @@ public final class ReplicaProtocol {
     private static Write decode(ByteBuf input) {
       long requestId = input.readLong();
       int partitionIndex = input.readUnsignedShort();
-      boolean isSpare = input.readBoolean();
+      long epochAndFlag = Wire.readVarLong(input);
       Key key = Key.CODEC.decode(input);
       KeyState delta = KeyStateCodec.WITH_VALUES.decode(input);
       if (delta.versions().size() != 1) {
         throw new IllegalArgumentException("a write has versionCount=" + delta.versions().size());
       }
-      return new Write(requestId, partitionIndex, key, delta, isSpare);
+      return new Write(
+          requestId, partitionIndex, key, delta, (epochAndFlag & 1) != 0, epochAndFlag >>> 1);
     }
+  }
+
+  /** The only nodes whose copies count, in a later view than that of a {@link Write}. */
+  public record NewerHolders(long holderEpoch, List<NodeId> nodes) {
+    private static final Codec<NewerHolders> CODEC =
+        Codec.of(
+            (holders, output) -> {
+              Wire.writeVarLong(output, holders.holderEpoch);
+              NodeId.LIST_CODEC.encode(holders.nodes, output);
+            },
+            input -> new NewerHolders(Wire.readVarLong(input), NodeId.LIST_CODEC.decode(input)));
   }
 
   /**
@@ -74,7 +95,9 @@ public final class ReplicaProtocol {
       ApplyResult result,
       CopyEffect effect,
       @Nullable StampState stamps,
-      long fenceEpoch) {
+      long fenceEpoch,
+      @Nullable NewerHolders holders) {
+    private static final int HAS_HOLDERS = 0x40;
     private static final int HAS_FENCE_EPOCH = 0x80;
     private static final List<CopyEffect> EFFECTS = List.of(CopyEffect.values());
 
@@ -84,7 +107,11 @@ public final class ReplicaProtocol {
       output.writeByte(
           effect.ordinal() << 1
               | (stamps == null ? 0 : 1)
+              | (holders == null ? 0 : HAS_HOLDERS)
               | (fenceEpoch == 0 ? 0 : HAS_FENCE_EPOCH));
+      if (holders != null) {
+        NewerHolders.CODEC.encode(holders, output);
+      }
       if (fenceEpoch != 0) {
         Wire.writeVarLong(output, fenceEpoch);
       }
@@ -98,13 +125,15 @@ public final class ReplicaProtocol {
       long epoch = input.readLong();
       ApplyResult result = decodeResult(input);
       int flags = input.readUnsignedByte();
+      NewerHolders holders = (flags & HAS_HOLDERS) == 0 ? null : NewerHolders.CODEC.decode(input);
       long fenceEpoch = (flags & HAS_FENCE_EPOCH) == 0 ? 0 : Wire.readVarLong(input);
-      flags &= ~HAS_FENCE_EPOCH;
+      flags &= ~(HAS_FENCE_EPOCH | HAS_HOLDERS);
       if (flags >> 1 >= EFFECTS.size()) {
         throw new IllegalArgumentException("a write reply has unknown flags=" + flags);
       }
       StampState stamps = (flags & 1) == 0 ? null : StampState.CODEC.decode(input);
-      return new WriteReply(requestId, epoch, result, EFFECTS.get(flags >> 1), stamps, fenceEpoch);
+      return new WriteReply(
+          requestId, epoch, result, EFFECTS.get(flags >> 1), stamps, fenceEpoch, holders);
     }
   }
 

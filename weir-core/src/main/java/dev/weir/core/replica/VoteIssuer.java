@@ -11,9 +11,10 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.protocol.direct.Vote;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,8 @@ public final class VoteIssuer {
   /** By partition in {@link #cachedView}; 0 if this node has no vote. */
   private int[] hostMasks = new int[0];
 
-  /** The hashes of the members whose copy is a second one beside this node's. */
-  private final LongSet fallbackHashes = new LongOpenHashSet();
+  /** By hash: the members whose copy can be a second one beside this node's. */
+  private final Long2ObjectMap<NodeId> fallbacksByHash = new Long2ObjectOpenHashMap<>();
 
   public VoteIssuer(NodeContext context, Topology topology, Replica replica) {
     this.self = context.self();
@@ -66,7 +67,22 @@ public final class VoteIssuer {
     if (vote == Vote.NONE) {
       vote = Vote.makeProvisional(createVote(partitionIndex, replica.getCopyEpoch(partitionIndex)));
     }
-    return fallbackHashes.contains(fallbackHash) ? Vote.approveFallback(vote) : vote;
+    NodeId fallback = fallbacksByHash.get(fallbackHash);
+    return fallback != null && requireView().getHolders().countsCopy(partitionIndex, fallback)
+        ? Vote.approveFallback(vote)
+        : vote;
+  }
+
+  /** Call once this node has stored a write as its fallback. A former holder gives no receipt. */
+  public long getReceipt(int partitionIndex) {
+    ClusterView view = requireView();
+    return view.getHolders().countsCopy(partitionIndex, selfId)
+        ? Vote.createReceipt(view.getClusterId(), view.getPlacement(partitionIndex).epoch())
+        : Vote.NONE;
+  }
+
+  private ClusterView requireView() {
+    return Objects.requireNonNull(topology.getView());
   }
 
   /**
@@ -96,8 +112,10 @@ public final class VoteIssuer {
       for (int index : view.getOwnedPartitions(selfId)) {
         hostMasks[index] = computeHostMask(view, view.getPlacement(index));
       }
-      fallbackHashes.clear();
-      view.getMembers().stream()
+      fallbacksByHash.clear();
+      view.getHolders().findRelatedNodes(selfId).stream()
+          .map(view::getMember)
+          .filter(Objects::nonNull)
           .map(Member::descriptor)
           .filter(
               node ->
@@ -105,7 +123,7 @@ public final class VoteIssuer {
                       && view.acceptsHints(node.id())
                       && !view.isBanned(node.id())
                       && !view.sharesHost(node.id(), selfId))
-          .forEach(node -> fallbackHashes.add(hashNode(node)));
+          .forEach(node -> fallbacksByHash.put(hashNode(node), node.id()));
     }
     int hostMask = hostMasks[partitionIndex];
     return hostMask == 0 ? Vote.NONE : Vote.createVote(view.getClusterId(), epoch, hostMask);

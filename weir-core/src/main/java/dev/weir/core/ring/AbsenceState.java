@@ -13,15 +13,16 @@ import java.util.stream.Collectors;
  *
  * @param actions the latest ones, oldest first
  * @param purgeHeld whether a restore may still bring values that expired writes have replaced
- * @param fenceEpoch a coordinator with an older view counts no copy on a node with this one
+ * @param unboundedHints whether a node that is no holder may have hints from before the upgrade
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record AbsenceState(
     List<Absence> absences,
     List<AutomaticAction> actions,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean purgeHeld,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fenceEpoch) {
-  public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of(), false, 0);
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unboundedHints) {
+  public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of(), false, false);
+  static final AbsenceState AFTER_UPGRADE = new AbsenceState(List.of(), List.of(), false, true);
 
   /** Every view update carries the actions. */
   private static final int MAX_ACTION_COUNT = 16;

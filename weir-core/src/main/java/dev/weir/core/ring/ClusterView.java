@@ -32,8 +32,9 @@ public final class ClusterView {
   private final int slotShift;
   private final Set<NodeId> overdueNodes;
   private final Map<NodeId, NodeShare> shareCache = new ConcurrentHashMap<>();
+  private final Map<NodeId, List<Integer>> listingCache = new ConcurrentHashMap<>();
   private volatile @Nullable List<Placement> transferringPlacements;
-  private volatile @Nullable List<Member> leavingFallbacks;
+  private volatile @Nullable List<NodeId> leavingFallbacks;
 
   private volatile @Nullable Fences fences;
 
@@ -86,6 +87,7 @@ public final class ClusterView {
     if (newMemberList.getBannedIds().equals(memberList.getBannedIds())) {
       next.shareCache.putAll(shareCache);
     }
+    next.listingCache.putAll(listingCache);
     for (Placement placement : changed) {
       next.invalidateShares(placements[placement.partitionIndex()]);
       next.invalidateShares(placement);
@@ -105,6 +107,18 @@ public final class ClusterView {
   private void invalidateShares(Placement placement) {
     placement.replicas().forEach(shareCache::remove);
     placement.getNextReplicas().forEach(shareCache::remove);
+    listingCache.keySet().removeIf(placement::namesNode);
+  }
+
+  /** Returns, ascending, the partitions whose placement names {@code node} in any role. */
+  List<Integer> getNamingPartitions(NodeId node) {
+    return listingCache.computeIfAbsent(
+        node,
+        unused ->
+            Arrays.stream(placements)
+                .filter(it -> it.namesNode(node))
+                .map(Placement::partitionIndex)
+                .toList());
   }
 
   public MemberList getMemberList() {
@@ -123,6 +137,10 @@ public final class ClusterView {
   /** Returns whether hints are deleted without a replica, so that a spare copy has no use. */
   public boolean hasOverdueReplica(Placement placement) {
     return !overdueNodes.isEmpty() && !Collections.disjoint(overdueNodes, placement.replicas());
+  }
+
+  public Holders getHolders() {
+    return new Holders(this);
   }
 
   public Fences getFences() {
@@ -235,7 +253,7 @@ public final class ClusterView {
   public boolean acceptsHints(NodeId node) {
     Member member = getMember(node);
     return member != null
-        && (member.state() == MemberState.ACTIVE || getLeavingFallbacks().contains(member));
+        && (member.state() == MemberState.ACTIVE || getLeavingFallbacks().contains(node));
   }
 
   /**
@@ -243,8 +261,8 @@ public final class ClusterView {
    * upgrade, one without a partition takes no hints, since it is banned without {@link
    * MemberState#DRAINING}.
    */
-  private List<Member> getLeavingFallbacks() {
-    List<Member> cached = leavingFallbacks;
+  List<NodeId> getLeavingFallbacks() {
+    List<NodeId> cached = leavingFallbacks;
     if (cached == null) {
       List<Member> leaving =
           memberList.getMembers(MemberState.LEAVING).stream()
@@ -257,7 +275,7 @@ public final class ClusterView {
               .toList();
       cached =
           !memberList.spansThreeHosts() && memberList.spansThreeHosts(members)
-              ? leaving
+              ? leaving.stream().map(Member::id).toList()
               : List.of();
       leavingFallbacks = cached;
     }

@@ -178,6 +178,20 @@ final class NodeLayout {
     return sharesDomain(hosts, a, b);
   }
 
+  int getZone(int node) {
+    return zones[node];
+  }
+
+  int countZones() {
+    return Arrays.stream(zones).max().orElseThrow() + 1;
+  }
+
+  /** Returns the number of ring positions between two nodes. */
+  int getDistance(int a, int b) {
+    int distance = Math.abs(positions[a] - positions[b]);
+    return Math.min(distance, activeCount - distance);
+  }
+
   boolean isActive(int node) {
     return node < activeCount;
   }

@@ -21,7 +21,8 @@ public record Placement(
     List<NodeId> replicas,
     List<NodeId> fallbacks,
     @Nullable Transfer transfer,
-    InSyncState inSync) {
+    InSyncState inSync,
+    FormerHolders formerHolders) {
   public static final int REPLICA_COUNT = 3;
   public static final int QUORUM_SIZE = REPLICA_COUNT / 2 + 1;
 
@@ -39,7 +40,13 @@ public record Placement(
       List<NodeId> replicas,
       List<NodeId> fallbacks,
       @Nullable Transfer transfer) {
-    this(partitionIndex, epoch, replicas, fallbacks, transfer, InSyncState.FULL);
+    this(
+        partitionIndex, epoch, replicas, fallbacks, transfer, InSyncState.FULL, FormerHolders.NONE);
+  }
+
+  Placement withFormerHolders(FormerHolders newFormerHolders) {
+    return new Placement(
+        partitionIndex, epoch, replicas, fallbacks, transfer, inSync, newFormerHolders);
   }
 
   public boolean isReplica(NodeId node) {
@@ -58,6 +65,10 @@ public record Placement(
   /** Returns whether {@code node} is a replica or the transfer target. Any other holds hints. */
   public boolean isOwner(NodeId node) {
     return isReplica(node) || isTransferTarget(node);
+  }
+
+  boolean namesNode(NodeId node) {
+    return isOwner(node) || fallbacks.contains(node) || formerHolders.nodes().contains(node);
   }
 
   public boolean isFenced() {

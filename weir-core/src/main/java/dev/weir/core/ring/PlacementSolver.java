@@ -4,9 +4,7 @@ import static dev.weir.core.ring.Placement.REPLICA_COUNT;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.protocol.Slots;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,7 +19,7 @@ import java.util.stream.IntStream;
  * chooses fallbacks. The result is deterministic, and carries no epochs or transfers.
  */
 public final class PlacementSolver {
-  private static final int MAX_FALLBACK_COUNT = 4;
+
   private static final int MIN_PARTITIONS_PER_NODE = 64;
 
   /** Keeps a small cluster balanced until it has grown to about 40 nodes. */
@@ -46,6 +44,7 @@ public final class PlacementSolver {
   private final List<Placement> current;
 
   private final ReplicaTable table;
+  private final FallbackChooser fallbackChooser;
   private final List<int[]> peersByNode = new ArrayList<>();
   private final List<Placement> result = new ArrayList<>();
 
@@ -54,6 +53,7 @@ public final class PlacementSolver {
 
   private PlacementSolver(MemberList memberList, int partitionCount, List<Placement> current) {
     this.layout = new NodeLayout(memberList);
+    this.fallbackChooser = new FallbackChooser(layout);
     this.partitionCount = partitionCount;
     this.current = current;
     this.table = new ReplicaTable(layout, partitionCount);
@@ -179,53 +179,20 @@ public final class PlacementSolver {
     return table.replicaAssignment.getLoad(node) - target;
   }
 
+  /** The first replica coordinates most writes, and has connections to its peers. */
   private Placement buildPlacement(int partitionIndex) {
-    var chosen = new IntArrayList();
-    for (int rank = 0; rank < REPLICA_COUNT; rank++) {
-      chosen.add(table.getReplica(partitionIndex, rank));
-    }
-    int[] candidates = listFallbackCandidates(partitionIndex);
-    // The first pass takes only nodes on a host that has no copy yet.
-    for (int pass = 0; pass < 2; pass++) {
-      for (int candidate : candidates) {
-        if (chosen.size() < REPLICA_COUNT + MAX_FALLBACK_COUNT
-            && !chosen.contains(candidate)
-            && (pass == 1 || !sharesHostWithAny(candidate, chosen))) {
-          chosen.add(candidate);
-        }
-      }
-    }
-    List<NodeId> ids = chosen.intStream().mapToObj(layout::getId).toList();
+    List<Integer> replicas =
+        IntStream.range(0, REPLICA_COUNT)
+            .mapToObj(rank -> table.getReplica(partitionIndex, rank))
+            .toList();
+    List<Integer> fallbacks =
+        fallbackChooser.chooseFallbacks(
+            partitionIndex, replicas, IntArrayList.wrap(peersByNode.get(replicas.get(0))));
     return new Placement(
         partitionIndex,
         0,
-        ids.subList(0, REPLICA_COUNT),
-        ids.subList(REPLICA_COUNT, ids.size()),
+        replicas.stream().map(layout::getId).toList(),
+        fallbacks.stream().map(layout::getId).toList(),
         null);
-  }
-
-  private boolean sharesHostWithAny(int candidate, IntArrayList nodes) {
-    for (int i = 0; i < nodes.size(); i++) {
-      if (layout.sharesHost(candidate, nodes.getInt(i))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Lists the peers of the first replica, which coordinates most writes, in a rotated order. */
-  private int[] listFallbackCandidates(int partitionIndex) {
-    int first = table.getReplica(partitionIndex, 0);
-    var peers = new IntLinkedOpenHashSet(peersByNode.get(first));
-    int neighbourCount = layout.getNeighbourCount(layout.getSpan());
-    for (int i = 0; i < neighbourCount && peers.size() < REPLICA_COUNT + MAX_FALLBACK_COUNT; i++) {
-      peers.add(layout.getNeighbour(first, i));
-    }
-    int[] others =
-        peers.intStream().filter(peer -> table.findRank(partitionIndex, peer) < 0).toArray();
-    int rotation = HashCommon.murmurHash3(partitionIndex) >>> 2;
-    return IntStream.range(0, others.length)
-        .map(i -> others[(rotation + i) % others.length])
-        .toArray();
   }
 }

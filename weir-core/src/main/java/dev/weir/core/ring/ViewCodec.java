@@ -28,12 +28,7 @@ public final class ViewCodec {
   // The optional parts of a placement. Format 1 has only the first.
   private static final int TRANSFER_FLAG = 1;
   private static final int IN_SYNC_FLAG = 2;
-
-  private static final Codec<NodeId> NODE_ID =
-      Codec.of(
-          (node, output) -> Wire.writeString(output, node.name()),
-          input -> new NodeId(Wire.readString(input)));
-  private static final Codec<List<NodeId>> NODE_IDS = Codec.listOf(NODE_ID);
+  private static final int FORMER_HOLDERS_FLAG = 4;
 
   private static final Codec<ControlState> CONTROL = Codec.json(ControlState.class);
 
@@ -66,7 +61,7 @@ public final class ViewCodec {
     output.writeBoolean(includesMemberList);
     if (includesMemberList) {
       createMembersCodec(version).encode(view.getMembers(), output);
-      NODE_IDS.encode(view.getBannedIds(), output);
+      NodeId.LIST_CODEC.encode(view.getBannedIds(), output);
     }
     CONTROL.encode(view.getControl(), output);
     createPlacementsCodec(view.getMemberList()).encode(placements, output);
@@ -95,7 +90,8 @@ public final class ViewCodec {
     }
     MemberList memberList =
         input.readBoolean()
-            ? new MemberList(createMembersCodec(version).decode(input), NODE_IDS.decode(input))
+            ? new MemberList(
+                createMembersCodec(version).decode(input), NodeId.LIST_CODEC.decode(input))
             : null;
     ControlState control = CONTROL.decode(input);
     if (baseEpoch == 0 && memberList != null) {
@@ -118,7 +114,7 @@ public final class ViewCodec {
   }
 
   private static void writeMember(Member member, int version, ByteBuf output) {
-    NODE_ID.encode(member.id(), output);
+    NodeId.CODEC.encode(member.id(), output);
     Wire.writeString(output, member.descriptor().host());
     Wire.writeVarLong(output, member.descriptor().clientPort());
     Wire.writeString(output, member.descriptor().zone());
@@ -132,7 +128,7 @@ public final class ViewCodec {
   private static Member readMember(int version, ByteBuf input) {
     var descriptor =
         new NodeDescriptor(
-            NODE_ID.decode(input),
+            NodeId.CODEC.decode(input),
             Wire.readString(input),
             Wire.readVarInt(input),
             Wire.readString(input));
@@ -157,8 +153,13 @@ public final class ViewCodec {
     writeNodes(placement.replicas(), memberList, output);
     writeNodes(placement.fallbacks(), memberList, output);
     Transfer transfer = placement.transfer();
+    FormerHolders former = placement.formerHolders();
+    boolean hasFormerHolders = !former.equals(FormerHolders.NONE);
     boolean hasInSyncState = !placement.inSync().equals(InSyncState.FULL);
-    output.writeByte((transfer != null ? TRANSFER_FLAG : 0) | (hasInSyncState ? IN_SYNC_FLAG : 0));
+    output.writeByte(
+        (transfer != null ? TRANSFER_FLAG : 0)
+            | (hasInSyncState ? IN_SYNC_FLAG : 0)
+            | (hasFormerHolders ? FORMER_HOLDERS_FLAG : 0));
     if (transfer != null) {
       writeNodes(List.of(transfer.source(), transfer.target()), memberList, output);
       Wire.writeVarLong(output, transfer.id());
@@ -167,6 +168,10 @@ public final class ViewCodec {
     }
     if (hasInSyncState) {
       writeInSyncState(placement.inSync(), memberList, output);
+    }
+    if (hasFormerHolders) {
+      Wire.writeVarLong(output, former.viewEpoch());
+      NodeId.LIST_CODEC.encode(former.nodes(), output);
     }
   }
 
@@ -182,7 +187,10 @@ public final class ViewCodec {
         replicas,
         fallbacks,
         (flags & TRANSFER_FLAG) != 0 ? readTransfer(memberList, input) : null,
-        (flags & IN_SYNC_FLAG) != 0 ? readInSyncState(memberList, input) : InSyncState.FULL);
+        (flags & IN_SYNC_FLAG) != 0 ? readInSyncState(memberList, input) : InSyncState.FULL,
+        (flags & FORMER_HOLDERS_FLAG) != 0
+            ? new FormerHolders(Wire.readVarLong(input), NodeId.LIST_CODEC.decode(input))
+            : FormerHolders.NONE);
   }
 
   private static void writeInSyncState(InSyncState inSync, MemberList memberList, ByteBuf output) {

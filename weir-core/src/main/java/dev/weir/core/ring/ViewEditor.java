@@ -77,7 +77,11 @@ public final class ViewEditor {
     replacementCounts.merge(node.name(), 1, Integer::sum);
   }
 
+  /** The end of an upgrade leaves hints on nodes that are no holders. */
   public void setProtocol(ProtocolState protocol) {
+    if (protocol.isUpgraded() && !this.protocol.isUpgraded()) {
+      absence = AbsenceState.AFTER_UPGRADE;
+    }
     this.protocol = protocol;
   }
 
@@ -140,7 +144,21 @@ public final class ViewEditor {
     long epoch = old.epoch() + (Objects.equals(inSync.excluded(), old.inSync().excluded()) ? 0 : 1);
     putPlacement(
         new Placement(
-            partitionIndex, epoch, old.replicas(), old.fallbacks(), old.transfer(), inSync));
+            partitionIndex,
+            epoch,
+            old.replicas(),
+            old.fallbacks(),
+            old.transfer(),
+            inSync,
+            old.formerHolders()));
+  }
+
+  /** Ends the listing of the former holders, if they still equal {@code expected}. */
+  public void releaseFormerHolders(int partitionIndex, FormerHolders expected) {
+    Placement old = getPlacement(partitionIndex);
+    if (old.formerHolders().equals(expected)) {
+      putPlacement(old.withFormerHolders(new FormerHolders(expected.viewEpoch(), List.of())));
+    }
   }
 
   public void startTransfer(int partitionIndex, NodeId source, NodeId target, boolean forced) {
@@ -216,7 +234,15 @@ public final class ViewEditor {
         node -> replicas.contains(node) || (transfer != null && transfer.target().equals(node)));
     InSyncState inSync =
         epoch == old.epoch() ? old.inSync() : old.inSync().toNextEpoch(old.replicas(), replicas);
-    putPlacement(new Placement(old.partitionIndex(), epoch, replicas, nonOwners, transfer, inSync));
+    putPlacement(
+        new Placement(
+            old.partitionIndex(),
+            epoch,
+            replicas,
+            nonOwners,
+            transfer,
+            inSync,
+            old.formerHolders()));
   }
 
   private void putPlacement(Placement placement) {
@@ -240,6 +266,26 @@ public final class ViewEditor {
             && control.equals(base.getControl());
     return unchanged
         ? base
-        : base.withChanges(base.getEpoch() + 1, memberList, control, changed.values());
+        : recordFormerHolders(
+            base.withChanges(base.getEpoch() + 1, memberList, control, changed.values()));
+  }
+
+  private ClusterView recordFormerHolders(ClusterView next) {
+    if (!next.getHolders().areEnforced()) {
+      return next;
+    }
+    boolean affectsAllPartitions =
+        !base.getHolders().areEnforced()
+            || !next.getBannedIds().equals(base.getBannedIds())
+            || !next.getLeavingFallbacks().equals(base.getLeavingFallbacks());
+    Collection<Placement> affected = affectsAllPartitions ? next.getPlacements() : changed.values();
+    return next.withChanges(
+        next.getEpoch(),
+        memberList,
+        next.getControl(),
+        affected.stream()
+            .map(placement -> next.getHolders().recordFormerHolders(base.getHolders(), placement))
+            .filter(placement -> !placement.equals(next.getPlacement(placement.partitionIndex())))
+            .toList());
   }
 }

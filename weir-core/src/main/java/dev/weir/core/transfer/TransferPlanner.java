@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -217,8 +218,11 @@ public final class TransferPlanner {
     Placement placement = editor.getPlacement(partitionIndex);
     Placement next = current.placements().get(partitionIndex);
     List<PlacementGoal.Step> steps = current.listSteps(placement, editor.getMemberList());
+    // A future replica is a fallback until its transfer starts, so that its zone has two holders.
     editor.setPreferences(
-        partitionIndex, steps.isEmpty() ? next.replicas() : placement.replicas(), next.fallbacks());
+        partitionIndex,
+        steps.isEmpty() ? next.replicas() : placement.replicas(),
+        Stream.concat(next.fallbacks().stream(), next.replicas().stream()).toList());
     if (placement.transfer() != null || abortNanosByPartition.containsKey(partitionIndex)) {
       return;
     }

@@ -8,6 +8,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -103,7 +104,7 @@ class PlacementSolverTest {
   }
 
   @Test
-  void fallbacksAreSpreadPeersOfTheFirstReplica() {
+  void fallbacksAreNearAndGiveEachZoneTwoHolders() {
     TestRing ring = createRing(120, 3, 1);
     ring.addNodes(3);
 
@@ -111,10 +112,23 @@ class PlacementSolverTest {
       assertThat(placement.fallbacks())
           .hasSize(4)
           .doesNotHaveDuplicates()
-          .doesNotContainAnyElementsOf(placement.replicas())
-          .isSubsetOf(ring.getView().getPeers(placement.replicas().get(0)));
+          .doesNotContainAnyElementsOf(placement.replicas());
+      ClusterView view = ring.getView();
+      assertThat(view.getPeers(placement.replicas().get(0))).contains(placement.fallbacks().get(0));
+      assertThat(
+              view.getHolders().listHolders(placement).stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          it -> view.getMember(it).descriptor().zone(), Collectors.counting()))
+                  .values())
+          .containsExactlyInAnyOrder(2L, 2L, 3L);
     }
     IntSummaryStatistics counts = ring.countOccurrences(it -> it.fallbacks().subList(0, 1));
+    assertThat(ring.getView().getMembers())
+        .allSatisfy(
+            it ->
+                assertThat(ring.getView().getHolders().findRelatedNodes(it.id()))
+                    .hasSizeLessThanOrEqualTo(23));
     assertThat(counts.getMin()).isPositive();
     assertThat((double) counts.getMax()).isLessThan(2 * counts.getAverage());
   }

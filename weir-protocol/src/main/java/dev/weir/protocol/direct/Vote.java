@@ -26,7 +26,7 @@ public final class Vote {
     return ((clusterId + placementEpoch) & EPOCH_BITS) << EPOCH_SHIFT | hostMask;
   }
 
-  /** Adds to {@code vote} that the fallback is an active member on another host. */
+  /** Adds to {@code vote} that the fallback is a holder of the partition on another host. */
   public static long approveFallback(long vote) {
     return vote == NONE ? NONE : vote | FALLBACK_BIT;
   }

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class SlotMap {
   private static final int HEX_ID_BYTES = 20;
 
-  private record SlotRange(int firstSlot, int lastSlot, List<Endpoint> replicas) {}
+  private record SlotRange(
+      int firstSlot, int lastSlot, List<Endpoint> replicas, List<NodeId> fallbacks) {}
 
   private record Endpoint(
       NodeDescriptor node, String hexId, boolean isUsable, List<Integer> primaryRangeIndexes) {}
@@ -73,7 +74,11 @@ final class SlotMap {
         displacedIndexes.add(index);
       }
       ranges.add(
-          new SlotRange(view.getFirstSlot(index), view.getFirstSlot(index + 1) - 1, replicas));
+          new SlotRange(
+              view.getFirstSlot(index),
+              view.getFirstSlot(index + 1) - 1,
+              replicas,
+              view.getPlacement(index).fallbacks()));
     }
     displacedIndexes.forEach(this::assignLeastLoadedPrimary);
     for (SlotRange range : ranges) {
@@ -90,7 +95,7 @@ final class SlotMap {
     failedIds = Set.of();
     var endpoint = new Endpoint(self, computeHexId(selfId), true, List.of(0));
     endpoints.put(selfId, endpoint);
-    ranges.add(new SlotRange(0, Slots.SLOT_COUNT - 1, List.of(endpoint)));
+    ranges.add(new SlotRange(0, Slots.SLOT_COUNT - 1, List.of(endpoint), List.of()));
   }
 
   /** A node's partitions have few distinct second replicas, which would inherit all its clients. */
@@ -157,19 +162,24 @@ final class SlotMap {
 
   ReplyWriter getTableReply() {
     if (tableReply == null) {
-      var table = new SlotTable(ranges.stream().map(SlotMap::createTableRange).toList());
+      var table = new SlotTable(ranges.stream().map(this::createTableRange).toList());
       tableReply = ReplyWriter.ofBytes(table.encode());
     }
     return tableReply;
   }
 
-  private static SlotTable.Range createTableRange(SlotRange range) {
-    List<InetSocketAddress> addresses = new ArrayList<>();
-    for (Endpoint replica : range.replicas()) {
-      addresses.add(
-          InetSocketAddress.createUnresolved(replica.node().host(), replica.node().clientPort()));
-    }
-    return new SlotTable.Range(range.firstSlot(), range.lastSlot(), addresses);
+  private SlotTable.Range createTableRange(SlotRange range) {
+    return new SlotTable.Range(
+        range.firstSlot(),
+        range.lastSlot(),
+        range.replicas().stream().map(SlotMap::toAddress).toList(),
+        range.fallbacks().stream()
+            .map(id -> toAddress(Objects.requireNonNull(endpoints.get(id))))
+            .toList());
+  }
+
+  private static InetSocketAddress toAddress(Endpoint endpoint) {
+    return InetSocketAddress.createUnresolved(endpoint.node().host(), endpoint.node().clientPort());
   }
 
   private static ReplyWriter describeRange(SlotRange range) {

@@ -55,6 +55,8 @@ public enum Fault {
   FORCE_TRANSFER,
   /** Removes a node by force, which is destroyed or merely unreachable. */
   FORCE_REMOVE_NODE,
+  /** Two hosts lose power together, and are removed by force once the data loss check allows it. */
+  LOST_PAIR,
   /** Replaces a node that is healthy, unreachable or destroyed. */
   REPLACE_NODE,
   /** This and the next five faults destroy data, on one host in a round. */

@@ -26,7 +26,8 @@ import java.util.SplittableRandom;
  * one assumption: until status is healthy again, one node at most loses data.
  */
 final class FaultInjector {
-  static final int MAX_HOST_COUNT = 8;
+  static final int MAX_HOST_COUNT = 16;
+  static final int SMALL_CLUSTER_HOST_COUNT = 8;
 
   private static final Duration VOTER_REPLACEMENT_DELAY = Duration.ofSeconds(15);
 
@@ -48,6 +49,8 @@ final class FaultInjector {
 
   /** Whether the end of a fault may start others at once, before repair can use the gap. */
   private final boolean chainsFaults;
+
+  private final int maxHostCount;
 
   private Runnable onChange = () -> {};
   private boolean isActive;
@@ -72,6 +75,10 @@ final class FaultInjector {
     hostFaults = new HostFaults(cluster, undos, faults.counters(), clocks);
     dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
     chainsFaults = random.nextBoolean();
+    maxHostCount =
+        cluster.getHosts().size() > SMALL_CLUSTER_HOST_COUNT
+            ? MAX_HOST_COUNT
+            : SMALL_CLUSTER_HOST_COUNT;
     cluster.addViewListener(this::injectTransferFaults);
     cluster.addViewListener(this::countAutomaticActions);
     cluster.getHosts().forEach(dataLossFaults::takeBackup);
@@ -219,6 +226,7 @@ final class FaultInjector {
       case ADD_NODE -> tryAddNode();
       case REMOVE_NODE -> tryRemoveNode(host, false, false);
       case FORCE_REMOVE_NODE -> tryRemoveNode(host, true, false);
+      case LOST_PAIR -> tryLosePair(host, pickRandom(random, cluster.getHosts()));
       case REPLACE_NODE -> tryRemoveNode(host, true, true);
       case ABORT_TRANSFER, FORCE_TRANSFER -> tryEndTransfer(fault == Fault.FORCE_TRANSFER);
       case REPLICA_SET_OUTAGE -> tryDisableReplicas();
@@ -390,7 +398,7 @@ final class FaultInjector {
   }
 
   private boolean tryAddNode() {
-    if (cluster.getHosts().size() == MAX_HOST_COUNT) {
+    if (cluster.getHosts().size() == maxHostCount) {
       return false;
     }
     operator.addNode(cluster.addHost().getId());
@@ -402,7 +410,7 @@ final class FaultInjector {
     ClusterView view = cluster.getView();
     boolean isPossible =
         addsReplacement
-            ? cluster.getHosts().size() < MAX_HOST_COUNT
+            ? cluster.getHosts().size() < maxHostCount
             : view.getMembers().size() > Placement.REPLICA_COUNT;
     if (hasRemovedNode || !isPossible || view.getMember(host.getId()) == null) {
       return false;
@@ -425,6 +433,31 @@ final class FaultInjector {
       operator.replaceNode(host.getId(), cluster.addHost().getId(), acceptDataLoss);
     } else {
       operator.removeNode(host.getId(), force, acceptDataLoss);
+    }
+    return true;
+  }
+
+  private boolean tryLosePair(SimulatedHost first, SimulatedHost second) {
+    List<NodeId> members = cluster.getView().getMemberList().getSortedUnbannedIds();
+    if (hasRemovedNode
+        || first == second
+        || members.size() < Placement.REPLICA_COUNT + 2
+        || !members.containsAll(List.of(first.getId(), second.getId()))
+        || !dataLossFaults.tryAbandonDisk(first, /* acceptDataLoss= */ false)) {
+      return false;
+    }
+    hasRemovedNode = true;
+    for (SimulatedHost host : List.of(first, second)) {
+      hostFaults.cutPower(host);
+      operator.removeNode(host.getId(), /* force= */ true, /* acceptDataLoss= */ false);
+      undos.scheduleUndo(
+          "start unless removed " + host,
+          random.nextLong(10_000, 80_000),
+          () -> {
+            if (cluster.getView().getMember(host.getId()) != null) {
+              hostFaults.startUnlessDestroyed(host);
+            }
+          });
     }
     return true;
   }

@@ -46,6 +46,14 @@ public enum FaultProfile {
       Fault.LATE_RETRY,
       Fault.SHORT_LIVED_KEY,
       Fault.OLD_CONTEXT),
+  /** Has enough nodes that only some are holders of a partition. */
+  BOUNDED_HOLDERS(
+      true,
+      Fault.LOST_PAIR,
+      Fault.LONG_ABSENCE,
+      Fault.STALE_VIEW,
+      Fault.ISOLATED_PAIR_LOSS,
+      Fault.ADD_NODE),
   LARGE_VALUES(true, Fault.LARGE_VALUE, Fault.DELAYED_COLLECTION);
 
   /** Whether rounds and faults must outlast the short grace period several times. */

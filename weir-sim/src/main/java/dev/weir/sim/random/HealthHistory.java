@@ -131,7 +131,8 @@ final class HealthHistory {
     List<SimulatedHost> targets = new ArrayList<>();
     for (SimulatedHost host : members) {
       NodeId id = host.getId();
-      if ((host == coordinator || placement.isReplica(id) || placement.fallbacks().contains(id))
+      if (view.getHolders().countsCopy(placement.partitionIndex(), id)
+          && cluster.getView().getHolders().countsCopy(placement.partitionIndex(), id)
           && hasRecovered(diskHealthySinceNanos[hosts.indexOf(host)])
           && isActiveMember(host, host.getView())
           && isActiveMember(host, cluster.getView())) {

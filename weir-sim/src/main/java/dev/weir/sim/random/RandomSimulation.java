@@ -116,8 +116,11 @@ public final class RandomSimulation {
 
   /** Two of eight hosts are the most whose copies are restored. */
   private int drawNodeCount(FaultProfile profile) {
+    if (profile == FaultProfile.BOUNDED_HOLDERS) {
+      return random.nextInt(9, FaultInjector.MAX_HOST_COUNT);
+    }
     return profile.faults.contains(Fault.LONG_ABSENCE)
-        ? Math.min(FaultInjector.MAX_HOST_COUNT, random.nextInt(4, 11))
+        ? Math.min(FaultInjector.SMALL_CLUSTER_HOST_COUNT, random.nextInt(4, 11))
         : random.nextInt(profile == FaultProfile.LONG_OUTAGES ? 5 : 3, 7);
   }
 

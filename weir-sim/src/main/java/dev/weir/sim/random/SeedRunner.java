@@ -17,6 +17,7 @@ public final class SeedRunner {
       """
       usage: weir-sim FIRST_SEED SEED_COUNT [PROFILE]   run seeds on all processors
              weir-sim --trace SEED [PROFILE]            replay one seed and print its history
+             weir-sim --churn SEED NODE_COUNT           run 48 or more nodes, with 1%% always down
       A profile restricts the faults: %s"""
           .formatted(List.of(FaultProfile.values()));
 
@@ -53,6 +54,13 @@ public final class SeedRunner {
   }
 
   public static void main(String[] arguments) {
+    if (String.join(" ", arguments).matches("--churn \\d{1,18} \\d{1,4}")
+        && Integer.parseInt(arguments[2]) >= ChurnSimulation.MIN_NODE_COUNT) {
+      System.out.print(
+          ChurnSimulation.runSeed(
+              Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), System.out::println));
+      return;
+    }
     FaultProfile profile =
         Stream.of(FaultProfile.values())
             .filter(it -> arguments.length == 3 && it.name().equalsIgnoreCase(arguments[2]))

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A write is on two nodes. One loses its disk, and an operator tries to give up the other. */
 class DataLossCheckTest {
   private static final String KEY = "key0";
-  private static final int HINT_OFFER_MESSAGE_ID = 80;
+  static final int HINT_OFFER_MESSAGE_ID = 80;
 
   private final ClusterDriver driver =
       new ClusterDriver(SimulatedCluster.builder().nodeCount(7).partitionCount(1));

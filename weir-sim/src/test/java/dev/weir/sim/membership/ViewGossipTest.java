@@ -17,7 +17,6 @@ import dev.weir.sim.runtime.SimulatedNetwork;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,12 +41,6 @@ class ViewGossipTest {
             process.context(),
             membership,
             new DataLossCheck() {
-              @Override
-              public CompletableFuture<Boolean> isReplicatedWithout(
-                  ClusterView view, Set<NodeId> silentNodes, long checkId) {
-                throw new AssertionError("no node is fenced");
-              }
-
               @Override
               public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
                 throw new AssertionError("no node is removed");

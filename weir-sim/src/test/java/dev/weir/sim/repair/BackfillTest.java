@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.sim.SimulatedHost;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BackfillTest extends SingleKeyScenario {
@@ -25,7 +26,11 @@ class BackfillTest extends SingleKeyScenario {
 
     for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
       fixture.runSeconds(0.1);
-      assertThat(replicas).noneMatch(host -> host.getNode().getRepair().hasPendingBackfill());
+      assertThat(replicas)
+          .noneMatch(
+              host ->
+                  IntStream.range(0, cluster.getView().getPartitionCount())
+                      .anyMatch(host.getNode().getRepair()::hasPendingBackfill));
     }
   }
 }

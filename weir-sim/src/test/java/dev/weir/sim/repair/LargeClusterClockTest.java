@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,8 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargeClusterClockTest extends SingleKeyScenario {
   private static final int STOP_SECONDS = 40;
 
-  /** Neither is a clock source, a replication peer or a horizon parent of the other. */
-  private final List<SimulatedHost> pair = List.of(cluster.getHost(55), cluster.getHost(87));
+  /** Two fallbacks, neither of which is a clock source or replication peer of the other. */
+  private final List<SimulatedHost> pair = findUnconnectedFallbacks();
 
   LargeClusterClockTest() {
     super(SimulatedCluster.builder().nodeCount(120).partitionCount(128).seedNodeCount(3));
@@ -64,5 +65,26 @@ class LargeClusterClockTest extends SingleKeyScenario {
 
     fixture.runSeconds(4);
     assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  private List<SimulatedHost> findUnconnectedFallbacks() {
+    return fallbacks.stream()
+        .flatMap(
+            left ->
+                fallbacks.stream()
+                    .filter(
+                        right ->
+                            left != right
+                                && !cluster
+                                    .getView()
+                                    .getPeers(left.getId())
+                                    .contains(right.getId()))
+                    .map(right -> List.of(left, right)))
+        .max(
+            Comparator.comparingInt(
+                it ->
+                    cluster.getView().getMemberList().getIndex(it.get(1).getId())
+                        - cluster.getView().getMemberList().getIndex(it.get(0).getId())))
+        .orElseThrow();
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,21 +36,6 @@ class OutageLimitsTest extends SingleKeyScenario {
     fixture.runSeconds(60);
 
     assertThat(putSequence(first, 1, 0).isSuccess()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail("TI-9: the original and the absent member may hold the only copies of a write")
-  void addressChangeNeedsNoOperatorWhileAMemberThatIsNoPeerIsDown() {
-    SimulatedCluster large = SimulatedCluster.builder().nodeCount(6).partitionCount(2).build();
-    SimulatedHost replica = large.getReplicas(KEY).get(0);
-    large.runFor(Duration.ofSeconds(10));
-    large.getFallbacks(KEY).get(0).crash();
-    replica.crash();
-
-    SimulatedHost moved = large.startClone(replica, replica.getDisk().getImage().copy());
-    large.runFor(TIMEOUT);
-
-    assertThat(large.getView().hasAddressConflict(moved.getDescriptor())).isFalse();
   }
 
   @Test

@@ -254,7 +254,7 @@ public final class ClockSampler {
         .forEach(this::sampleSource);
   }
 
-  /** Any two members can acknowledge a write, also two that otherwise exchange no frames. */
+  /** Any member can stamp a write, also one that otherwise exchanges no frames with this one. */
   private void sampleMembersAfterJump() {
     ClusterView view = topology.getView();
     if (view != null) {

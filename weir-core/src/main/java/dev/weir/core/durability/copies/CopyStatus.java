@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param hintAgeMs the node has delivered all hints older than this
  * @param syncLagMs the node has all that its peers had of its partitions this long ago
  * @param unsyncedOutage whether writes may have bypassed the node since then
- * @param unconfirmedNodeCount members that may hold a last copy; see {@link LastCopyTracker}
+ * @param unconfirmedNodeCount members that may hold a last copy, and banned former holders; see
+ *     {@link LastCopyTracker}
  */
 public record CopyStatus(
     @Nullable Long hintAgeMs,

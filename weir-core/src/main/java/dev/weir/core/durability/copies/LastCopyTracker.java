@@ -32,18 +32,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks which members may hold the last copy of an acknowledged write.
  *
- * <p>Any two members can acknowledge a write. So once a disk may have lost data, every other member
- * may hold a last copy, until it is <em>confirmed</em>: it has delivered the hints that it had at
- * the loss, and its peers have synced its partitions past that moment. A node tracks the losses of
- * its own disk, and the voters track that of a banned node.
+ * <p>Once a disk may have lost data, every {@linkplain Holders related} node may hold a last copy,
+ * until it is <em>confirmed</em>: it has delivered the hints that it had at the loss, and the other
+ * replicas have synced from it past that moment. A node tracks the losses of its own disk. A banned
+ * node stays a former holder; until the holders are bounded, the voters track its loss instead.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -52,8 +52,8 @@ public final class LastCopyTracker implements DataLossCheck {
   /** Fits into the timeout of a call to the metadata leader. */
   private static final long QUERY_TIMEOUT_MS = 2_500;
 
-  /** After a power loss every member polls, so the interval grows with their number. */
-  private static final long POLL_INTERVAL_MS_PER_MEMBER = 40;
+  /** After a power loss every member polls, so the interval grows with the nodes polled. */
+  private static final long POLL_INTERVAL_MS_PER_NODE = 40;
 
   private static final long MIN_POLL_INTERVAL_MS = 250;
   private static final int MAX_REMEMBERED_LOSS_COUNT = 10_000;
@@ -64,7 +64,9 @@ public final class LastCopyTracker implements DataLossCheck {
    */
   record Saved(@Nullable Long confirmedLineageId, boolean disksIntact) {}
 
-  private record Holders(List<NodeId> nodes, long viewEpoch) {}
+  private record LossQuery(long lossId, NodeId node) {}
+
+  private record Unreplicated(List<NodeId> nodes, long viewEpoch) {}
 
   /**
    * The reasons why the node in the request may hold a last copy.
@@ -84,9 +86,13 @@ public final class LastCopyTracker implements DataLossCheck {
       boolean hasRecentDiskLoss,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeDescriptor> lastKnownPeers) {}
 
-  /** Lists the nodes that may hold data that an owner lacks, from before the loss with this id. */
-  private static final Command<Long, Holders> LIST_HOLDERS =
-      Command.ofJson("list-holders", Long.class, Holders.class);
+  /** Lists the nodes that may hold data that an owner lacks, from before the loss. */
+  private static final Command<LossQuery, Unreplicated> LIST_UNREPLICATED =
+      Command.ofJson("list-unreplicated", LossQuery.class, Unreplicated.class);
+
+  /** The same for all partitions. The argument is the loss id. Release 0.3.0 answers too. */
+  private static final Command<Long, Unreplicated> LIST_ALL_UNREPLICATED =
+      Command.ofJson("list-holders", Long.class, Unreplicated.class);
 
   private static final Command<NodeId, Risks> GET_RISKS =
       Command.ofJson("get-risks", NodeId.class, Risks.class);
@@ -104,6 +110,9 @@ public final class LastCopyTracker implements DataLossCheck {
 
     final Set<NodeId> confirmedNodes = new HashSet<>();
 
+    /** A view of this epoch lists every node that was related at the loss. */
+    long minViewEpoch = Long.MAX_VALUE;
+
     Loss(long id, long nanos, boolean areDisksIntact) {
       this.areDisksIntact = areDisksIntact;
       this.id = id;
@@ -115,6 +124,7 @@ public final class LastCopyTracker implements DataLossCheck {
   private final Membership membership;
   private final Repair repair;
   private final FanOut fanOut;
+  private final ReplicationCheck replicationCheck;
   private final HintAge hintAge;
   private final SyncAge syncAge;
   private final BlobWriter<Saved> blob;
@@ -133,6 +143,7 @@ public final class LastCopyTracker implements DataLossCheck {
     this.membership = membership;
     this.repair = repair;
     this.fanOut = fanOut;
+    this.replicationCheck = new ReplicationCheck(context.selfId(), repair, handoff);
     this.hintAge = new HintAge(context.loop(), handoff);
     this.syncAge = new SyncAge(context, membership, health, repair);
     this.blob =
@@ -143,10 +154,19 @@ public final class LastCopyTracker implements DataLossCheck {
             () -> new Saved(loss == null ? context.lineage().id() : null, !hasLostDisk()));
   }
 
-  public void start() {
+  public void start(Supplier<CompletableFuture<Long>> readCommittedEpoch) {
     hintAge.start();
     syncAge.start();
-    fanOut.registerCommand(LIST_HOLDERS, lossId -> completedFuture(listHolders(lossId)));
+    fanOut.registerCommand(
+        LIST_UNREPLICATED,
+        query ->
+            completedFuture(
+                listUnreplicatedNodes(
+                    query.lossId(),
+                    requireView().getHolders().findListingPlacements(query.node()))));
+    fanOut.registerCommand(
+        LIST_ALL_UNREPLICATED,
+        lossId -> completedFuture(listUnreplicatedNodes(lossId, requireView().getPlacements())));
     fanOut.registerCommand(GET_RISKS, this::answerRiskQuery);
     fanOut.registerCommand(
         GET_POSITIONS,
@@ -157,12 +177,16 @@ public final class LastCopyTracker implements DataLossCheck {
     context.store().addDataLossListener(partitionIndex -> recordLoss(/* isDiskLost= */ true));
     membership.addListener(this::followView);
     followView();
-    pollMembers();
+    pollRelatedNodes(readCommittedEpoch);
   }
 
   /** Such a node must stay a member, since no other has its record of the loss. */
   public boolean isTrackingLoss() {
     return loss != null;
+  }
+
+  boolean isUnconfirmed(NodeId node) {
+    return loss != null && !loss.confirmedNodes.contains(node);
   }
 
   private boolean hasLostDisk() {
@@ -171,12 +195,14 @@ public final class LastCopyTracker implements DataLossCheck {
 
   public CopyStatus getStatus() {
     syncAge.takeSample();
+    ClusterView view = membership.getView();
     long hintAgeMs = hintAge.getAgeMs();
     return new CopyStatus(
         hintAgeMs == Long.MAX_VALUE ? null : hintAgeMs,
         syncAge.getLagMs(),
         syncAge.hasUnsyncedOutage(),
-        listUnconfirmedNodes().size());
+        listUnconfirmedNodes().size()
+            + (view == null ? 0 : listRelatedBannedNodes(view, context.selfId()).size()));
   }
 
   /**
@@ -184,63 +210,44 @@ public final class LastCopyTracker implements DataLossCheck {
    */
   private List<NodeId> listUnconfirmedNodes() {
     ClusterView view = membership.getView();
-    Loss current = loss;
-    if (view == null || current == null) {
+    if (view == null || loss == null) {
       return List.of();
     }
-    return view.getFences().requiredNodes().stream()
-        .filter(node -> !current.confirmedNodes.contains(node))
+    return listRelatedMembers(view, context.selfId()).stream().filter(this::isUnconfirmed).toList();
+  }
+
+  private static List<NodeId> listRelatedMembers(ClusterView view, NodeId node) {
+    return view.getHolders().findRelatedNodes(node).stream()
+        .filter(it -> !view.isBanned(it))
         .toList();
+  }
+
+  private static List<NodeId> listRelatedBannedNodes(ClusterView view, NodeId node) {
+    return view.getHolders().findRelatedNodes(node).stream().filter(view::isBanned).toList();
   }
 
   @Override
   public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
-    if (view.getFences().fencedNodes().contains(node)) {
-      return completedFuture(List.of());
-    }
-    return callRequiredNodes(view, GET_RISKS, node, Set.of())
-        .thenApply(result -> describeRisks(node, result));
+    return callRelatedMembers(view, node, GET_RISKS, node)
+        .thenApply(result -> describeRisks(view, node, result));
   }
 
-  /** The risks come last, so that they include a disk that was lost before its delivery. */
-  @Override
-  public CompletableFuture<Boolean> isReplicatedWithout(
-      ClusterView view, Set<NodeId> silentNodes, long checkId) {
-    CompletableFuture<Boolean> isReplicated =
-        callRequiredNodes(view, LIST_HOLDERS, checkId, silentNodes)
-            .thenApply(
-                result ->
-                    result.unreachableNodes().isEmpty()
-                        && listConfirmedNodes(view, result.responses())
-                            .containsAll(result.responses().keySet()));
-    for (NodeId node : silentNodes) {
-      isReplicated =
-          isReplicated.thenCompose(
-              holds ->
-                  holds
-                      ? callRequiredNodes(view, GET_RISKS, node, silentNodes)
-                          .thenApply(result -> describeRisks(node, result).isEmpty())
-                      : completedFuture(false));
+  private <Q, R> CompletableFuture<FanOut.Result<R>> callRelatedMembers(
+      ClusterView view, NodeId node, Command<Q, R> command, Q argument) {
+    if (!view.getHolders().areBounded()) {
+      return fanOut.callMembers(view, command, argument, QUERY_TIMEOUT_MS);
     }
-    return isReplicated;
-  }
-
-  /** The result omits the fenced members and {@code ignoredNodes}. */
-  private <Q, R> CompletableFuture<FanOut.Result<R>> callRequiredNodes(
-      ClusterView view, Command<Q, R> command, Q argument, Set<NodeId> ignoredNodes) {
-    return fanOut
-        .callMembers(view, command, argument, QUERY_TIMEOUT_MS)
-        .thenApply(
-            result -> result.omitNodes(view.getFences().fencedNodes()).omitNodes(ignoredNodes));
+    return fanOut.callNodes(listRelatedMembers(view, node), command, argument, QUERY_TIMEOUT_MS);
   }
 
   @Override
   public CompletableFuture<List<String>> listMoveRisks(ClusterView view, NodeDescriptor successor) {
-    return callRequiredNodes(view, GET_POSITIONS, successor.id(), Set.of())
+    return callRelatedMembers(view, successor.id(), GET_POSITIONS, successor.id())
         .thenCombine(
             listRisks(view, successor.id()),
             (positions, risks) ->
                 hasCurrentDirectory(successor, positions)
+                        && listRelatedBannedNodes(view, successor.id()).isEmpty()
                     ? listFencingRisks(view, successor.id(), positions.responses())
                     : risks);
   }
@@ -258,7 +265,9 @@ public final class LastCopyTracker implements DataLossCheck {
             .filter(
                 peer -> {
                   Positions response = responses.get(peer.id());
-                  return response != null && !response.self().hasSameNameAndAddress(peer);
+                  return response == null
+                      ? view.hasAddressConflict(peer)
+                      : !response.self().hasSameNameAndAddress(peer);
                 })
             .map(NodeDescriptor::id)
             .distinct()
@@ -298,7 +307,8 @@ public final class LastCopyTracker implements DataLossCheck {
         node.equals(context.selfId()) ? membership.listLastKnownPeers() : List.of());
   }
 
-  private static List<String> describeRisks(NodeId node, FanOut.Result<Risks> result) {
+  private static List<String> describeRisks(
+      ClusterView view, NodeId node, FanOut.Result<Risks> result) {
     Set<NodeId> silent = new TreeSet<>(result.unreachableNodes());
     Set<NodeId> failing = new TreeSet<>();
     Set<NodeId> notCaughtUp = new TreeSet<>();
@@ -333,6 +343,9 @@ public final class LastCopyTracker implements DataLossCheck {
     addRisk.accept(
         tracking,
         "%s recorded a possible loss of copies (an erased or restored disk, a reboot, corruption or a forced removal), and %s is not known to have replicated its writes and hints since then");
+    addRisk.accept(
+        new TreeSet<>(listRelatedBannedNodes(view, node)),
+        "the forced removal of %s was a possible loss of copies, and the writes that it shared with %s are not known to be replicated yet");
     return risks;
   }
 
@@ -350,39 +363,24 @@ public final class LastCopyTracker implements DataLossCheck {
             .filter(index -> view.getPlacement(index).isOwner(node))
             .filter(index -> !repair.getCatchUp().isCaughtUp(index))
             .count();
-    return new Risks(
-        (int) notCaughtUpCount,
-        loss != null && !loss.confirmedNodes.contains(node),
-        !isDiskWorking);
+    return new Risks((int) notCaughtUpCount, isUnconfirmed(node), !isDiskWorking);
   }
 
   /** Counts from the first query: an age from another node's clock would ignore a suspension. */
-  private Holders listHolders(long lossId) {
-    long nowNanos = context.loop().getNanos();
+  private Unreplicated listUnreplicatedNodes(long lossId, List<Placement> placements) {
+    ClusterView view = requireView();
     if (firstQueryNanosByLossId.size() > MAX_REMEMBERED_LOSS_COUNT) {
       firstQueryNanosByLossId.clear(); // This only delays the confirmations.
     }
-    long ageMs =
-        TimeUnit.NANOSECONDS.toMillis(
-            nowNanos - firstQueryNanosByLossId.computeIfAbsent(lossId, id -> nowNanos));
-    List<NodeId> nodes = new ArrayList<>();
-    repair
-        .getSyncLagsMs()
-        .forEach(
-            (peer, lagMs) -> {
-              if (lagMs >= ageMs) {
-                nodes.add(peer);
-              }
-            });
-    // A transfer target acknowledges writes, but neither hands them off nor is compared with a
-    // replica.
-    if (hintAge.getAgeMs() >= ageMs
-        || repair.hasPendingBackfill()
-        || requireView().getTransferringPlacements().stream()
-            .anyMatch(placement -> placement.isTransferTarget(context.selfId()))) {
-      nodes.add(context.selfId());
-    }
-    return new Holders(nodes, requireView().getEpoch());
+    long startNanos =
+        firstQueryNanosByLossId.computeIfAbsent(lossId, id -> context.loop().getNanos());
+    return new Unreplicated(
+        placements.stream()
+            .flatMap(
+                it -> replicationCheck.listUnreplicatedNodes(view, it, node -> startNanos).stream())
+            .distinct()
+            .toList(),
+        view.getEpoch());
   }
 
   private ClusterView requireView() {
@@ -401,18 +399,13 @@ public final class LastCopyTracker implements DataLossCheck {
       return;
     }
     if (previous != null) {
-      if (view.listChangedPlacements(previous).stream()
-          .anyMatch(it -> hasOtherRole(previous.getPlacement(it.partitionIndex()), it))) {
-        // The earlier deliveries and syncs covered other partitions.
-        firstQueryNanosByLossId.clear();
-      }
       boolean hasMoved =
           previous.hasAddressConflict(context.self()) && !view.hasAddressConflict(context.self());
       boolean isVoter = view.getControl().isVoter(context.selfId());
       boolean hasNewBan =
           view.getMemberList().getMembers(MemberState.LOST).stream()
               .anyMatch(member -> !previous.isBanned(member.id()));
-      if (hasMoved || (isVoter && hasNewBan)) {
+      if (hasMoved || (isVoter && hasNewBan && !view.getHolders().areBounded())) {
         recordLoss(/* isDiskLost= */ hasNewBan);
       }
     } else if (membership.isNewMember()) {
@@ -430,12 +423,6 @@ public final class LastCopyTracker implements DataLossCheck {
     }
   }
 
-  private boolean hasOtherRole(Placement before, Placement after) {
-    NodeId self = context.selfId();
-    return before.isReplica(self) != after.isReplica(self)
-        || before.isTransferTarget(self) != after.isTransferTarget(self);
-  }
-
   private void recordLoss(boolean isDiskLost) {
     loss =
         new Loss(
@@ -445,30 +432,50 @@ public final class LastCopyTracker implements DataLossCheck {
     blob.requestWrite();
   }
 
-  private void pollMembers() {
+  private void pollRelatedNodes(Supplier<CompletableFuture<Long>> readCommittedEpoch) {
     ClusterView view = membership.getView();
-    long intervalMs =
-        MIN_POLL_INTERVAL_MS
-            + (view == null ? 0 : view.getMembers().size() * POLL_INTERVAL_MS_PER_MEMBER);
+    int nodeCount =
+        view == null || loss == null ? 0 : listRelatedMembers(view, context.selfId()).size();
+    long intervalMs = MIN_POLL_INTERVAL_MS + nodeCount * POLL_INTERVAL_MS_PER_NODE;
     Futures.detachFuture(
         context.loop(),
-        confirmMembers(view, loss)
+        confirmRelatedNodes(view, loss, readCommittedEpoch)
             .whenComplete(
-                (unused, failure) -> context.loop().scheduleMillis(intervalMs, this::pollMembers)));
+                (unused, failure) ->
+                    context
+                        .loop()
+                        .scheduleMillis(intervalMs, () -> pollRelatedNodes(readCommittedEpoch))));
   }
 
-  private CompletableFuture<Void> confirmMembers(
-      @Nullable ClusterView view, @Nullable Loss tracked) {
-    if (view == null || tracked == null || view.isBanned(context.selfId())) {
+  private CompletableFuture<Void> confirmRelatedNodes(
+      @Nullable ClusterView view,
+      @Nullable Loss tracked,
+      Supplier<CompletableFuture<Long>> readCommittedEpoch) {
+    NodeId selfId = context.selfId();
+    if (view == null
+        || tracked == null
+        || view.isBanned(selfId)
+        || context.loop().getNanos() - tracked.nanos < CatchUp.IN_FLIGHT_NANOS) {
       return completedFuture(null);
     }
-    return context.loop().getNanos() - tracked.nanos < CatchUp.IN_FLIGHT_NANOS
-        ? completedFuture(null)
-        : callRequiredNodes(view, LIST_HOLDERS, tracked.id, Set.of())
-            .thenAccept(result -> recordHolders(view, tracked, result.responses()));
+    // The view of an old disk may lack related nodes. If all members have it, it is the newest.
+    if (view.getEpoch() < tracked.minViewEpoch
+        && !view.getHolders()
+            .findRelatedNodes(selfId)
+            .containsAll(view.getFences().requiredNodes())) {
+      return readCommittedEpoch
+          .get()
+          .thenAccept(epoch -> tracked.minViewEpoch = Math.min(tracked.minViewEpoch, epoch));
+    }
+    CompletableFuture<FanOut.Result<Unreplicated>> query =
+        view.getHolders().areBounded()
+            ? callRelatedMembers(view, selfId, LIST_UNREPLICATED, new LossQuery(tracked.id, selfId))
+            : callRelatedMembers(view, selfId, LIST_ALL_UNREPLICATED, tracked.id);
+    return query.thenAccept(result -> recordResponses(view, tracked, result.responses()));
   }
 
-  private void recordHolders(ClusterView view, Loss tracked, Map<NodeId, Holders> responses) {
+  private void recordResponses(
+      ClusterView view, Loss tracked, Map<NodeId, Unreplicated> responses) {
     tracked.confirmedNodes.addAll(listConfirmedNodes(view, responses));
     if (listUnconfirmedNodes().isEmpty()) {
       loss = null;
@@ -476,14 +483,14 @@ public final class LastCopyTracker implements DataLossCheck {
     }
   }
 
-  private static Set<NodeId> listConfirmedNodes(ClusterView view, Map<NodeId, Holders> responses) {
+  private Set<NodeId> listConfirmedNodes(ClusterView view, Map<NodeId, Unreplicated> responses) {
     // With different views, a member or one of its partitions may be in no response.
     if (responses.values().stream().anyMatch(it -> it.viewEpoch() != view.getEpoch())) {
       return Set.of();
     }
     Set<NodeId> confirmed = new HashSet<>(responses.keySet());
-    responses.values().forEach(holders -> holders.nodes().forEach(confirmed::remove));
-    for (Placement placement : view.getPlacements()) {
+    responses.values().forEach(it -> it.nodes().forEach(confirmed::remove));
+    for (Placement placement : view.getHolders().findListingPlacements(context.selfId())) {
       if (placement.replicas().stream()
           .anyMatch(node -> !responses.containsKey(node) && !view.isBanned(node))) {
         placement.replicas().forEach(confirmed::remove);

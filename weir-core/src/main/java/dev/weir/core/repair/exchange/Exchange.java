@@ -93,14 +93,16 @@ public final class Exchange {
     Map<NodeId, Long> lagsMs = new TreeMap<>();
     for (int partitionIndex : context.getOwnedPartitions()) {
       for (NodeId peer : context.getOtherReplicas(partitionIndex)) {
-        BucketTracker tracker = trackers.getOrDefault(partitionIndex, Map.of()).get(peer);
-        lagsMs.merge(
-            peer,
-            tracker == null ? Long.MAX_VALUE : tracker.lag.getLagMs(loop.getNanos()),
-            Math::max);
+        lagsMs.merge(peer, getSyncLagMs(partitionIndex, peer), Math::max);
       }
     }
     return lagsMs;
+  }
+
+  /** As {@link #getSyncLagsMs}, for one partition. */
+  public long getSyncLagMs(int partitionIndex, NodeId peer) {
+    BucketTracker tracker = trackers.getOrDefault(partitionIndex, Map.of()).get(peer);
+    return tracker == null ? Long.MAX_VALUE : tracker.lag.getLagMs(loop.getNanos());
   }
 
   /** Returns whether this replica is complete to the last reported watermarks of both others. */

@@ -169,8 +169,8 @@ public final class PartitionStates {
     }
   }
 
-  public boolean hasBackfillRequests() {
-    return !backfillRequests.isEmpty();
+  public boolean hasBackfillRequest(int partitionIndex) {
+    return backfillRequests.containsKey(partitionIndex);
   }
 
   List<Map.Entry<Integer, Long>> listBackfillRequests() {

@@ -1,7 +1,5 @@
 package dev.weir.core.repair.watermark;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.hint.Handoff;
@@ -14,7 +12,6 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.Store;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the {@link Floors} of the whole cluster.
  *
- * <p>The sorted members that are neither banned nor fenced form a tree. Each node reports its
- * subtree's floors to its parent, whose answer carries the root's result, so traffic per node is
- * constant. A node that is down stops the result from advancing, as it must: it may hold hints.
+ * <p>The members that are neither banned nor fenced form a {@link HorizonTree}. Each node reports
+ * its subtree's floors to its parent, whose answer carries the root's result, so traffic per node
+ * is constant. A node that is down holds the result at its last report, as it must: it may hold
+ * hints.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -37,8 +35,8 @@ final class HorizonAggregator {
 
   record Answer(@Nullable Floors cluster, StampState stamps) {}
 
-  /** The hints with a horizon below {@code timeMs} were delivered between these views. */
-  private record Delivery(long timeMs, long minViewEpoch, long maxViewEpoch) {}
+  /** The hints with a horizon below {@code timeMs} were delivered in this view or later. */
+  private record Delivery(long timeMs, long minViewEpoch) {}
 
   private static final RpcMethod<Report, Answer> REPORT =
       RpcMethod.ofJson(
@@ -50,7 +48,6 @@ final class HorizonAggregator {
           Report.class,
           Answer.class);
 
-  private static final int FAN_OUT = 8;
   private static final long TIMEOUT_MS = 2_000;
 
   final CollectionHolds holds;
@@ -60,7 +57,7 @@ final class HorizonAggregator {
   private final Handoff handoff;
   private final Map<NodeId, Report> childReports = new HashMap<>();
   private @Nullable Floors clusterFloors;
-  private Delivery delivery = new Delivery(0, 0, 0);
+  private Delivery delivery = new Delivery(0, 0);
   private boolean isAwaitingDelivery;
   private @Nullable StampState savedState;
   private boolean isSaving;
@@ -116,7 +113,7 @@ final class HorizonAggregator {
             savedState.horizonMs(),
             delivery.timeMs(),
             delivery.minViewEpoch(),
-            delivery.maxViewEpoch());
+            getViewEpoch());
     Futures.detachFuture(
         context.loop(),
         reportSubtree(view, local).whenComplete((result, failure) -> isReporting = false));
@@ -161,7 +158,7 @@ final class HorizonAggregator {
             .thenRun(
                 () -> {
                   isAwaitingDelivery = false;
-                  delivery = new Delivery(horizonFloorMs, startEpoch, getViewEpoch());
+                  delivery = new Delivery(horizonFloorMs, startEpoch);
                 }));
   }
 
@@ -170,26 +167,30 @@ final class HorizonAggregator {
   }
 
   private CompletableFuture<Void> reportSubtree(ClusterView view, Floors local) {
-    List<NodeId> members = view.getFences().requiredNodes();
-    int selfIndex = Collections.binarySearch(members, context.node().selfId());
-    if (selfIndex < 0) {
+    var tree = new HorizonTree(view);
+    NodeId selfId = context.node().selfId();
+    if (!tree.containsNode(selfId)) {
       return CompletableFuture.completedFuture(null);
     }
-    int firstChildIndex = Math.min(members.size(), selfIndex * FAN_OUT + 1);
-    List<NodeId> children =
-        members.subList(firstChildIndex, Math.min(members.size(), firstChildIndex + FAN_OUT));
+    List<NodeId> children = tree.listChildren(selfId);
     childReports.keySet().retainAll(children);
-    long membershipHash = computeMembershipHash(members);
-    Floors subtree = combineChildren(local, children, membershipHash);
-    if (selfIndex == 0) {
-      acceptClusterFloors(subtree);
+    Floors subtree = combineChildren(local, children, tree);
+    NodeId parent = tree.findParent(selfId);
+    if (parent == null) {
+      // A later view may have readmitted a member that the result omits.
+      if (subtree != null && subtree.maxViewEpoch() <= view.getEpoch()) {
+        acceptClusterFloors(subtree);
+      }
       return CompletableFuture.completedFuture(null);
     }
-    NodeId parent = members.get((selfIndex - 1) / FAN_OUT);
     return context
         .node()
         .rpc()
-        .call(parent, REPORT, new Report(membershipHash, subtree, stamps.getState()), TIMEOUT_MS)
+        .call(
+            parent,
+            REPORT,
+            new Report(tree.computeSubtreeHash(selfId), subtree, stamps.getState()),
+            TIMEOUT_MS)
         .thenAccept(
             answer -> {
               stamps.adoptState(answer.stamps());
@@ -197,12 +198,13 @@ final class HorizonAggregator {
             });
   }
 
-  private @Nullable Floors combineChildren(
-      Floors local, List<NodeId> children, long membershipHash) {
+  private @Nullable Floors combineChildren(Floors local, List<NodeId> children, HorizonTree tree) {
     Floors combined = local;
     for (NodeId child : children) {
       Report report = childReports.get(child);
-      if (report == null || report.membershipHash() != membershipHash || report.subtree() == null) {
+      if (report == null
+          || report.membershipHash() != tree.computeSubtreeHash(child)
+          || report.subtree() == null) {
         return null;
       }
       combined = combined.merge(report.subtree());
@@ -215,18 +217,12 @@ final class HorizonAggregator {
     if (floors != null) {
       clusterFloors = floors;
       ClusterView view = Objects.requireNonNull(context.topology().getView());
-      stamps.recordClusterFloor(floors.stampFloorMs(), view.getFences().restoredNodes().isEmpty());
+      stamps.recordClusterFloor(floors.stampFloorMs(), view.getFences().fencedNodes().isEmpty());
 
       context
           .loop()
           .scheduleMillis(
               StampClock.FLOOR_LAG_MS, () -> stamps.raiseHorizonFloor(floors.horizonMs()));
     }
-  }
-
-  private static long computeMembershipHash(List<NodeId> members) {
-    HashStream64 stream = Hashing.xxh3_64().hashStream();
-    members.forEach(member -> stream.putString(member.name()));
-    return stream.getAsLong();
   }
 }

@@ -1,0 +1,30 @@
+package dev.weir.core.absence;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.weir.core.net.NodeId;
+import java.util.List;
+
+/**
+ * What one node has replicated of the writes that former holders may have acknowledged.
+ *
+ * @param partitions those with former holders for which it can vouch
+ * @param upgradeDelivered whether it has delivered its hints from before the upgrade, and tracks no
+ *     loss of a copy
+ */
+@JsonInclude(JsonInclude.Include.NON_DEFAULT)
+public record HolderReport(
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> partitions, boolean upgradeDelivered) {
+  public static final HolderReport EMPTY = new HolderReport(List.of(), false);
+
+  /**
+   * The node has saved the view of {@code viewEpoch}. It has since delivered its hints or, as a
+   * replica, pulled from the other replicas after they had saved that view.
+   *
+   * @param viewEpoch that of the {@link dev.weir.core.ring.FormerHolders}
+   * @param unsyncedReplicas those from which it has yet to pull
+   */
+  public record Partition(
+      int partitionIndex, long viewEpoch, long placementEpoch, List<NodeId> unsyncedReplicas) {}
+}
