@@ -7,7 +7,7 @@ from contextlib import nullcontext
 from . import faults
 from .fixture import CPUS_PER_NODE
 from .load import Phase
-from .processes import run_in_background
+from .processes import BenchmarkError, run_in_background
 
 # As in `weir demo`: the bytes of a sample of the copies are verified, at this multiple of the write rate.
 VALUE_READS_PER_WRITE = 8
@@ -79,6 +79,28 @@ def measure_fleet_cpu(fixture):
     fixture.add_phase_details("healthy")
     fixture.add_phase_details("fault")
     fixture.move_to_end("healthy_server_cpu_us", "fault_server_cpu_us")
+
+
+def measure_change_feed(fixture):
+    """Lag of the change feed in the triple fault, and what its consumers add to the write p99 and the CPU time."""
+    create_phase, figures = fixture.create_phase, fixture.figures
+    start_fault_cluster(fixture)
+    run_fault_phases(
+        fixture,
+        [create_phase("fault", 15), create_phase("base", 30), create_phase("subscribe", 25), create_phase("feed", 30)],
+        arguments=["--feed-consumers", fixture.options.consumers, "--feed-phase", "subscribe"],
+    )
+    fixture.add_phase_details("base")
+    fixture.add_phase_details("feed")
+    feed = fixture.report.phases["feed"]["feed"]
+    if not feed:
+        raise BenchmarkError("the change feed delivered no value")
+    figures |= {
+        "feed_repeated_percent": 100 * feed["repeated_count"] / feed["value_count"],
+        "feed_added_cpu_us": figures["feed_server_cpu_us"] - figures["base_server_cpu_us"],
+        "feed_write_p99_ratio": figures["feed_write_p99_ms"] / figures["base_write_p99_ms"],
+        **{f"feed_{name}": feed[name] for name in ("max_lag_ms", "lag_p50_ms", "lag_p99_ms")},
+    }
 
 
 def measure_burst(fixture):

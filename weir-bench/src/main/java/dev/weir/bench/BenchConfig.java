@@ -100,6 +100,17 @@ public final class BenchConfig {
       description = "Share of writes to multi-writer keys, with contexts and deletes.")
   public double sharedShare = 0.005;
 
+  @Option(
+      names = "--feed-consumers",
+      description =
+          "Consumers of the change feed, each for a range of slots. Promise 1 checks them.")
+  public int feedConsumerCount = 0;
+
+  @Option(
+      names = "--feed-phase",
+      description = "The phase in which they start. Default: the first.")
+  public @Nullable String feedPhase;
+
   @Option(names = "--seed", description = "Seed of the traffic. Keys are new in every run.")
   public long seed = 1;
 
@@ -215,6 +226,7 @@ public final class BenchConfig {
     requireRange("--duplicate-share", duplicateShare, 0, 1);
     requireRange("--reorder-share", reorderShare, 0, 1);
     requireRange("--shared-share", sharedShare, 0, 1);
+    requireRange("--feed-consumers", feedConsumerCount, 0, 256);
     requireRange("--threads", threadCount, 0, 256);
     requireRange("--generator-count", generatorCount, 1, 16_384);
     requireRange("--generator-index", generatorIndex, 0, generatorCount - 1);

@@ -35,6 +35,7 @@ public final class BenchRun implements AutoCloseable {
   private final long startNanos;
   private final Verifier verifier;
   private final ResourceMonitor monitor;
+  private final @Nullable FeedCheck feed;
   private final List<Generator> generators;
   private final Consumer<Progress> progressListener;
 
@@ -72,6 +73,10 @@ public final class BenchRun implements AutoCloseable {
             .mapToObj(index -> config.createKeySpace(runId, index))
             .map(keySpace -> new History(config.ttlSeconds, keySpace, new WriteLog(startEpochMs)))
             .toList();
+    feed = config.feedConsumerCount == 0 ? null : new FeedCheck(config, store, histories);
+    if (feed != null) {
+      feed.beginPhase(firstPhase);
+    }
     long delayMs = config.startAtEpochMs - System.currentTimeMillis();
     if (config.startAtEpochMs != 0 && delayMs < 0) {
       throw new IllegalArgumentException(
@@ -154,6 +159,9 @@ public final class BenchRun implements AutoCloseable {
     long nowNanos = System.nanoTime();
     monitor.beginPhase(name, nowNanos);
     forEachGenerator(generator -> generator.recorder.beginPhase(name, nowNanos));
+    if (feed != null) {
+      feed.beginPhase(name);
+    }
     currentPhase = name;
   }
 
@@ -221,6 +229,9 @@ public final class BenchRun implements AutoCloseable {
   /** Stops the load and checks promise 1 by reading back every key with an acknowledged write. */
   public void verifyWrites() {
     stop();
+    if (feed != null) {
+      feed.verifyState(config.verifyTimeoutSeconds);
+    }
     verifier.readBack();
   }
 
@@ -303,6 +314,9 @@ public final class BenchRun implements AutoCloseable {
     monitor.addTo(results);
     results.checks().missingReplies = store.getMissingReplies();
     generators.forEach(each -> each.worker.run(() -> each.recorder.addTo(results)));
+    if (feed != null) {
+      feed.addTo(results);
+    }
     verifier.addTo(results);
     return results;
   }
@@ -333,6 +347,9 @@ public final class BenchRun implements AutoCloseable {
   public void close() {
     stopped = true;
     executor.shutdownNow();
+    if (feed != null) {
+      feed.close();
+    }
     verifier.close();
   }
 }

@@ -21,7 +21,7 @@ public final class GuaranteeChecks {
   static List<Verdict> evaluatePromises(RunResults results, List<PhaseReport> phases) {
     BenchConfig config = results.config();
     return List.of(
-        evaluateDurability(results.checks()),
+        evaluateDurability(config, results.checks()),
         evaluateIntegrity(results.checks()),
         evaluateConvergence(config, results.checks().convergence),
         evaluateFaultPhase(config, phases),
@@ -39,7 +39,7 @@ public final class GuaranteeChecks {
         "only %d of %d generators; %s".formatted(presentCount, expectedCount, verdict.detail()));
   }
 
-  private static Verdict evaluateDurability(CheckResults checks) {
+  private static Verdict evaluateDurability(BenchConfig config, CheckResults checks) {
     SweepResult readBack = checks.readBack;
     List<String> failures = new ArrayList<>(checks.violations.describeViolations(1));
     if (readBack != null && (readBack.unconfirmedCount() > 0 || !readBack.complete())) {
@@ -57,7 +57,10 @@ public final class GuaranteeChecks {
     return new Verdict(
         1,
         Status.PASS,
-        "no acknowledged write lost: %d keys read back".formatted(readBack.confirmedCount()));
+        "no acknowledged write lost: %d keys read back%s"
+            .formatted(
+                readBack.confirmedCount(),
+                config.feedConsumerCount == 0 ? "" : ", and no gap in the change feed"));
   }
 
   private static Verdict evaluateIntegrity(CheckResults checks) {

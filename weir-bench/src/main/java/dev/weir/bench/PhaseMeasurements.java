@@ -11,6 +11,7 @@ final class PhaseMeasurements {
   final List<Window> windows = new ArrayList<>();
 
   final Map<Integer, RequestStats> writesByPartition = new HashMap<>();
+  final FeedMeasurements feed = new FeedMeasurements();
   long startEpochMs = Long.MAX_VALUE;
   double seconds;
   double clientCpuSeconds;
@@ -47,6 +48,7 @@ final class PhaseMeasurements {
     other.writesByPartition.forEach(
         (partition, stats) ->
             getPartitionStats(partition, stats.getSignificantDigits()).add(stats));
+    feed.add(other.feed);
     startEpochMs = Math.min(startEpochMs, other.startEpochMs);
     seconds = Math.max(seconds, other.seconds);
     clientCpuSeconds += other.clientCpuSeconds;

@@ -24,7 +24,11 @@ public record PhaseReport(
     @Nullable Worst worstPartition,
     @Nullable WatchedNode watchedNode,
     Client client,
-    @Nullable Server server) {
+    @Nullable Server server,
+    @Nullable Feed feed) {
+  /** The lag runs from the timestamp of each of {@code valueCount} values to its first delivery. */
+  public record Feed(
+      long valueCount, long repeatedCount, long lagP50Ms, long lagP99Ms, long maxLagMs) {}
 
   /** The lowest acceptance and the highest p99 (null for a miss), each with its own index. */
   public record Worst(
@@ -74,7 +78,8 @@ public record PhaseReport(
                 acknowledgedCount == 0 || !results.hasAllGenerators()
                     ? null
                     : phase.serverCpuSeconds * 1e6 / acknowledgedCount,
-                phase.serverResidentBytes));
+                phase.serverResidentBytes),
+        phase.feed.toFigures());
   }
 
   private static @Nullable Worst findWorstSecond(

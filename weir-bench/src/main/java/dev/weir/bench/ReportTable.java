@@ -73,6 +73,17 @@ final class ReportTable {
               server.residentBytes() >> 20,
               server.nodeCount()));
     }
+    PhaseReport.Feed feed = phase.feed();
+    if (feed != null) {
+      addLine(
+          "  change feed: %d values, %d other entries; lag p50 %d ms, p99 %d ms, max %d ms"
+              .formatted(
+                  feed.valueCount(),
+                  feed.repeatedCount(),
+                  feed.lagP50Ms(),
+                  feed.lagP99Ms(),
+                  feed.maxLagMs()));
+    }
     addLine("");
   }
 

@@ -2,6 +2,8 @@ package dev.weir.bench;
 
 import dev.weir.bench.findings.MissingReplies;
 import dev.weir.bench.store.DataOperations;
+import dev.weir.client.ChangePage;
+import dev.weir.client.ChangeQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,6 +32,11 @@ public interface Store extends DataOperations, AutoCloseable {
   /** Counts since the connection; all 0 if the client does not report them. */
   default Traffic getTraffic() {
     return Traffic.NONE;
+  }
+
+  /** Reads a page of the change feed, on connections of its own. */
+  default CompletableFuture<ChangePage> getChanges(ChangeQuery query) {
+    throw new UnsupportedOperationException("this store has no change feed");
   }
 
   /** One future per known node; that of an unreachable node completes exceptionally. */

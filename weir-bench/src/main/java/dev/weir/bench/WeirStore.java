@@ -3,6 +3,8 @@ package dev.weir.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.bench.findings.MissingReplies;
+import dev.weir.client.ChangePage;
+import dev.weir.client.ChangeQuery;
 import dev.weir.client.ClientStats;
 import dev.weir.client.OverdueListener;
 import dev.weir.client.WeirClient;
@@ -35,6 +37,8 @@ public final class WeirStore implements Store {
       new ErrorSampler(message -> LOG.warn("first error of its kind: {}", message));
   private final WeirClient loadClient;
   private final WeirClient inspectionClient;
+  private final WeirClientBuilder feedClientBuilder;
+  private @Nullable WeirClient feedClient;
 
   /** Only grows, because the topology omits a node while it is degraded. */
   private final Set<InetSocketAddress> knownAddresses = ConcurrentHashMap.newKeySet();
@@ -49,6 +53,7 @@ public final class WeirStore implements Store {
 
   private WeirStore(WeirClientBuilder builder, @Nullable Outages outages) {
     this.outages = outages;
+    feedClientBuilder = builder;
     loadClient = builder.overdueListener(this::recordOverdueRequest).build();
     try {
       inspectionClient =
@@ -90,6 +95,14 @@ public final class WeirStore implements Store {
         || !outages.hadOutageWithin(node.getPort(), OverdueListener.REPLY_LIMIT)) {
       overdueCountsByRunningNode.merge(address, 1L, Long::sum);
     }
+  }
+
+  @Override
+  public synchronized CompletableFuture<ChangePage> getChanges(ChangeQuery query) {
+    if (feedClient == null) {
+      feedClient = feedClientBuilder.build();
+    }
+    return feedClient.getChanges(query);
   }
 
   @Override
@@ -233,7 +246,10 @@ public final class WeirStore implements Store {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (feedClient != null) {
+      feedClient.close();
+    }
     loadClient.close();
     inspectionClient.close();
   }

@@ -4,6 +4,7 @@ import dev.weir.bench.command.BenchCommand;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.command.BackupCommands;
+import dev.weir.cli.command.ChangesCommand;
 import dev.weir.cli.command.ClusterCommand;
 import dev.weir.cli.command.DataCommands;
 import dev.weir.cli.command.FaultCommand;
@@ -58,6 +59,7 @@ public final class Main {
           RangeCommand.class,
           ScanCommands.Scan.class,
           ScanCommands.ExportCommand.class,
+          ChangesCommand.class,
           RepairCommand.class,
           NodeCommand.class,
           TransferCommand.class,

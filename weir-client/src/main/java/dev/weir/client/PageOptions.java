@@ -2,13 +2,14 @@ package dev.weir.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.protocol.Slots;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The options of a {@link RangeQuery} or a {@link ScanQuery}. Immutable. */
+/** The options of a query for pages. Immutable. */
 record PageOptions(Map<String, List<byte[]>> valuesByName) {
   static final PageOptions NONE = new PageOptions(Map.of());
 
@@ -16,6 +17,20 @@ record PageOptions(Map<String, List<byte[]>> valuesByName) {
     var changed = new LinkedHashMap<>(valuesByName);
     changed.put(name, Stream.of(values).map(byte[]::clone).toList());
     return new PageOptions(changed);
+  }
+
+  PageOptions withSlots(int first, int last) {
+    if (first < 0 || first > last || last >= Slots.SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "slots need 0 <= first <= last < "
+              + Slots.SLOT_COUNT
+              + ", got "
+              + first
+              + " and "
+              + last);
+    }
+    return withOption(
+        "SLOTS", Integer.toString(first).getBytes(UTF_8), Integer.toString(last).getBytes(UTF_8));
   }
 
   PageOptions withLimit(long keyCount) {

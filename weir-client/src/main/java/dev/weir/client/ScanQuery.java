@@ -2,8 +2,6 @@ package dev.weir.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.protocol.Slots;
-
 /**
  * Selects keys from the whole cluster, in no particular order. Immutable.
  *
@@ -25,20 +23,7 @@ public final class ScanQuery {
 
   /** Selects only the slots from {@code first} to {@code last}, inclusive. */
   public ScanQuery slots(int first, int last) {
-    if (first < 0 || first > last || last >= Slots.SLOT_COUNT) {
-      throw new IllegalArgumentException(
-          "slots need 0 <= first <= last < "
-              + Slots.SLOT_COUNT
-              + ", got "
-              + first
-              + " and "
-              + last);
-    }
-    return new ScanQuery(
-        options.withOption(
-            "SLOTS",
-            Integer.toString(first).getBytes(UTF_8),
-            Integer.toString(last).getBytes(UTF_8)));
+    return new ScanQuery(options.withSlots(first, last));
   }
 
   /** Selects only the keys that match {@code glob}, with {@code *}, {@code ?} and {@code [a-c]}. */

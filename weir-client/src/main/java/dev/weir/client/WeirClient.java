@@ -57,8 +57,9 @@ public final class WeirClient implements AutoCloseable {
   private static final byte[] LOCAL_SEQUENCES = "KV.LOCALSEQ".getBytes(UTF_8);
   private static final byte[] REPLICAS = "KV.REPLICAS".getBytes(UTF_8);
 
-  /** The commands of {@link #forwardQuery}. None changes data. All but KV.SCAN start with a key. */
-  private static final Set<String> QUERY_NAMES = Set.of("KV.RANGE", "KV.REPLICAS", "KV.SCAN");
+  /** The commands of {@link #forwardQuery}. None changes data. */
+  private static final Set<String> QUERY_NAMES =
+      Set.of("KV.RANGE", "KV.REPLICAS", "KV.SCAN", "KV.CHANGES");
 
   private final Counters counters = new Counters();
   private final Admission admission;
@@ -226,7 +227,16 @@ public final class WeirClient implements AutoCloseable {
     return submitBySlot(selectScanSlot(), query.createCommand());
   }
 
-  /** Any node coordinates any page of a scan, so a random slot spreads that work. */
+  /**
+   * Reads one page of the change feed. It has each acknowledged write, or a state that replaces it,
+   * at least once. After a failure other than {@code CURSOREXPIRED}, repeat the query. The time of
+   * {@link ChangeQuery#block} adds to the timeout.
+   */
+  public CompletableFuture<ChangePage> getChanges(ChangeQuery query) {
+    return query.awaitPage(command -> submitBySlot(selectScanSlot(), command));
+  }
+
+  /** Any node coordinates any such page, so a random slot spreads that work. */
   private static int selectScanSlot() {
     return ThreadLocalRandom.current().nextInt(Slots.SLOT_COUNT);
   }
@@ -278,7 +288,7 @@ public final class WeirClient implements AutoCloseable {
   public CompletableFuture<Reply> forwardQuery(List<byte[]> arguments) {
     String name =
         arguments.isEmpty() ? "" : new String(arguments.get(0), UTF_8).toUpperCase(Locale.ROOT);
-    boolean hasKey = !name.equals("KV.SCAN");
+    boolean hasKey = !name.equals("KV.SCAN") && !name.equals("KV.CHANGES");
     if (!QUERY_NAMES.contains(name) || (hasKey && arguments.size() < 2)) {
       throw new IllegalArgumentException("arguments must be a command among " + QUERY_NAMES);
     }

@@ -15,6 +15,8 @@ import dev.weir.core.coordinator.DirectService;
 import dev.weir.core.durability.LossRecords;
 import dev.weir.core.durability.copies.HolderReporter;
 import dev.weir.core.durability.copies.LastCopyTracker;
+import dev.weir.core.feed.ChangeCoordinator;
+import dev.weir.core.feed.ChangeSource;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HintReceiver;
@@ -33,6 +35,7 @@ import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.QuorumRole;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.ChangeLog;
 import dev.weir.core.transfer.TransferExecutor;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,7 +53,7 @@ public final class Node {
               Scheduler.SETTINGS,
               Repair.SETTINGS,
               ClusterOperations.SETTINGS,
-              List.<Setting<?>>of(Format1Settings.PREVIOUS_GRACE))
+              List.<Setting<?>>of(Format1Settings.PREVIOUS_GRACE, ChangeLog.RETENTION_MS))
           .flatMap(List::stream)
           .toList();
 
@@ -73,6 +76,7 @@ public final class Node {
   private final BackupReplica backupReplica;
   private final BackupCoordinator backup;
   private final RangeCoordinator ranges;
+  private final ChangeCoordinator changes;
 
   public Node(NodeContext context) {
     this.context = context;
@@ -121,6 +125,7 @@ public final class Node {
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);
+    changes = new ChangeCoordinator(context, health::isUsableForClients, coordinator, ranges);
     LossRecords losses = repair.getCatchUp().getLossRecords();
     lossEpochs = new LossEpochRaiser(context, topology, operations, losses);
     backupReplica =
@@ -158,6 +163,7 @@ public final class Node {
     lossEpochs.start();
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
+    new ChangeSource(context, topology, replica).start(repair.getCatchUp()::isCaughtUp);
     new ExpiryClock(context).start();
   }
 
@@ -210,6 +216,10 @@ public final class Node {
 
   public RangeCoordinator getRanges() {
     return ranges;
+  }
+
+  public ChangeCoordinator getChanges() {
+    return changes;
   }
 
   public ActivityMonitor getActivityMonitor() {

@@ -14,6 +14,8 @@ public enum ErrorCode {
   TOOLARGE,
   /** The context is damaged or belongs to another key. Nothing was stored. */
   BADCONTEXT,
+  /** The change feed no longer retains all changes after this cursor. */
+  CURSOREXPIRED,
   /** The credentials are missing, wrong, or do not permit the request. Nothing was stored. */
   NOAUTH,
   /** Bad syntax. Nothing was stored. */

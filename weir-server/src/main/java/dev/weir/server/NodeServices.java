@@ -52,7 +52,9 @@ final class NodeServices {
     this.context = context;
     node = new Node(context);
     valueBudget = context.store().getValueBudget();
-    service = new DataService(loop, node.getCoordinator(), node.getDirect(), node.getRanges());
+    service =
+        new DataService(
+            loop, node.getCoordinator(), node.getDirect(), node.getRanges(), node.getChanges());
     readiness =
         new ReadinessMonitor(
             node, service::isDraining, network::hasRecentRefusal, network::isPortClosed);

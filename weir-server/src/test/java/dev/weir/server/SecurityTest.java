@@ -116,7 +116,8 @@ class SecurityTest {
                 "KV.GET {t}k",
                 "KV.MGET {t}k",
                 "KV.RANGE {t}",
-                "KV.SCAN SLOTS 15891 15891")) {
+                "KV.SCAN SLOTS 15891 15891",
+                "KV.CHANGES START SLOTS 15891 15891")) {
           assertThat(reader.call(command.split(" ")).toString()).contains("stored");
         }
         assertThat(http.get("/v1/kv/%7Bt%7Dk", header).status()).isEqualTo(200);

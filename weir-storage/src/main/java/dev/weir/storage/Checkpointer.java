@@ -247,6 +247,7 @@ final class Checkpointer {
       }
     }
     ReplayPosition replayStart = clientWrites.getReplayStart();
+    index.changeLog.sealBlock();
     List<Segment> freeSegments = listFreeSegments(replayStart);
     List<Segment> retainedSegments = resources.segments.listSegments();
     retainedSegments.removeAll(new HashSet<>(freeSegments));
@@ -353,7 +354,9 @@ final class Checkpointer {
 
   private CompletableFuture<Void> writeUntilDurable(Checkpoint checkpoint) {
     return CompletableFuture.allOf(
-            awaitCommits(resources.logWriter), awaitCommits(resources.valueWriter))
+            awaitCommits(resources.logWriter),
+            awaitCommits(resources.valueWriter),
+            resources.changeStore.syncBlocks())
         .thenCompose(
             unused ->
                 resources.checkpointThread.run(

@@ -267,7 +267,7 @@ final class ClientWrites {
         index.errors.decideWrite(write.key, current, write.delta, write.origin, watermarkMs);
     long sequence = write.position.sequence();
     if (decision.loggedDelta() != null) {
-      index.replaceState(write.key, current, decision.state());
+      index.applyChange(write.key, current, decision.state());
     } else {
       index.cacheLoadedState(write.key, current);
       // A replay must not store it either.

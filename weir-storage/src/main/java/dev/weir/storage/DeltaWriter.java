@@ -106,7 +106,7 @@ final class DeltaWriter {
             key, current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
     if (decision.loggedDelta() != null) {
       KeyState located = appendDelta(key, decision.loggedDelta(), isNewKey);
-      index.replaceState(key, current, copyLocations(decision, located));
+      index.applyChange(key, current, copyLocations(decision, located));
     }
     return decision.result();
   }

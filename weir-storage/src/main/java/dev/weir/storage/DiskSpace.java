@@ -227,6 +227,7 @@ final class DiskSpace {
     return resources.segments.getTotalFileBytes()
         + (long) resources.files.getSpareCount() * resources.segments.getSegmentBytes()
         + measurement.reserveBytes()
+        + resources.changeStore.getDiskBytes()
         + measurement.indexUsage().fileBytes();
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
@@ -64,6 +65,7 @@ final class KeyIndex {
 
   final StateCache cache;
   final KeyErrors errors;
+  final ChangeLog changeLog;
   final ValueLog valueLog;
   final WithheldMarkers withheldMarkers;
   final Int2ObjectMap<PartitionSummary> summaries;
@@ -100,6 +102,8 @@ final class KeyIndex {
         resources.filters.addStoredPartition(partitionIndex, storedKeyCount);
       }
     }
+    changeLog =
+        resources.changeStore.recoverLog(manifest.replayStart().sequence(), findMaxStoredStampMs());
     resources.checkpointThread.execute(
         () -> {
           try {
@@ -108,6 +112,13 @@ final class KeyIndex {
             resources.mailbox.post(() -> resources.translateFailure(e));
           }
         });
+  }
+
+  private long findMaxStoredStampMs() {
+    return summaries.values().stream()
+        .mapToLong(summary -> Math.max(summary.getTree().getEndTimeMs(), summary.getWatermarkMs()))
+        .max()
+        .orElse(ChangeLog.NO_STAMP);
   }
 
   static List<PartitionKey> toPartitionKeys(int partitionIndex, List<Key> keys) {
@@ -375,9 +386,16 @@ final class KeyIndex {
     replaceState(owner, oldState, newState, Generation.DIRTY);
   }
 
-  /** As {@link #replaceState}, for a key that repair has logged as new. */
+  /** As {@link #replaceState}, for the result of a logged delta, which the change log lists. */
+  void applyChange(PartitionKey owner, KeyState oldState, KeyState newState) {
+    replaceState(owner, oldState, newState);
+    changeLog.addChange(owner.partitionIndex(), owner.key(), newState);
+  }
+
+  /** As {@link #applyChange}, for a key that repair has logged as new. */
   void addRepairedKey(PartitionKey owner, KeyState state) {
     replaceState(owner, KeyState.EMPTY, state, Generation.DIRTY | Generation.NEW_REPAIRED_KEY);
+    changeLog.addChange(owner.partitionIndex(), owner.key(), state);
   }
 
   private void replaceState(PartitionKey owner, KeyState oldState, KeyState nextState, int flags) {

@@ -5,6 +5,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
@@ -46,6 +47,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +123,9 @@ public final class LogStore implements Store, AutoCloseable {
     compactor = new IndexCompactor(resources, diskSpace);
     writer = new DeltaWriter(resources, index, log, diskSpace);
     clientWrites = new ClientWrites(resources, index, log, writer);
+    resources.changeStore.start(
+        () -> new LogPosition(incarnation, clientWrites.getReplayStart().sequence()));
+    index.changeLog.sealBlock(); // Lets the next process continue the cursors of this one.
     deferredDeletes =
         new DeferredDeletes(resources, writer, clientWrites, this::makeRoomForDeletes);
     repairWrites = new BulkWrites(resources, index, log, diskSpace, writer);
@@ -225,6 +230,7 @@ public final class LogStore implements Store, AutoCloseable {
     if (!isClosed) {
       diskSpace.refreshUsage();
       checkpointer.removeExpiredSegments();
+      resources.changeStore.runTick(index.changeLog);
       runCollector.requestSearch();
       fileCheck.startCheck(checkpointer.getDurableManifest().segments());
       startReclamation();
@@ -355,6 +361,37 @@ public final class LogStore implements Store, AutoCloseable {
                         runRead(
                             () ->
                                 rangeReader.readRange(partitionIndex, range, limit, reservation))));
+  }
+
+  @Override
+  public CompletableFuture<List<KeyState>> readDurableStates(
+      int[] partitionIndexes, List<Key> keys, UnaryOperator<List<KeyState>> selector) {
+    clientWrites.applyQueuedWrites();
+    List<PartitionKey> owners =
+        IntStream.range(0, keys.size())
+            .mapToObj(i -> new PartitionKey(partitionIndexes[i], keys.get(i)))
+            .toList();
+    return getValueBudget()
+        .runWithReservation(
+            ValueBudget.Use.CLIENT_LOAD,
+            reservation ->
+                runAfter(
+                    COMPLETED,
+                    () ->
+                        runRead(
+                                () ->
+                                    reader.readStates(
+                                        owners, selector, ValueReader.Purpose.RANGE, reservation))
+                            .thenCompose(this::awaitDurability)));
+  }
+
+  private CompletableFuture<List<KeyState>> awaitDurability(List<KeyState> states) {
+    return Checkpointer.awaitCommits(resources.logWriter).thenApply(unused -> states);
+  }
+
+  @Override
+  public ChangeLog getChangeLog() {
+    return index.changeLog;
   }
 
   @Override
@@ -546,6 +583,7 @@ public final class LogStore implements Store, AutoCloseable {
     resources.segments.markStoredBefore(time);
     checkpointer.setExpiryTime(time);
     dataLoss.setExpiryTime(time);
+    index.changeLog.runTick(time.stampMs());
     runCollector.requestSearch();
   }
 

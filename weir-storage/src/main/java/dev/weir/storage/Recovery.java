@@ -69,6 +69,7 @@ final class Recovery {
   private final NavigableMap<Long, Long> damagedRanges = new TreeMap<>();
 
   private final LongSet unmergedAddresses;
+  private final long firstUnlistedSequence;
   private final RefusalScan refusals = new RefusalScan();
 
   /** The room for copies of staged values. Without it, the index refers to them in the log. */
@@ -96,6 +97,8 @@ final class Recovery {
       }
     }
     index = new KeyIndex(resources, manifest, nextValueSegmentId);
+    firstUnlistedSequence =
+        resources.changeStore.getFirstUnlistedSequence(resources.identity.incarnation());
     manifest.segments().forEach(segment -> resources.runs.skipSegmentId(segment.id()));
     dataLoss = new DataLossTracker(index, resources.runs);
     resources.lossListener = dataLoss::dropEntries;
@@ -336,6 +339,9 @@ final class Recovery {
         }
         replayDelta(
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address), current);
+        if (nextSequence >= firstUnlistedSequence) {
+          index.changeLog.addChange(key.partitionIndex(), key.key(), delta);
+        }
         if (Format1.isFormatOf(Wire.wrapBytes(body))) {
           KeyState merged = index.getCurrentState(key, current);
           index.pruneState(

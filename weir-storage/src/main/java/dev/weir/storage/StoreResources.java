@@ -7,6 +7,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.storage.changes.FileChangeStore;
 import dev.weir.storage.index.IndexDatabase;
 import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.StateEncoder;
@@ -106,6 +107,7 @@ final class StoreResources implements AutoCloseable {
   Consumer<LostEntriesException> lossListener = loss -> {};
 
   final KeyFilters filters;
+  final FileChangeStore changeStore;
   private final List<IoExecutor> executors = new ArrayList<>();
 
   StoreResources(
@@ -163,6 +165,9 @@ final class StoreResources implements AutoCloseable {
         createExecutor("merge", 1, ThreadClass.NORMAL, backgroundMailbox, errors::recordReadError);
     BlockCodec.loadNativeLibrary();
     fileThread = createExecutor("files", 2);
+    changeStore =
+        new FileChangeStore(
+            directory.resolve("changes"), capacityBytes, createExecutor("changes", 1));
     database =
         new IndexDatabase(
             directory.resolve("index"),
@@ -254,6 +259,7 @@ final class StoreResources implements AutoCloseable {
       executor.close();
     }
     filters.close();
+    changeStore.close();
     database.close();
     files.close();
   }

@@ -74,6 +74,7 @@ public final class BenchCommand extends ReportCommand {
     requirePhase("--convergence-phase", phases);
     requirePhase("--baseline-phase", phases);
     requirePhase("--fault-phase", phases);
+    requirePhase("--feed-phase", phases);
     if (outputDirectory != null) {
       BenchRun.createOutputDirectory(outputDirectory);
     }

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.bench.payload.Payload;
 import dev.weir.protocol.Slots;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's vehicles, and the keys and values derived from them. Immutable.
@@ -56,6 +57,30 @@ public final class KeySpace {
           case SHARED -> keyPrefix + id + "}:shared";
         };
     return key.getBytes(US_ASCII);
+  }
+
+  /** Returns a glob that matches the keys of all workers of this run. */
+  public String getGlob() {
+    return keyPrefix + "*";
+  }
+
+  record ParsedKey(KeyKind kind, int vehicleIndex, long writeIndex) {}
+
+  /** The inverse of {@link #getKey}. Returns null for a key of another worker of this run. */
+  @Nullable ParsedKey parseKey(byte[] key) {
+    String text = new String(key, US_ASCII);
+    int tagEnd = text.indexOf('}');
+    int index =
+        Arrays.binarySearch(vehicleIds, Integer.parseInt(text, keyPrefix.length(), tagEnd, 10));
+    if (index < 0) {
+      return null;
+    }
+    String suffix = text.substring(tagEnd + 2);
+    return switch (suffix) {
+      case "latest" -> new ParsedKey(KeyKind.LATEST, index, 0);
+      case "shared" -> new ParsedKey(KeyKind.SHARED, index, 0);
+      default -> new ParsedKey(KeyKind.HISTORY, index, Long.parseLong(suffix));
+    };
   }
 
   /** A fixed width makes byte order the write order, as a range read needs. */

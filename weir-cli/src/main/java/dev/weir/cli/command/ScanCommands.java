@@ -11,7 +11,6 @@ import dev.weir.client.WeirClient;
 import dev.weir.server.backup.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,20 +24,7 @@ public final class ScanCommands {
   private ScanCommands() {}
 
   abstract static class SelectionCommand implements Callable<Integer> {
-    /** Lets a scan outlast the restart of a node that a quorum needs. */
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
-
-    @Option(
-        names = "--slots",
-        paramLabel = "FIRST-LAST",
-        description = "Only these slots. Default: 0-16383.")
-    String slots = "0-16383";
-
-    @Option(
-        names = "--match",
-        paramLabel = "GLOB",
-        description = "Only the keys that match, such as 'vehicle:*'.")
-    String glob = "*";
+    @Mixin KeyFilterOptions filter;
 
     @Option(names = "--persistent", description = "Only the keys with a value without a TTL.")
     boolean isPersistentOnly;
@@ -50,11 +36,11 @@ public final class ScanCommands {
 
     @Override
     public Integer call() throws InterruptedException {
-      SlotRange range = SlotRange.parse(slots);
+      SlotRange range = SlotRange.parse(filter.slots);
       try (WeirClient client = options.createDataClient()) {
         copyKeys(
-            PageSource.ofClient(client, options.getTimeout(RETRY_TIMEOUT)),
-            new ScanSelection(range.first(), range.last(), glob, isPersistentOnly));
+            PageSource.ofClient(client, options.getTimeout(PageSource.RETRY_TIMEOUT)),
+            new ScanSelection(range.first(), range.last(), filter.glob, isPersistentOnly));
         return 0;
       } catch (IOException e) {
         throw new CommandException(e.toString(), e);
@@ -89,7 +75,7 @@ public final class ScanCommands {
             page.cursor() == null || remainingCount == 0
                 ? null
                 : source.readPage(selection, page.cursor(), remainingCount);
-        System.out.write(JsonLines.encodePage(page));
+        System.out.write(JsonLines.encodeEntries(page.entries()));
         if (System.out.checkError()) {
           return;
         }

@@ -102,7 +102,7 @@ final class ExportFile implements Closeable {
   }
 
   void appendPage(int shardIndex, RangePage page) throws IOException {
-    byte[] lines = JsonLines.encodePage(page);
+    byte[] lines = JsonLines.encodeEntries(page.entries());
     synchronized (this) {
       Checkpoint previous = current;
       // An append that failed may have left the channel after the last whole page.

@@ -10,18 +10,19 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The output of {@code weir scan} and {@code weir export}: one JSON object and line per key. */
+/** The output of scans, exports and the change feed: one JSON object and line per key. */
 public final class JsonLines {
   private static final JsonFactory FACTORY = new JsonFactory().setRootValueSeparator(null);
 
   private JsonLines() {}
 
-  public static byte[] encodePage(RangePage page) throws IOException {
+  public static byte[] encodeEntries(List<RangePage.Entry> entries) throws IOException {
     var output = new ByteArrayOutputStream();
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
-      for (RangePage.Entry entry : page.entries()) {
+      for (RangePage.Entry entry : entries) {
         json.writeStartObject();
         writeBytesField(json, "key", entry.key());
         json.writeArrayFieldStart("siblings");

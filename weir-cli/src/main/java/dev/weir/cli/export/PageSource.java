@@ -4,15 +4,20 @@ import dev.weir.client.RangePage;
 import dev.weir.client.ScanQuery;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirException;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of scans. Thread-safe. */
 public interface PageSource {
   long RETRY_DELAY_MS = 200;
+
+  /** Lets a command outlast the restart of a node that a quorum needs. */
+  Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   /** {@code cursor} is null for the first page. */
   CompletableFuture<RangePage> readPage(
@@ -23,28 +28,30 @@ public interface PageSource {
     return (selection, cursor, maxKeyCount) -> {
       ScanQuery query = selection.toQuery().limit(maxKeyCount);
       return readWithRetries(
-          client,
-          cursor == null ? query : query.after(cursor),
-          System.nanoTime() + retryTimeout.toNanos());
+          () -> client.scan(cursor == null ? query : query.after(cursor)), retryTimeout);
     };
   }
 
-  private static CompletableFuture<RangePage> readWithRetries(
-      WeirClient client, ScanQuery query, long deadlineNanos) {
-    return client
-        .scan(query)
+  static <T> CompletableFuture<T> readWithRetries(
+      Supplier<CompletableFuture<T>> read, Duration retryTimeout) {
+    return readUntil(read, System.nanoTime() + retryTimeout.toNanos());
+  }
+
+  private static <T> CompletableFuture<T> readUntil(
+      Supplier<CompletableFuture<T>> read, long deadlineNanos) {
+    return read.get()
         .exceptionallyCompose(
             failure -> {
               boolean isTemporary =
-                  failure instanceof WeirException error
+                  OperationException.unwrap(failure) instanceof WeirException error
                       && (error.getCode() == ErrorCode.UNAVAILABLE
                           || error.getCode() == ErrorCode.OVERLOADED);
               if (!isTemporary || System.nanoTime() - deadlineNanos >= 0) {
                 return CompletableFuture.failedFuture(failure);
               }
-              return new CompletableFuture<ScanQuery>()
-                  .completeOnTimeout(query, RETRY_DELAY_MS, TimeUnit.MILLISECONDS)
-                  .thenCompose(retry -> readWithRetries(client, retry, deadlineNanos));
+              return new CompletableFuture<Boolean>()
+                  .completeOnTimeout(true, RETRY_DELAY_MS, TimeUnit.MILLISECONDS)
+                  .thenCompose(unused -> readUntil(read, deadlineNanos));
             });
   }
 }

@@ -137,6 +137,7 @@ class DemoResultTest {
         null,
         watched,
         new PhaseReport.Client(0, 0, 0, Store.Traffic.NONE),
+        null,
         null);
   }
 

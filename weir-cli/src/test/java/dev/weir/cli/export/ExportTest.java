@@ -102,7 +102,9 @@ class ExportTest {
 
     String line =
         new String(
-            JsonLines.encodePage(createPage(text.getBytes(UTF_8), encodedSurrogate, null)), UTF_8);
+            JsonLines.encodeEntries(
+                createPage(text.getBytes(UTF_8), encodedSurrogate, null).entries()),
+            UTF_8);
 
     JsonNode entry = new ObjectMapper().readTree(line);
     assertThat(line).hasLineCount(1).contains("é", "🚚");

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.local.Ports;
+import dev.weir.client.ChangePage;
+import dev.weir.client.ChangeQuery;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
 import dev.weir.server.ProxyServer;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -107,6 +110,7 @@ class ProxyTest {
         "KV.RANGE t LIMIT 0",
         "KV.SCAN SLOTS 15891 15891 LIMIT 1",
         "KV.SCAN CURSOR 0",
+        "KV.CHANGES 0 BLOCK 1",
         "KV.REPLICAS k",
         "KV.DEL k",
         "KV.PUT k v WRITER w",
@@ -160,6 +164,24 @@ class ProxyTest {
     String context = sendCommands(proxyPort, "KV.PUT c v", "KV.GET c").lines().toList().get(3);
     assertThat(sendCommands(proxyPort, "KV.DEL c CONTEXT " + context, "GET c"))
         .matches(ACKNOWLEDGED + "\\$-1\r\n");
+  }
+
+  @Test
+  void waitsForAChangeThroughTheProxyAndTheJavaClient() throws IOException {
+    assertThat(
+            sendCommands(proxyPort, "KV.CHANGES START BLOCK 30000 MATCH fed", "KV.PUT fed first"))
+        .matches("(?s).*fed.*first.*" + ACKNOWLEDGED);
+    try (WeirClient client =
+        WeirClient.builder().seeds("127.0.0.1:" + proxyPort).password("secret").build()) {
+      ChangeQuery query = ChangeQuery.NOW.match("changed");
+      CompletableFuture<ChangePage> page =
+          client.getChanges(
+              query.after(client.getChanges(query).join().cursor()).block(Duration.ofSeconds(30)));
+      sendCommands(proxyPort, "KV.PUT changed second");
+      assertThat(page.join().entries().get(0).result().siblings().get(0).value())
+          .asString(ISO_8859_1)
+          .isEqualTo("second");
+    }
   }
 
   @Test

@@ -43,7 +43,7 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
   }
 
   /** No client gets a result that lacks a value. */
-  boolean isLoaded() {
+  public boolean isLoaded() {
     for (int i = 0; i < siblings.size(); i++) {
       if (siblings.get(i).value() == null) {
         return false;

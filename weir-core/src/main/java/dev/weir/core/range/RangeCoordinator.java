@@ -6,7 +6,6 @@ import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.protocol.ErrorCode;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point for range reads and scans. Each key of a page has the guarantees of a quorum
@@ -54,30 +54,14 @@ public final class RangeCoordinator {
 
   /** {@code receivedNanos} is the loop's time at which the request's deadline starts. */
   public void readRange(PageQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
-    Futures.detachFuture(
-        context.loop(),
-        Futures.startAction(() -> admitQuery(query, receivedNanos, callback))
-            .handle(
-                (result, failure) -> {
-                  if (failure == null) {
-                    callback.onSuccess(result);
-                  } else {
-                    reportFailure(OperationException.unwrap(failure), callback);
-                  }
-                  return true;
-                }));
+    FutureCallback.forwardResult(
+        context.loop(), () -> admitQuery(query, receivedNanos, callback), callback);
   }
 
   private CompletableFuture<RangeResult> admitQuery(
       PageQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
-    ClusterView view = dependencies.topology().getView();
-    if (view == null || view.isBanned(context.selfId())) {
-      throw new RangeException(
-          ErrorCode.UNAVAILABLE, "node " + context.selfId() + " is not a member of a cluster");
-    }
-    if (query instanceof ScanQuery scan) {
-      checkScan(scan, view);
-    }
+    ClusterView view =
+        query instanceof ScanQuery scan ? requireScanView(scan.cursor()) : requireView();
     Supplier<CompletableFuture<RangeResult>> read =
         () -> {
           if (callback.isAbandoned()) {
@@ -98,30 +82,35 @@ public final class RangeCoordinator {
         () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));
   }
 
-  private void checkScan(ScanQuery scan, ClusterView view) {
+  private ClusterView requireView() {
+    ClusterView view = dependencies.topology().getView();
+    if (view == null || view.isBanned(context.selfId())) {
+      throw new RangeException(
+          ErrorCode.UNAVAILABLE, "node " + context.selfId() + " is not a member of a cluster");
+    }
+    return view;
+  }
+
+  private ClusterView requireScanView(@Nullable ScanCursor cursor) {
+    return requireUpgradedView("a scan", cursor == null ? null : cursor.clusterId());
+  }
+
+  /** Throws {@link RangeException}, whose message has the subject {@code operation}. */
+  public ClusterView requireUpgradedView(String operation, @Nullable Long cursorClusterId) {
+    ClusterView view = requireView();
     try {
-      context.features().requireOpen("a scan");
+      context.features().requireOpen(operation);
     } catch (OperationException e) {
       throw new RangeException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
     }
-    ScanCursor cursor = scan.cursor();
-    if (cursor != null && cursor.clusterId() != view.getClusterId()) {
+    if (cursorClusterId != null && cursorClusterId != view.getClusterId()) {
       throw new RangeException(ErrorCode.ERR, "CURSOR is invalid: it comes from another cluster");
     }
+    return view;
   }
 
   /** Leaves half of the remaining time for the read itself. */
   private long getMaxWaitNanos(long receivedNanos) {
     return (receivedNanos + timeoutNanos - context.loop().getNanos()) / 2;
-  }
-
-  private void reportFailure(Throwable cause, ResultCallback<RangeResult> callback) {
-    if (cause instanceof RangeException failure) {
-      callback.onFailure(failure.code, String.valueOf(failure.getMessage()));
-    } else {
-      context.loop().reportRequestFailure("range read", cause);
-      callback.onFailure(
-          ErrorCode.UNAVAILABLE, "internal error; see the log of node " + context.selfId());
-    }
   }
 }

@@ -3,14 +3,18 @@ package dev.weir.core.range;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.protocol.ErrorCode;
 
-/** A range read failed, with the code that its client gets. */
-final class RangeException extends OperationException {
+/** The read of a page failed, with the code that its client gets. */
+public final class RangeException extends OperationException {
   private static final long serialVersionUID = 1L;
 
-  final ErrorCode code;
+  private final ErrorCode code;
 
-  RangeException(ErrorCode code, String message) {
+  public RangeException(ErrorCode code, String message) {
     super(message);
     this.code = code;
+  }
+
+  public ErrorCode getCode() {
+    return code;
   }
 }

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /** Runs a limited number of reads at a time, in order. Thread ownership: the event loop. */
 @SuppressWarnings("CollectionUndefinedEquality") // Futures have identity.
-final class ReadQueue {
+public final class ReadQueue {
   private static final int MAX_WAITING_COUNT = 1024;
 
   private final EventLoop loop;
@@ -18,13 +18,14 @@ final class ReadQueue {
   private final Set<CompletableFuture<Void>> waitingGrants = new LinkedHashSet<>();
   private int runningCount;
 
-  ReadQueue(EventLoop loop, int maxRunningCount) {
+  public ReadQueue(EventLoop loop, int maxRunningCount) {
     this.loop = loop;
     this.maxRunningCount = maxRunningCount;
   }
 
   /** Fails with {@code OVERLOADED} unless {@code read} can start within {@code maxWaitNanos}. */
-  <T> CompletableFuture<T> submitRead(long maxWaitNanos, Supplier<CompletableFuture<T>> read) {
+  public <T> CompletableFuture<T> submitRead(
+      long maxWaitNanos, Supplier<CompletableFuture<T>> read) {
     return acquirePermit(maxWaitNanos)
         .thenCompose(
             granted ->
@@ -49,7 +50,8 @@ final class ReadQueue {
   private void refuseGrant(CompletableFuture<Void> grant) {
     waitingGrants.remove(grant);
     grant.completeExceptionally(
-        new RangeException(ErrorCode.OVERLOADED, "too many range reads are running; retry later"));
+        new RangeException(
+            ErrorCode.OVERLOADED, "too many reads of pages are running; retry later"));
   }
 
   private void releasePermit() {

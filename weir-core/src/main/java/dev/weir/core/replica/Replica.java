@@ -39,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,6 +139,25 @@ public final class Replica {
                 readKey(partitionIndex, key, maxValueBytes, isSelected, callback);
               }
             });
+  }
+
+  /** As {@link #readKey}, for a {@code read} that returns the states of the first {@code keys}. */
+  public CompletableFuture<List<KeyState>> readKeys(
+      List<Key> keys, Supplier<CompletableFuture<List<KeyState>>> read) {
+    long[] startNumbers = keys.stream().mapToLong(recentReads::startRead).toArray();
+    boolean[] isValid = {true};
+    return Futures.startAction(read)
+        .whenComplete(
+            (states, failure) -> {
+              for (int i = 0; i < keys.size(); i++) {
+                KeyState state =
+                    failure == null && i < states.size() ? states.get(i) : KeyState.EMPTY;
+                isValid[0] &= recentReads.finishRead(keys.get(i), state, startNumbers[i]);
+              }
+            })
+        .thenCompose(
+            states ->
+                isValid[0] ? CompletableFuture.completedFuture(states) : readKeys(keys, read));
   }
 
   /** As {@link #readKey}. */

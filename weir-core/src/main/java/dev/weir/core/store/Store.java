@@ -103,6 +103,18 @@ public interface Store {
   CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit);
 
   /**
+   * As {@link #readStates}, with the priority of {@link #readRange}. The keys can be in any
+   * partitions, and the states are durable when the future completes.
+   *
+   * @param partitionIndexes the partition of each key
+   */
+  CompletableFuture<List<KeyState>> readDurableStates(
+      int[] partitionIndexes, List<Key> keys, UnaryOperator<List<KeyState>> selector);
+
+  /** Lists each apply that changed a state. Collection and removals have no entry. */
+  ChangeLog getChangeLog();
+
+  /**
    * Loads values without delaying client reads, for {@code keys} up to the {@link MetadataLimit}.
    *
    * @param selector gets the current states of {@code keys}, as {@link #read} finds them but

@@ -6,6 +6,9 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.RequestMetrics;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.feed.ChangeCoordinator;
+import dev.weir.core.feed.ChangeQuery;
+import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.range.PageQuery;
 import dev.weir.core.range.RangeCoordinator;
 import dev.weir.core.range.RangeResult;
@@ -31,12 +34,18 @@ public final class DataService implements DataBackend {
   private final Coordinator coordinator;
   private final DirectService direct;
   private final RangeCoordinator ranges;
+  private final ChangeCoordinator changes;
   private final RequestMetrics rangeMetrics;
   private final HotKeys hotKeys;
   private boolean isDraining;
 
   public DataService(
-      NettyEventLoop loop, Coordinator coordinator, DirectService direct, RangeCoordinator ranges) {
+      NettyEventLoop loop,
+      Coordinator coordinator,
+      DirectService direct,
+      RangeCoordinator ranges,
+      ChangeCoordinator changes) {
+    this.changes = changes;
     this.direct = direct;
     this.loop = loop;
     this.coordinator = coordinator;
@@ -102,6 +111,12 @@ public final class DataService implements DataBackend {
         query,
         deadlineStartNanos,
         rangeMetrics.wrapCallback(callback, receivedNanos, page -> ReadSource.QUORUM));
+  }
+
+  /** A drain does not wait for it, because a consumer can repeat it on any node. */
+  public void readChanges(
+      ChangeQuery query, long deadlineStartNanos, ResultCallback<ChangeResult> callback) {
+    changes.readChanges(query, deadlineStartNanos, callback);
   }
 
   @Override

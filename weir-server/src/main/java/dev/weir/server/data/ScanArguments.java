@@ -37,7 +37,7 @@ public record ScanArguments(
         RangeArguments.parseLimit(limit));
   }
 
-  private static <T> T parseOption(String name, byte[] value, Function<byte[], T> parser) {
+  static <T> T parseOption(String name, byte[] value, Function<byte[], T> parser) {
     try {
       return parser.apply(value);
     } catch (IllegalArgumentException e) {

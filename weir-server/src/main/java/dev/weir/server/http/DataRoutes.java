@@ -64,7 +64,8 @@ public final class DataRoutes {
                     reservation -> new BatchRead(call, reservation).readKeys(service)))
         .addRoute("GET", "/v1/hot-keys", Access.OPERATOR, call -> listHotKeys(service, call))
         .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call))
-        .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call));
+        .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call))
+        .addRoute("GET", "/v1/changes", Access.CLIENT, new ChangeRoute(service));
   }
 
   private static CompletableFuture<HttpReply> write(
@@ -118,6 +119,11 @@ public final class DataRoutes {
   private static CompletableFuture<HttpReply> scanKeys(DataService service, HttpCall call) {
     call.checkParameterNames(Set.of("slots", "match", "persistent", "cursor", "limit"));
     service.admitRequest(call.receivedNanos());
+    return readPage(
+        service, call, parseScanArguments(call, call.parameters().get("cursor")).toQuery());
+  }
+
+  static ScanArguments parseScanArguments(HttpCall call, byte @Nullable [] cursor) {
     Map<String, byte[]> parameters = call.parameters();
     byte[] slots = parameters.get("slots");
     byte[] firstSlot = null;
@@ -131,15 +137,13 @@ public final class DataRoutes {
       firstSlot = Arrays.copyOf(slots, separatorIndex);
       lastSlot = Arrays.copyOfRange(slots, separatorIndex + 1, slots.length);
     }
-    var arguments =
-        new ScanArguments(
-            firstSlot,
-            lastSlot,
-            parameters.get("match"),
-            call.getFlag("persistent"),
-            parameters.get("cursor"),
-            parameters.get("limit"));
-    return readPage(service, call, arguments.toQuery());
+    return new ScanArguments(
+        firstSlot,
+        lastSlot,
+        parameters.get("match"),
+        call.getFlag("persistent"),
+        cursor,
+        parameters.get("limit"));
   }
 
   private static CompletableFuture<HttpReply> readPage(
@@ -165,14 +169,22 @@ public final class DataRoutes {
   }
 
   private static HttpReply describePage(RangeResult page) {
-    List<EntryBody> entries =
-        page.entries().stream()
-            .map(entry -> describeEntry(entry.key().getBytes(), entry.result()))
-            .toList();
     return HttpReply.ofValues(
         200,
-        new RangeBody(RangeArguments.encodeCursor(page), entries),
-        page.entries().stream().mapToLong(entry -> entry.result().getValueBytes()).sum());
+        new RangeBody(RangeArguments.encodeCursor(page), describeEntries(page.entries())),
+        sumEntryBytes(page.entries()));
+  }
+
+  static List<EntryBody> describeEntries(List<RangeResult.Entry> entries) {
+    return entries.stream()
+        .map(entry -> describeEntry(entry.key().getBytes(), entry.result()))
+        .toList();
+  }
+
+  static long sumEntryBytes(List<RangeResult.Entry> entries) {
+    return entries.stream()
+        .mapToLong(entry -> entry.key().getBytes().length + entry.result().getValueBytes())
+        .sum();
   }
 
   static EntryBody describeEntry(byte[] key, ReadResult result) {

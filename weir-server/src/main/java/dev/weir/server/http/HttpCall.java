@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record HttpCall(
     Map<String, byte[]> parameters,
     List<byte[]> repeatedValues,
+    HttpHeaders headers,
     byte[] body,
     String remoteAddress,
     long receivedNanos,

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
@@ -30,6 +31,7 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -89,6 +91,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Future<?> bodyTimer;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private Router.@Nullable Match match;
+  private @Nullable HttpRequest head;
   private @Nullable HttpError refusal;
   private long headBytes;
   private long spentTimeoutNanos;
@@ -101,6 +104,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private boolean isKeepAlive;
   private boolean isRouteRunning;
+  private boolean isStreaming;
 
   private HttpConnection(HttpResources resources, InputGate gate) {
     this.gate = gate;
@@ -195,6 +199,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     isWrite = request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
     usesSloppyQuorum = false;
     spentTimeoutNanos = deadline.startRequest(gate.getReceivedNanos(), System.nanoTime());
+    head = request;
     refusal = null;
     try {
       convertToOriginForm(request);
@@ -261,25 +266,81 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     body = new ByteArrayOutputStream();
     if (refusal != null) {
       sendReply(context, refusal.toReply());
-    } else if (match != null) {
+    } else if (match != null && head != null) {
       Route route = isRead ? skipIfDisconnected(match.route()) : match.route();
-      String remoteAddress = String.valueOf(context.channel().remoteAddress());
-      var call =
-          new HttpCall(
-              match.parameters(),
-              match.repeatedValues(),
-              bytes,
-              remoteAddress,
-              startedNanos,
-              startedNanos - spentTimeoutNanos,
-              context.channel()::isOpen);
-      isRouteRunning = true;
-      CompletableFuture.completedFuture(call)
-          .thenComposeAsync(route::handle, nodeLoop)
-          .thenApply(this::reserveReply)
-          .thenCompose(reply -> serializeBody(context, reply))
-          .exceptionallyAsync(this::describeFailure, context.executor())
-          .thenAcceptAsync(reply -> sendReply(context, reply), context.executor());
+      runRoute(context, route, head, bytes);
+    }
+    head = null;
+  }
+
+  private void runRoute(
+      ChannelHandlerContext context, Route route, HttpRequest request, byte[] bytes) {
+    Router.Match target = Objects.requireNonNull(match);
+    var call =
+        new HttpCall(
+            target.parameters(),
+            target.repeatedValues(),
+            request.headers(),
+            bytes,
+            String.valueOf(context.channel().remoteAddress()),
+            startedNanos,
+            startedNanos - spentTimeoutNanos,
+            context.channel()::isOpen);
+    isRouteRunning = true;
+    CompletableFuture.completedFuture(call)
+        .thenComposeAsync(route::handle, nodeLoop)
+        .thenApply(this::reserveReply)
+        .thenCompose(reply -> serializeBody(context, reply))
+        .exceptionallyAsync(this::describeFailure, context.executor())
+        .thenAcceptAsync(
+            reply -> {
+              if (isStreaming || reply.contentType().equals(HttpReply.EVENT_STREAM_TYPE)) {
+                sendEvent(context, request, reply);
+              } else {
+                sendReply(context, reply);
+              }
+            },
+            context.executor());
+  }
+
+  /** The next event is read when this one has left, so a slow consumer holds one page. */
+  private void sendEvent(ChannelHandlerContext context, HttpRequest request, HttpReply reply) {
+    isRouteRunning = false;
+    if (!isStreaming) {
+      isStreaming = true;
+      isKeepAlive = false;
+      HttpResponse response = createResponse(reply);
+      HttpUtil.setTransferEncodingChunked(
+          response, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
+      context.write(response);
+    }
+    HttpReply event =
+        reply.status() == HttpResponseStatus.OK.code() ? reply : ChangeRoute.toFailureEvent(reply);
+    Route nextEvent = event.nextEvent();
+    ByteBuf bytes = Unpooled.wrappedBuffer(event.body().get());
+    context
+        .writeAndFlush(
+            nextEvent == null ? new DefaultLastHttpContent(bytes) : new DefaultHttpContent(bytes))
+        .addListener(
+            result -> {
+              reservation.release();
+              if (result.isSuccess() && nextEvent != null) {
+                readNextEvent(context, request, nextEvent);
+              } else {
+                context.close();
+              }
+            });
+  }
+
+  /** A stream ends when its password is revoked. */
+  private void readNextEvent(ChannelHandlerContext context, HttpRequest request, Route nextEvent) {
+    startedNanos = System.nanoTime();
+    spentTimeoutNanos = 0;
+    try {
+      resources.guard().checkAccess(Access.CLIENT, request, context.channel().remoteAddress());
+      runRoute(context, nextEvent, request, new byte[0]);
+    } catch (HttpError e) {
+      sendEvent(context, request, e.toReply());
     }
   }
 
@@ -301,10 +362,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private CompletableFuture<HttpReply> serializeBody(
       ChannelHandlerContext context, HttpReply reply) {
     return CompletableFuture.supplyAsync(
-        () ->
-            context.channel().isOpen()
-                ? HttpReply.ofBytes(reply.status(), reply.contentType(), reply.body().get())
-                : ABANDONED,
+        () -> context.channel().isOpen() ? reply.serializeBody() : ABANDONED,
         reply.valueBytes() > BodyBudget.GUARANTEED_BYTES
             ? resources.serializer()
             : context.executor());
@@ -351,12 +409,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       deadline.recordSuccess();
     }
     byte[] bytes = reply.body().get();
+    HttpResponse response = createResponse(reply);
+    HttpUtil.setContentLength(response, bytes.length);
+    context.write(response);
+    writeBody(context, bytes, 0);
+  }
+
+  private HttpResponse createResponse(HttpReply reply) {
     var response =
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()));
     response
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
-        .set(HttpHeaderNames.CONTENT_LENGTH, bytes.length)
         .set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close")
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
@@ -364,8 +428,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (reply.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"weir\"");
     }
-    context.write(response);
-    writeBody(context, bytes, 0);
+    return response;
   }
 
   /** Each part has its own task, since copying and encrypting it blocks all other connections. */

@@ -25,6 +25,7 @@ public final class HttpError extends RuntimeException {
           case ERR, BADCONTEXT -> 400;
           case NOAUTH -> 401;
           case SUPERSEDED, SIBLINGS -> 409;
+          case CURSOREXPIRED -> 410;
           case TOOLARGE -> 413;
           case OVERLOADED -> 429;
           case UNAVAILABLE -> 503;

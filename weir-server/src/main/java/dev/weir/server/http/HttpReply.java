@@ -11,17 +11,30 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reply of a {@link Route}.
  *
  * @param body called on the HTTP thread, which keeps serialization off the node's event loop
  * @param valueBytes the size of the stored values that {@code body} refers to
+ * @param nextEvent continues a stream of server-sent events once {@code body} is sent
  */
-public record HttpReply(int status, String contentType, Supplier<byte[]> body, long valueBytes) {
+public record HttpReply(
+    int status,
+    String contentType,
+    Supplier<byte[]> body,
+    long valueBytes,
+    @Nullable Route nextEvent) {
+  static final String EVENT_STREAM_TYPE = "text/event-stream";
+
   /** Writes properties in snake_case. */
   public static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  public HttpReply(int status, String contentType, Supplier<byte[]> body, long valueBytes) {
+    this(status, contentType, body, valueBytes, null);
+  }
 
   public HttpReply(int status, String contentType, Supplier<byte[]> body) {
     this(status, contentType, body, 0);
@@ -53,6 +66,11 @@ public record HttpReply(int status, String contentType, Supplier<byte[]> body, l
 
   public static HttpReply ofBytes(int status, String contentType, byte[] body) {
     return new HttpReply(status, contentType, () -> body);
+  }
+
+  HttpReply serializeBody() {
+    byte[] bytes = body.get();
+    return new HttpReply(status, contentType, () -> bytes, 0, nextEvent);
   }
 
   private static byte[] encodeJson(Object value) {

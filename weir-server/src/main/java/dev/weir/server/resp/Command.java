@@ -20,6 +20,7 @@ enum Command {
   GET(Kind.READ, 1, 1),
   KV_RANGE(Kind.READ, 1, 13),
   KV_SCAN(Kind.KEYLESS_READ, 0, 10),
+  KV_CHANGES(Kind.KEYLESS_READ, 1, 10),
   KV_LOCAL(Kind.READ, 1, 1),
   KV_LOCALSEQ(Kind.KEYLESS_READ, 1, 1024),
   KV_REPLICAS(Kind.READ, 1, 1),

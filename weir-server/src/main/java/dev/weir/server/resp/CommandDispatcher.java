@@ -126,7 +126,14 @@ record CommandDispatcher(
       case KV_PUT -> data.startWrite(session, call, arguments, arguments[2]);
       case KV_DEL -> data.startWrite(session, call, arguments, null);
       case KV_GET, KV_LOCAL, GET -> data.startRead(session, call, command, arguments);
-      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, KV_RANGE, KV_SCAN, KV_REPLICAS, KV_HOTKEYS ->
+      case DIRECT_WRITE,
+          DIRECT_READ,
+          DIRECT_CLOCK,
+          KV_RANGE,
+          KV_SCAN,
+          KV_CHANGES,
+          KV_REPLICAS,
+          KV_HOTKEYS ->
           endpoint.startCommand(session, call, command, arguments);
       case KV_MGET -> data.startMultiRead(session, call, arguments, session.allowsStaleBatches);
       case KV_MGETSTALE -> data.startMultiRead(session, call, arguments, true);

@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.range.FutureCallback;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.RespWriter;
@@ -13,15 +14,26 @@ final class ForwardedRead extends PageRead<Reply> {
   private final Upstream upstream;
   private final List<byte[]> arguments;
 
-  ForwardedRead(EventLoop loop, Upstream upstream, Session session, Call call, byte[][] arguments) {
-    super(loop, session, call);
+  ForwardedRead(
+      EventLoop loop,
+      Upstream upstream,
+      Session session,
+      Call call,
+      List<byte[]> arguments,
+      long blockMs) {
+    super(loop, session, call, blockMs);
     this.upstream = upstream;
-    this.arguments = List.of(arguments);
+    this.arguments = arguments;
   }
 
   @Override
   void readPage(long deadlineStartNanos) {
-    upstream.forwardQuery(arguments, deadlineStartNanos, this);
+    if (blockMs == 0) {
+      upstream.forwardQuery(arguments, deadlineStartNanos, this);
+    } else {
+      var changes = new ForwardedChanges(loop, upstream, arguments, blockMs, this::isAbandoned);
+      FutureCallback.forwardResult(loop, changes::awaitPage, this);
+    }
   }
 
   @Override

@@ -45,6 +45,10 @@ final class NodeCommands implements EndpointCommands {
       case KV_HOTKEYS ->
           ReplyWriter.ofArray(
               service.getHotKeys().listKeys().stream().map(NodeCommands::describeHotKey).toList());
+      case KV_CHANGES ->
+          data.startPageRead(
+              new ChangeRead(
+                  loop, service, session, call, ScanOptions.parseChangeQuery(arguments)));
       case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
       default -> throw new IllegalArgumentException("not an endpoint command: " + command);
     };

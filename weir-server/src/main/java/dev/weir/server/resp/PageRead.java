@@ -4,19 +4,23 @@ import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
+import java.util.concurrent.TimeUnit;
 
 /** A read of keys that its command does not name. Thread ownership: the event loop only. */
 abstract class PageRead<T> extends KeySequencer.Operation implements ResultCallback<T> {
   final Session session;
   final Call call;
-  private final EventLoop loop;
+  final EventLoop loop;
+  final long blockMs;
   private Cancellable stallTimer = () -> {};
 
-  PageRead(EventLoop loop, Session session, Call call) {
+  /** The read may wait for {@code blockMs} without being late. */
+  PageRead(EventLoop loop, Session session, Call call, long blockMs) {
     super(/* keyHash= */ 0, /* isWrite= */ false);
     this.loop = loop;
     this.session = session;
     this.call = call;
+    this.blockMs = blockMs;
   }
 
   /** Starts the read, with this object as its callback. */
@@ -29,7 +33,8 @@ abstract class PageRead<T> extends KeySequencer.Operation implements ResultCallb
   @Override
   final void start() {
     if (!isAbandoned()) {
-      call.startedNanos = loop.getNanos();
+      // A stall would count against the deadlines of the connection's later commands.
+      call.startedNanos = loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(blockMs);
       stallTimer =
           loop.schedule(
               session.deadlines.getStallNanos(), () -> session.sequencer.recordStall(this));
@@ -46,7 +51,7 @@ abstract class PageRead<T> extends KeySequencer.Operation implements ResultCallb
 
   @Override
   public void onSuccess(T page) {
-    session.progress.recordSuccess(call.startedNanos, loop.getNanos());
+    session.progress.recordSuccess(getStartedNanos(), loop.getNanos());
     long replyBytes = estimateReplyBytes(page);
     session.sequencer.recordResult(replyBytes);
     finishRead(
@@ -57,8 +62,12 @@ abstract class PageRead<T> extends KeySequencer.Operation implements ResultCallb
 
   @Override
   public void onFailure(ErrorCode code, String message) {
-    session.recordFailure(session.progress, code, call.startedNanos, loop.getNanos());
+    session.recordFailure(session.progress, code, getStartedNanos(), loop.getNanos());
     finishRead(ReplyWriter.ofError(code, message));
+  }
+
+  private long getStartedNanos() {
+    return blockMs == 0 ? call.startedNanos : loop.getNanos();
   }
 
   private void finishRead(ReplyWriter reply) {

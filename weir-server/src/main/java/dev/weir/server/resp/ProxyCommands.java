@@ -3,6 +3,7 @@ package dev.weir.server.resp;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A proxy's {@link EndpointCommands}. Thread ownership: the event loop only. */
@@ -17,7 +18,14 @@ record ProxyCommands(EventLoop loop, Upstream upstream, DataCommands data)
               "a proxy stores no copy; send "
                   + Arguments.quoteArgument(arguments[0])
                   + " to a node");
-      default -> data.startPageRead(new ForwardedRead(loop, upstream, session, call, arguments));
+      default -> {
+        long blockMs =
+            command == Command.KV_CHANGES ? ScanOptions.parseChangeQuery(arguments).blockMs() : 0;
+        List<byte[]> forwarded =
+            blockMs == 0 ? List.of(arguments) : ScanOptions.removeBlockOption(arguments);
+        yield data.startPageRead(
+            new ForwardedRead(loop, upstream, session, call, forwarded, blockMs));
+      }
     };
   }
 }

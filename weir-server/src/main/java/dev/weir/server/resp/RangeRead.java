@@ -17,7 +17,7 @@ final class RangeRead extends PageRead<RangeResult> {
   private final PageQuery query;
 
   RangeRead(EventLoop loop, DataService service, Session session, Call call, PageQuery query) {
-    super(loop, session, call);
+    super(loop, session, call, /* blockMs= */ 0);
     this.service = service;
     this.query = query;
   }
@@ -36,8 +36,12 @@ final class RangeRead extends PageRead<RangeResult> {
 
   @Override
   long estimateReplyBytes(RangeResult page) {
+    return estimateEntryBytes(page.entries());
+  }
+
+  static long estimateEntryBytes(List<RangeResult.Entry> entries) {
     long replyBytes = 0;
-    for (RangeResult.Entry entry : page.entries()) {
+    for (RangeResult.Entry entry : entries) {
       replyBytes +=
           entry.key().getBytes().length + DataCommands.estimateResultBytes(entry.result());
     }
@@ -49,7 +53,11 @@ final class RangeRead extends PageRead<RangeResult> {
     String cursor = RangeArguments.encodeCursor(page);
     return ReplyWriter.ofArray(
         cursor == null ? ReplyWriter.NULL : ReplyWriter.ofText(cursor),
-        ReplyWriter.ofArray(page.entries().stream().map(RangeRead::describeEntry).toList()));
+        describeEntries(page.entries()));
+  }
+
+  static ReplyWriter describeEntries(List<RangeResult.Entry> entries) {
+    return ReplyWriter.ofArray(entries.stream().map(RangeRead::describeEntry).toList());
   }
 
   private static ReplyWriter describeEntry(RangeResult.Entry entry) {

@@ -1,33 +1,57 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.range.ScanQuery;
+import dev.weir.server.data.ChangeArguments;
 import dev.weir.server.data.ScanArguments;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the options of {@code KV.SCAN}. */
+/** Parses the options of {@code KV.SCAN} and {@code KV.CHANGES}. */
 final class ScanOptions {
-  private static final List<String> NAMES =
+  private static final List<String> SCAN_NAMES =
       List.of("SLOTS", "MATCH", "PERSISTENT", "CURSOR", "LIMIT");
+  private static final List<String> CHANGE_NAMES = List.of("SLOTS", "MATCH", "LIMIT", "BLOCK");
 
+  private final List<String> names;
   private final byte[][] arguments;
   private final int[] indexes;
 
-  private ScanOptions(byte[][] arguments) {
+  private ScanOptions(List<String> names, byte[][] arguments, int firstIndex) {
+    this.names = names;
     this.arguments = arguments;
-    indexes = CommandOptions.locateOptions(NAMES, ScanOptions::getValueCount, arguments, 1);
+    indexes =
+        CommandOptions.locateOptions(names, ScanOptions::getValueCount, arguments, firstIndex);
   }
 
   static ScanQuery parseQuery(byte[][] arguments) {
-    var options = new ScanOptions(arguments);
-    return new ScanArguments(
-            options.getArgument("SLOTS", 1),
-            options.getArgument("SLOTS", 2),
-            options.getArgument("MATCH", 1),
-            options.getArgument("PERSISTENT", 0) != null,
-            options.getArgument("CURSOR", 1),
-            options.getArgument("LIMIT", 1))
+    return new ScanOptions(SCAN_NAMES, arguments, 1).getScanArguments().toQuery();
+  }
+
+  static ChangeQuery parseChangeQuery(byte[][] arguments) {
+    var options = new ScanOptions(CHANGE_NAMES, arguments, 2);
+    return new ChangeArguments(
+            arguments[1], options.getScanArguments(), options.getArgument("BLOCK", 1))
         .toQuery();
+  }
+
+  /** Returns a {@code KV.CHANGES} without its {@code BLOCK} option, which it must have. */
+  static List<byte[]> removeBlockOption(byte[][] arguments) {
+    int index = new ScanOptions(CHANGE_NAMES, arguments, 2).indexes[CHANGE_NAMES.indexOf("BLOCK")];
+    List<byte[]> remaining = new ArrayList<>(List.of(arguments));
+    remaining.subList(index, index + 2).clear();
+    return remaining;
+  }
+
+  private ScanArguments getScanArguments() {
+    return new ScanArguments(
+        getArgument("SLOTS", 1),
+        getArgument("SLOTS", 2),
+        getArgument("MATCH", 1),
+        getArgument("PERSISTENT", 0) != null,
+        getArgument("CURSOR", 1),
+        getArgument("LIMIT", 1));
   }
 
   private static int getValueCount(String name) {
@@ -40,7 +64,7 @@ final class ScanOptions {
 
   /** Returns the argument at {@code offset} from the keyword {@code name}, or null without it. */
   private byte @Nullable [] getArgument(String name, int offset) {
-    int index = indexes[NAMES.indexOf(name)];
+    int index = names.contains(name) ? indexes[names.indexOf(name)] : CommandOptions.ABSENT;
     return index == CommandOptions.ABSENT ? null : arguments[index + offset];
   }
 }

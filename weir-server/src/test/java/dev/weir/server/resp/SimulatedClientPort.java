@@ -52,7 +52,12 @@ public final class SimulatedClientPort implements AutoCloseable {
     loop = cluster.getHost(0).getLoop();
     NodeId selfId = cluster.getHost(0).getId();
     var service =
-        new DataService(outputLoop, node.getCoordinator(), node.getDirect(), node.getRanges());
+        new DataService(
+            outputLoop,
+            node.getCoordinator(),
+            node.getDirect(),
+            node.getRanges(),
+            node.getChanges());
     var clusterCommands =
         new NodeClusterCommands(
             selfId,

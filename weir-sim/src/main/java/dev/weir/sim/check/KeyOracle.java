@@ -176,6 +176,19 @@ public final class KeyOracle {
     return violation;
   }
 
+  /** A consumer that is caught up has every value that got {@code OK} before its last page. */
+  public Optional<String> checkDelivered(Set<String> values, RequestInterval page) {
+    return findMissingWrite(
+        values, page, attempts.stream().filter(it -> it.isOkBefore(page.startNanos)).toList());
+  }
+
+  /** Returns whether a disk that was lost at {@code lossNanos} may have held a write alone. */
+  public boolean hasUnacknowledgedWriteBefore(long lossNanos) {
+    return attempts.stream()
+        .anyMatch(
+            it -> it.outcome == null && !it.isSuperseded && it.interval.startNanos <= lossNanos);
+  }
+
   /** After convergence, a replica reflects every acknowledged write. */
   public Optional<String> checkConverged(Set<String> values, RequestInterval read) {
     return checkReflects(values, read, attempt -> attempt.outcome != null);

@@ -14,6 +14,7 @@ public final class DiskImage {
   final NavigableMap<Integer, NavigableMap<Key, KeyState>> partitions = new TreeMap<>();
   final Map<Integer, Long> watermarksMs = new TreeMap<>();
   final Map<String, byte[]> blobs = new TreeMap<>();
+  final MemoryChangeStore changes = new MemoryChangeStore();
   LogPosition position = LogPosition.EMPTY;
 
   /** Shared by the copies of a directory, like the salt of a real store. */
@@ -27,6 +28,7 @@ public final class DiskImage {
     partitions.forEach((index, states) -> copy.partitions.put(index, new TreeMap<>(states)));
     copy.watermarksMs.putAll(watermarksMs);
     copy.blobs.putAll(blobs);
+    copy.changes.copyFrom(changes);
     copy.position = position;
     copy.storeIdentity = storeIdentity;
     copy.isCorrupt = isCorrupt;
@@ -62,6 +64,7 @@ public final class DiskImage {
   /** Adds a write that reached this disk just before the image was taken. */
   public void mergeState(int partitionIndex, Key key, KeyState delta) {
     getPartition(partitionIndex).merge(key, delta, KeyState::merge);
+    changes.addDurableChange(partitionIndex, key, delta);
   }
 
   NavigableMap<Key, KeyState> getPartition(int partitionIndex) {

@@ -2,6 +2,7 @@ package dev.weir.sim.disk;
 
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -56,6 +58,7 @@ public final class MemoryStore implements Store {
   private final DiskImage image;
   private final SimulatedDisk.Log log;
   private final LogPosition recoveredPosition;
+  private final ChangeLog changeLog;
   private final NavigableMap<Integer, MemoryPartition> partitions = new TreeMap<>();
   private final List<IntConsumer> dataLossListeners = new ArrayList<>();
 
@@ -83,6 +86,7 @@ public final class MemoryStore implements Store {
         LogPosition.createIncarnation(
             image.position.incarnation(), loop.getWallClockMillis(), loop.getRandom());
     image.position = new LogPosition(incarnation, image.position.offset());
+    changeLog = image.changes.recoverLog(incarnation, loop::getNanos);
     image.partitions.forEach((index, states) -> states.forEach(getPartition(index)::setState));
     image.watermarksMs.forEach(
         (index, watermarkMs) -> getPartition(index).watermarkMs = watermarkMs);
@@ -150,9 +154,11 @@ public final class MemoryStore implements Store {
     KeyState loggedDelta = decision.loggedDelta();
     if (loggedDelta != null) {
       partition.setState(key, decision.state());
+      changeLog.addChange(partitionIndex, key, decision.state());
       log.append(
           () -> {
             image.getPartition(partitionIndex).merge(key, loggedDelta, WriteRule::mergeUnchecked);
+            image.changes.addDurableChange(partitionIndex, key, loggedDelta);
             image.position =
                 new LogPosition(image.position.incarnation(), image.position.offset() + 1);
           });
@@ -198,6 +204,28 @@ public final class MemoryStore implements Store {
                     .mapToObj(i -> dropExpiredValues(partitionIndex, keys.get(i), states.get(i)))
                     .toList())
         .thenApply(states -> checkLoad(selector.apply(states), ValueBudget.Use.BACKGROUND_LOAD));
+  }
+
+  @Override
+  public CompletableFuture<List<KeyState>> readDurableStates(
+      int[] partitionIndexes, List<Key> keys, UnaryOperator<List<KeyState>> selector) {
+    IntFunction<KeyState> reader =
+        i ->
+            dropExpiredValues(
+                partitionIndexes[i], keys.get(i), getState(partitionIndexes[i], keys.get(i)));
+    return readKeys(() -> IntStream.range(0, keys.size()).mapToObj(reader).toList())
+        .thenApply(MetadataLimit::selectPrefix)
+        .thenApply(states -> checkLoad(selector.apply(states), ValueBudget.Use.CLIENT_LOAD))
+        .thenCompose(
+            states ->
+                log.isEmpty()
+                    ? CompletableFuture.completedFuture(states)
+                    : log.sync().thenApply(unused -> states));
+  }
+
+  @Override
+  public ChangeLog getChangeLog() {
+    return changeLog;
   }
 
   private KeyState dropExpiredValues(int partitionIndex, Key key, KeyState state) {
@@ -387,6 +415,7 @@ public final class MemoryStore implements Store {
   @Override
   public void setExpiryTime(ExpiryTime time) {
     expiryTime = time;
+    changeLog.runTick(time.stampMs());
     partitions.values().forEach(partition -> partition.markStoredBefore(time));
   }
 

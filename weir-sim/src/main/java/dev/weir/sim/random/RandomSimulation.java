@@ -6,6 +6,7 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class RandomSimulation {
   /** Two runs of one seed have the same {@code traceHash}. */
   public record Result(long traceHash, Counters counters) {}
+
+  /** The seeds from this one to {@link #FIRST_TINY_LIMITS_SEED} also consume the change feed. */
+  public static final long FIRST_FEED_SEED = 900_000_000;
 
   /** From this seed on, keys have {@link #TINY_LIMITS}. */
   public static final long FIRST_TINY_LIMITS_SEED = 1_000_000_000;
@@ -37,6 +41,7 @@ public final class RandomSimulation {
   private final FaultInjector injector;
   private final Workload workload;
   private final Workload healingWorkload;
+  private final List<FeedConsumer> consumers = new ArrayList<>();
 
   private RandomSimulation(
       long seed, @Nullable FaultProfile onlyProfile, @Nullable Consumer<String> traceOutput) {
@@ -95,6 +100,13 @@ public final class RandomSimulation {
     workload = new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "key");
     healingWorkload =
         new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "load");
+    if (seed >= FIRST_FEED_SEED && seed < FIRST_TINY_LIMITS_SEED) {
+      for (long maxPauseMs : new long[] {0, 40_000}) {
+        consumers.add(
+            new FeedConsumer(
+                cluster, sender, counters, List.of(workload, healingWorkload), maxPauseMs));
+      }
+    }
   }
 
   /**
@@ -125,6 +137,7 @@ public final class RandomSimulation {
   }
 
   private Result runRounds() {
+    consumers.forEach(FeedConsumer::start);
     if (hasShortGracePeriod && random.nextInt(4) == 0) {
       // The faults then meet keys that are being collected.
       workload.start(60);
@@ -162,6 +175,7 @@ public final class RandomSimulation {
     cluster.waitUntilConverged();
     workload.checkConvergedState();
     healingWorkload.checkConvergedState();
+    consumers.forEach(FeedConsumer::checkConvergedState);
     cluster.getHosts().stream().filter(SimulatedHost::isRunning).forEach(this::checkReportedLosses);
   }
 

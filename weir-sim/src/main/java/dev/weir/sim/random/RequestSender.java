@@ -5,6 +5,8 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.RefusalCause;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.feed.ChangeQuery;
+import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
@@ -219,6 +221,13 @@ final class RequestSender {
           });
     }
 
+    void sendChangeRead(ChangeQuery query, Consumer<Response<ChangeResult>> onResponse) {
+      send(
+          () -> "change feed from " + query.cursor(),
+          callback -> node.getChanges().readChanges(query, loop.getNanos(), callback),
+          onResponse);
+    }
+
     /**
      * Returns whether the coordinator of the failed {@code request} knows of no owner that stored
      * it, and at most one owner has refused it or was healthy throughout.
@@ -368,6 +377,12 @@ final class RequestSender {
   private static String describeResponse(Response<?> response) {
     if (!response.isSuccess()) {
       return response.getErrorMessage();
+    }
+    if (response.getResult() instanceof ChangeResult page) {
+      return page.entries().stream()
+          .map(it -> it.key() + "=" + KeyClients.getValueNames(it.result().siblings()))
+          .toList()
+          .toString();
     }
     if (response.getResult() instanceof RangeResult page) {
       return page.entries().stream()

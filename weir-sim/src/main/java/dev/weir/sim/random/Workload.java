@@ -6,9 +6,12 @@ import static dev.weir.sim.random.RandomChoices.pickRandom;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
@@ -31,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +168,66 @@ final class Workload {
                   .getResult()
                   .siblings()));
     }
+  }
+
+  /** Checks each entry of a page of the change feed as a read. */
+  void checkChanges(Request request, List<RangeResult.Entry> entries) {
+    for (RangeResult.Entry entry : entries) {
+      keys.stream()
+          .filter(tracked -> tracked.key.equals(entry.key()))
+          .forEach(tracked -> handleRead(tracked, request, entry.result()));
+    }
+  }
+
+  /** Checks the state of a consumer whose last page, from {@code request}, was caught up. */
+  void checkCaughtUpConsumer(Request request, Function<Key, List<Version>> siblings) {
+    for (TrackedKey tracked : keys) {
+      Set<String> values = getValueNames(siblings.apply(tracked.key));
+      reportViolation(
+          tracked,
+          () -> "a caught-up consumer has " + values,
+          tracked.oracle.checkDelivered(values, request.interval));
+    }
+  }
+
+  /** No change reports that an unacknowledged write was lost with its only disk. */
+  void checkConvergedConsumer(Function<Key, List<Version>> siblings) {
+    long lossNanos =
+        cluster.getHostsAndClones().stream()
+            .mapToLong(dataLosses::getLastLossNanos)
+            .max()
+            .orElse(-1);
+    for (TrackedKey tracked : keys) {
+      String name = tracked.key.toString();
+      SimulatedHost host = cluster.getReplicas(name).get(0);
+      ReadResult read = cluster.waitForResponse(cluster.submitRead(host, name, false)).getResult();
+      ReadTime time = host.getNode().getContext().stamps().getReadTime();
+      Set<String> expected = getValueNames(read.siblings().stream().filter(time::isLive).toList());
+      Set<String> values =
+          getValueNames(siblings.apply(tracked.key).stream().filter(time::isLive).toList());
+      if (values.equals(expected)) {
+        faults.counters().increment("feed key equal to its read");
+      } else if (showsEarlyRestart(tracked, host, values)) {
+        faults.counters().increment("feed key with an early restart");
+      } else if (tracked.oracle.hasUnacknowledgedWriteBefore(lossNanos)) {
+        faults.counters().increment("feed key with a lost unacknowledged write");
+      } else {
+        throw new AssertionError(
+            "a consumer ends with %s for key %s, but a read returns %s"
+                .formatted(values, name, expected));
+      }
+    }
+  }
+
+  /** Returns whether a read will return {@code values} once the watermark has advanced. */
+  private static boolean showsEarlyRestart(
+      TrackedKey tracked, SimulatedHost replica, Set<String> values) {
+    KeyState state = replica.getStore().getState(tracked.partitionIndex, tracked.key);
+    return EarlyRestarts.hasEarlyRestart(
+            state,
+            replica.getStore().getWatermarkMs(tracked.partitionIndex),
+            /* purgeDelayMs= */ Long.MAX_VALUE)
+        && values.equals(getValueNames(ConvergenceChecker.getLiveVersions(replica, state)));
   }
 
   /** Runs until no replica holds anything of the keys that had only short TTLs and deletes. */

@@ -1,0 +1,173 @@
+package dev.weir.core.feed;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.range.FutureCallback;
+import dev.weir.core.range.RangeCoordinator;
+import dev.weir.core.range.RangeException;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.range.ReadQueue;
+import dev.weir.core.range.ScanQuery;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.protocol.ChangePoller;
+import dev.weir.protocol.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point of the change feed. A blocked request repeats its poll, and holds only its cursor
+ * and a timer in between.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class ChangeCoordinator {
+  /** Bounds the memory of the pages in flight. */
+  private static final int MAX_POLL_COUNT = 8;
+
+  /** Bounds the rate of the polls of blocked requests. */
+  private static final int MAX_REQUEST_COUNT = 256;
+
+  /** Lets a new placement epoch reach the replicas. */
+  private static final long RETRY_DELAY_MS = 25;
+
+  private final NodeContext context;
+  private final EventLoop loop;
+  private final Predicate<NodeId> isUsable;
+  private final Coordinator coordinator;
+  private final RangeCoordinator ranges;
+  private final long timeoutNanos;
+  private final ReadQueue queue;
+  private int requestCount;
+
+  public ChangeCoordinator(
+      NodeContext context,
+      Predicate<NodeId> isUsable,
+      Coordinator coordinator,
+      RangeCoordinator ranges) {
+    this.context = context;
+    this.loop = context.loop();
+    this.isUsable = isUsable;
+    this.coordinator = coordinator;
+    this.ranges = ranges;
+    timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS));
+    queue = new ReadQueue(loop, MAX_POLL_COUNT);
+  }
+
+  /** {@code receivedNanos} is the loop's time at which the request's deadline starts. */
+  public void readChanges(
+      ChangeQuery query, long receivedNanos, ResultCallback<ChangeResult> callback) {
+    if (requestCount == MAX_REQUEST_COUNT) {
+      callback.onFailure(
+          ErrorCode.OVERLOADED,
+          "node %s already serves %d reads of the change feed; use another node"
+              .formatted(context.selfId(), MAX_REQUEST_COUNT));
+      return;
+    }
+    requestCount++;
+    var request = new Request(query, receivedNanos, callback::isAbandoned);
+    FutureCallback.forwardResult(
+        loop,
+        () ->
+            Futures.startAction(request::awaitPage).whenComplete((page, failure) -> requestCount--),
+        callback);
+  }
+
+  private final class Request extends ChangePoller<ChangeResult> {
+    private final ChangeQuery query;
+    private final long receivedNanos;
+    private final BooleanSupplier isAbandoned;
+
+    Request(ChangeQuery query, long receivedNanos, BooleanSupplier isAbandoned) {
+      super(query.blockMs(), loop::getNanos, loop::delayMillis);
+      this.query = query;
+      this.receivedNanos = receivedNanos;
+      this.isAbandoned = isAbandoned;
+    }
+
+    @Override
+    protected CompletableFuture<ChangeResult> readPage(@Nullable ChangeResult previous) {
+      return fillPage(getCursor(previous), query.blockMs() == 0 ? receivedNanos : loop.getNanos());
+    }
+
+    @Override
+    protected boolean hasEntries(ChangeResult page) {
+      return !page.entries().isEmpty();
+    }
+
+    @Override
+    protected boolean hasBacklog(@Nullable ChangeResult previous) {
+      ChangeCursor cursor = getCursor(previous);
+      return cursor == null || cursor.hasBacklog();
+    }
+
+    private @Nullable ChangeCursor getCursor(@Nullable ChangeResult previous) {
+      return previous == null ? query.cursor() : previous.cursor();
+    }
+
+    /** For a quarter of the timeout, it polls again after a failure or after skipped entries. */
+    private CompletableFuture<ChangeResult> fillPage(
+        @Nullable ChangeCursor cursor, long startNanos) {
+      return Futures.startAction(() -> runPoll(cursor, startNanos))
+          .exceptionallyCompose(
+              failure ->
+                  OperationException.unwrap(failure) instanceof RangeException error
+                          && error.getCode() == ErrorCode.UNAVAILABLE
+                          && isEarly(startNanos)
+                      ? loop.delayMillis(RETRY_DELAY_MS)
+                          .thenCompose(unused -> fillPage(cursor, startNanos))
+                      : CompletableFuture.failedFuture(failure))
+          .thenCompose(
+              page ->
+                  !hasEntries(page) && hasBacklog(page) && isEarly(startNanos)
+                      ? fillPage(page.cursor(), startNanos)
+                      : CompletableFuture.completedFuture(page));
+    }
+
+    private boolean isEarly(long startNanos) {
+      return loop.getNanos() - startNanos < timeoutNanos / 4;
+    }
+
+    private CompletableFuture<ChangeResult> runPoll(
+        @Nullable ChangeCursor cursor, long startNanos) {
+      if (isAbandoned.getAsBoolean()) {
+        throw new RangeException(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE);
+      }
+      if (cursor != null && cursor.scan() != null) {
+        return readScanPage(cursor, startNanos);
+      }
+      long deadlineNanos = startNanos + timeoutNanos;
+      return queue
+          .submitRead(
+              (deadlineNanos - loop.getNanos()) / 2,
+              () -> {
+                ClusterView view =
+                    ranges.requireUpgradedView(
+                        "the change feed", cursor == null ? null : cursor.clusterId());
+                var scope = new NodeCalls.Scope(context, isUsable, deadlineNanos);
+                return new ChangePoll(scope, coordinator, view, query.withCursor(cursor, 0))
+                    .readPage();
+              })
+          .thenCompose(
+              page ->
+                  cursor == null && query.startsWithScan()
+                      ? readScanPage(page.cursor(), startNanos)
+                      : CompletableFuture.completedFuture(page));
+    }
+
+    private CompletableFuture<ChangeResult> readScanPage(ChangeCursor cursor, long startNanos) {
+      var result = new FutureCallback<RangeResult>();
+      ranges.readRange(
+          new ScanQuery(query.filter(), cursor.scan(), query.maxKeyCount()), startNanos, result);
+      return result.future.thenApply(
+          page -> new ChangeResult(cursor.withScan(page.scanCursor()), page.entries()));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.weir.core.feed;
+
+import dev.weir.core.codec.Wire;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.range.CursorToken;
+import dev.weir.core.range.ScanCursor;
+import dev.weir.core.store.ChangeLog;
+import dev.weir.core.store.ChangePosition;
+import dev.weir.core.store.ScanFilter;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.CursorFlags;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer's position in the change log of each owner of its slots. It refers to no state on any
+ * node (journal/change-feed.md).
+ *
+ * <p>Invariant: a write that is still to be delivered has a stamp of at least {@code resolvedMs}.
+ * Each node that holds it lists it after its position, unless that node's gap covers the stamp.
+ *
+ * @param components by {@link #hashNode}
+ * @param scan the position of the scan that precedes the changes of {@code START}, or null
+ * @param hasBacklog whether the next page can have entries at once
+ * @param isCaughtUp as {@link CursorFlags#isCaughtUp}
+ */
+public record ChangeCursor(
+    long clusterId,
+    ScanFilter filter,
+    long resolvedMs,
+    SortedMap<Long, Component> components,
+    @Nullable ScanCursor scan,
+    boolean hasBacklog,
+    boolean isCaughtUp) {
+  private static final byte FORMAT = 2;
+
+  /** Enough for 2,000 nodes. */
+  private static final int MAX_TOKEN_BYTES = 96 << 10;
+
+  private static final String DAMAGED_MESSAGE =
+      "it is damaged or does not come from the change feed; the first cursor is NOW or START";
+
+  /**
+   * The position in one node's log.
+   *
+   * @param gapStampMs entries up to this stamp were skipped
+   */
+  public record Component(ChangePosition position, long gapStampMs) {}
+
+  static long hashNode(NodeId node) {
+    return Key.HASHER.hashCharsToLong(node.name());
+  }
+
+  ChangeCursor withScan(@Nullable ScanCursor nextScan) {
+    return new ChangeCursor(
+        clusterId,
+        filter,
+        resolvedMs,
+        components,
+        nextScan,
+        /* hasBacklog= */ true,
+        /* isCaughtUp= */ false);
+  }
+
+  public String encodeToken() {
+    char prefix = CursorFlags.encodePrefix(hasBacklog, isCaughtUp);
+    ByteBuf content = Wire.createBuffer(256).writeByte(prefix);
+    Wire.writeVarLong(content, resolvedMs);
+    Wire.writeVarLong(content, components.size());
+    components.forEach(
+        (nodeHash, component) -> {
+          ChangePosition.CODEC.encode(component.position, content.writeLong(nodeHash));
+          Wire.writeVarLong(content, Math.max(0, component.gapStampMs - resolvedMs + 1));
+        });
+    if (scan != null) {
+      content.writeShort(scan.slot());
+      Key lastKey = scan.lastKey();
+      if (lastKey != null) {
+        Key.CODEC.encode(lastKey, content);
+      }
+    }
+    return prefix
+        + new CursorToken(clusterId, CursorToken.hashFilter(filter), content).encodeText(FORMAT);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless a feed with {@code filter} gave the token. */
+  public static ChangeCursor parseToken(byte[] text, ScanFilter filter) {
+    CursorToken token =
+        text.length == 0 || text.length > MAX_TOKEN_BYTES
+            ? null
+            : CursorToken.parseText(Arrays.copyOfRange(text, 1, text.length), FORMAT);
+    if (token == null || !token.content().isReadable() || token.content().readByte() != text[0]) {
+      throw new IllegalArgumentException(DAMAGED_MESSAGE);
+    }
+    if (token.filterHash() != CursorToken.hashFilter(filter)) {
+      throw new IllegalArgumentException(
+          "it comes from a feed with other options; repeat that feed's SLOTS and MATCH");
+    }
+    try {
+      return decodeContent(token, filter, Character.toString((char) text[0]));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException(DAMAGED_MESSAGE, e);
+    }
+  }
+
+  private static ChangeCursor decodeContent(CursorToken token, ScanFilter filter, String prefix) {
+    ByteBuf input = token.content();
+    long resolvedMs = Wire.readVarLong(input);
+    SortedMap<Long, Component> components = new TreeMap<>();
+    for (int count = Wire.readCount(input); count > 0; count--) {
+      long nodeHash = input.readLong();
+      ChangePosition position = ChangePosition.CODEC.decode(input);
+      long gapMs = Wire.readVarLong(input);
+      components.put(
+          nodeHash,
+          new Component(position, gapMs == 0 ? ChangeLog.NO_STAMP : resolvedMs + gapMs - 1));
+    }
+    ScanCursor scan = null;
+    if (input.isReadable()) {
+      int slot = Math.min(input.readUnsignedShort(), filter.lastSlot());
+      Key lastKey = input.isReadable() ? Key.CODEC.decode(input) : null;
+      scan = new ScanCursor(token.clusterId(), filter, slot, lastKey);
+    }
+    return new ChangeCursor(
+        token.clusterId(),
+        filter,
+        resolvedMs,
+        components,
+        scan,
+        CursorFlags.hasBacklog(prefix),
+        CursorFlags.isCaughtUp(prefix));
+  }
+}

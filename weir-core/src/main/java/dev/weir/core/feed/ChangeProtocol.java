@@ -1,0 +1,172 @@
+package dev.weir.core.feed;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.net.MessageSafety;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.store.ChangePosition;
+import dev.weir.core.store.ScanFilter;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The requests to a {@link ChangeSource}. They are sent only while the feature gate is open. */
+final class ChangeProtocol {
+  /** A null {@code position} asks for the end of the log. */
+  record ListRequest(
+      ScanFilter filter,
+      @Nullable ChangePosition position,
+      long resolvedMs,
+      long gapStampMs,
+      int maxKeyCount) {}
+
+  /** A changed key, with the position that follows its entry. */
+  record Change(Key key, long stampMs, int valueBytes, ChangePosition position) {}
+
+  /**
+   * What a node knew when it finished a listing.
+   *
+   * @param watermarkMs the least of its replicas in the slots, or {@link Long#MAX_VALUE}
+   * @param countsForQuorums whether all of those replicas count
+   * @param rewindPosition precedes all changes from {@code resolvedMs} on; null if one is trimmed
+   */
+  record SourceStatus(
+      long viewEpoch,
+      long watermarkMs,
+      boolean countsForQuorums,
+      @Nullable ChangePosition rewindPosition) {}
+
+  /**
+   * The next changes of one node, each key once.
+   *
+   * @param endPosition follows {@code changes} and the skipped entries
+   * @param gapStampMs that of the request, or higher if the log lacked the requested position
+   */
+  record Listing(
+      List<Change> changes,
+      ChangePosition endPosition,
+      boolean hasMore,
+      long gapStampMs,
+      SourceStatus status) {}
+
+  record PartitionRequest(int partitionIndex, boolean needsValues, List<Key> keys) {}
+
+  /**
+   * The durable states of a prefix of the requested keys.
+   *
+   * @param quorumEpoch the placement epoch in which the copy counted throughout the read, if any
+   */
+  record PartitionReply(long quorumEpoch, long watermarkMs, List<KeyState> states) {}
+
+  /** The most value bytes in one reply. A larger key needs a read of its own. */
+  static final int MAX_VALUE_BYTES = 2 << 20;
+
+  private static final Codec<List<Key>> KEYS_CODEC = Codec.listOf(Key.CODEC);
+  private static final Codec<List<KeyState>> STATES_CODEC =
+      Codec.listOf(KeyStateCodec.WITH_LOADED_VALUES);
+
+  private static final Codec<List<Change>> CHANGES_CODEC =
+      Codec.listOf(
+          Codec.of(
+              (change, output) -> {
+                Key.CODEC.encode(change.key(), output);
+                output.writeLong(change.stampMs()).writeInt(change.valueBytes());
+                ChangePosition.CODEC.encode(change.position(), output);
+              },
+              input ->
+                  new Change(
+                      Key.CODEC.decode(input),
+                      input.readLong(),
+                      input.readInt(),
+                      ChangePosition.CODEC.decode(input))));
+
+  static final RpcMethod<ListRequest, Listing> LIST =
+      createMethod(
+          120,
+          "changes.list",
+          Codec.of(
+              (request, output) -> {
+                ScanFilter.CODEC.encode(request.filter(), output);
+                writePosition(request.position(), output);
+                output.writeLong(request.resolvedMs()).writeLong(request.gapStampMs());
+                output.writeInt(request.maxKeyCount());
+              },
+              input ->
+                  new ListRequest(
+                      ScanFilter.CODEC.decode(input),
+                      readPosition(input),
+                      input.readLong(),
+                      input.readLong(),
+                      input.readInt())),
+          Codec.of(ChangeProtocol::writeListing, ChangeProtocol::readListing));
+
+  static final RpcMethod<List<PartitionRequest>, List<PartitionReply>> READ =
+      createMethod(
+          121,
+          "changes.read",
+          Codec.listOf(
+              Codec.of(
+                  (request, output) -> {
+                    output.writeChar(request.partitionIndex()).writeBoolean(request.needsValues());
+                    KEYS_CODEC.encode(request.keys(), output);
+                  },
+                  input ->
+                      new PartitionRequest(
+                          input.readChar(), input.readBoolean(), KEYS_CODEC.decode(input)))),
+          Codec.listOf(
+              Codec.of(
+                  (reply, output) -> {
+                    output.writeLong(reply.quorumEpoch()).writeLong(reply.watermarkMs());
+                    STATES_CODEC.encode(reply.states(), output);
+                  },
+                  input ->
+                      new PartitionReply(
+                          input.readLong(), input.readLong(), STATES_CODEC.decode(input)))));
+
+  private ChangeProtocol() {}
+
+  private static <Q, R> RpcMethod<Q, R> createMethod(
+      int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
+    return new RpcMethod<>(
+        id,
+        name,
+        TrafficClass.RANGE,
+        MessageSafety.CLIENT_REQUEST,
+        MessageSafety.READ_QUORUM,
+        requestCodec,
+        responseCodec);
+  }
+
+  private static void writeListing(Listing listing, ByteBuf output) {
+    CHANGES_CODEC.encode(listing.changes(), output);
+    ChangePosition.CODEC.encode(listing.endPosition(), output);
+    output.writeBoolean(listing.hasMore()).writeLong(listing.gapStampMs());
+    SourceStatus status = listing.status();
+    output.writeLong(status.viewEpoch()).writeLong(status.watermarkMs());
+    writePosition(status.rewindPosition(), output.writeBoolean(status.countsForQuorums()));
+  }
+
+  private static Listing readListing(ByteBuf input) {
+    return new Listing(
+        CHANGES_CODEC.decode(input),
+        ChangePosition.CODEC.decode(input),
+        input.readBoolean(),
+        input.readLong(),
+        new SourceStatus(
+            input.readLong(), input.readLong(), input.readBoolean(), readPosition(input)));
+  }
+
+  private static void writePosition(@Nullable ChangePosition position, ByteBuf output) {
+    output.writeBoolean(position != null);
+    if (position != null) {
+      ChangePosition.CODEC.encode(position, output);
+    }
+  }
+
+  private static @Nullable ChangePosition readPosition(ByteBuf input) {
+    return input.readBoolean() ? ChangePosition.CODEC.decode(input) : null;
+  }
+}

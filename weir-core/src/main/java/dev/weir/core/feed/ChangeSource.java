@@ -1,0 +1,183 @@
+package dev.weir.core.feed;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.feed.ChangeProtocol.ListRequest;
+import dev.weir.core.feed.ChangeProtocol.Listing;
+import dev.weir.core.feed.ChangeProtocol.PartitionReply;
+import dev.weir.core.feed.ChangeProtocol.PartitionRequest;
+import dev.weir.core.feed.ChangeProtocol.SourceStatus;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.range.ReadQueue;
+import dev.weir.core.replica.Replica;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.ChangeLog;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+
+/**
+ * Serves the change feed from the local store, also for copies that count for no quorum.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class ChangeSource {
+  /** Bounds the memory of the replies, and the work that can queue ahead of a write. */
+  private static final int MAX_RUNNING_COUNT = 4;
+
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final Replica replica;
+  private final ChangeLog log;
+
+  public ChangeSource(NodeContext context, Topology topology, Replica replica) {
+    this.context = context;
+    this.topology = topology;
+    this.replica = replica;
+    log = context.store().getChangeLog();
+  }
+
+  public void start(IntPredicate isCaughtUp) {
+    log.configure(context.settings().get(ChangeLog.RETENTION_MS), isCaughtUp);
+    registerMethod(ChangeProtocol.LIST, this::listChanges);
+    registerMethod(ChangeProtocol.READ, this::readStates);
+  }
+
+  private <Q, R> void registerMethod(
+      RpcMethod<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler) {
+    var queue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT);
+    context
+        .rpc()
+        .registerQuery(
+            method,
+            (sender, request) ->
+                queue.submitRead(MAX_WAIT_NANOS, () -> handler.apply(sender, request)));
+  }
+
+  private ClusterView requireView(NodeId sender) {
+    ClusterView view = topology.getView();
+    if (view == null || view.isBanned(sender) || view.isBanned(context.selfId())) {
+      topology.onEpochMismatch(sender);
+      throw new OperationException("node %s has another ring".formatted(context.selfId()));
+    }
+    return view;
+  }
+
+  private CompletableFuture<Listing> listChanges(NodeId sender, ListRequest request) {
+    return new LogListing(
+            log, requireView(sender), request, () -> getStatus(requireView(sender), request))
+        .listChanges();
+  }
+
+  private SourceStatus getStatus(ClusterView view, ListRequest request) {
+    int firstIndex = view.getPartitionIndex(request.filter().firstSlot());
+    int lastIndex = view.getPartitionIndex(request.filter().lastSlot());
+    long watermarkMs = Long.MAX_VALUE;
+    boolean countsForQuorums = true;
+    for (int index : view.getOwnedPartitions(context.selfId())) {
+      if (index >= firstIndex && index <= lastIndex) {
+        watermarkMs = Math.min(watermarkMs, context.store().getWatermarkMs(index));
+        countsForQuorums &= replica.getQuorumEpoch(index) == view.getPlacement(index).epoch();
+      }
+    }
+    return new SourceStatus(
+        view.getEpoch(),
+        watermarkMs,
+        countsForQuorums,
+        log.findPositionBefore(request.resolvedMs()));
+  }
+
+  private CompletableFuture<List<PartitionReply>> readStates(
+      NodeId sender, List<PartitionRequest> requests) {
+    requireView(sender);
+    List<Key> keys = new ArrayList<>();
+    int[] partitionIndexes = new int[requests.stream().mapToInt(it -> it.keys().size()).sum()];
+    var valueIndexes = new BitSet();
+    for (PartitionRequest request : requests) {
+      int firstIndex = keys.size();
+      keys.addAll(request.keys());
+      Arrays.fill(partitionIndexes, firstIndex, keys.size(), request.partitionIndex());
+      valueIndexes.set(firstIndex, keys.size(), request.needsValues());
+    }
+    List<PartitionReply> starts = requests.stream().map(this::describeCopy).toList();
+    return replica
+        .readKeys(keys, () -> loadStates(partitionIndexes, keys, valueIndexes))
+        .thenApply(states -> createReplies(requests, starts, states));
+  }
+
+  /** The states at {@code valueIndexes} have their values, as far as those fit in a reply. */
+  private CompletableFuture<List<KeyState>> loadStates(
+      int[] partitionIndexes, List<Key> keys, BitSet valueIndexes) {
+    List<KeyState> states = new ArrayList<>(keys.size());
+    return context
+        .store()
+        .readDurableStates(
+            partitionIndexes,
+            keys,
+            stored -> {
+              states.clear();
+              states.addAll(stored);
+              return selectValues(stored, valueIndexes);
+            })
+        .thenApply(
+            loaded -> {
+              for (int i = 0; i < loaded.size(); i++) {
+                if (!loaded.get(i).isEmpty()) {
+                  states.set(i, loaded.get(i));
+                }
+              }
+              return states;
+            });
+  }
+
+  private static List<KeyState> selectValues(List<KeyState> states, BitSet valueIndexes) {
+    List<KeyState> selected = new ArrayList<>(states.size());
+    long remainingBytes = ChangeProtocol.MAX_VALUE_BYTES;
+    for (KeyState state : states) {
+      boolean isSelected =
+          valueIndexes.get(selected.size()) && state.getValueBytes() <= remainingBytes;
+      remainingBytes -= isSelected ? state.getValueBytes() : 0;
+      selected.add(isSelected ? state : KeyState.EMPTY);
+    }
+    return selected;
+  }
+
+  private PartitionReply describeCopy(PartitionRequest request) {
+    return new PartitionReply(
+        replica.getQuorumEpoch(request.partitionIndex()),
+        replica.getCompleteTimeMs(request.partitionIndex()),
+        List.of());
+  }
+
+  private List<PartitionReply> createReplies(
+      List<PartitionRequest> requests, List<PartitionReply> starts, List<KeyState> states) {
+    List<PartitionReply> replies = new ArrayList<>();
+    int firstIndex = 0;
+    for (PartitionRequest request : requests) {
+      PartitionReply start = starts.get(replies.size());
+      PartitionReply end = describeCopy(request);
+      int endIndex = Math.min(states.size(), firstIndex + request.keys().size());
+      replies.add(
+          new PartitionReply(
+              start.quorumEpoch() == end.quorumEpoch()
+                  ? end.quorumEpoch()
+                  : ReplicaProtocol.NO_EPOCH,
+              Math.min(start.watermarkMs(), end.watermarkMs()),
+              states.subList(firstIndex, endIndex)));
+      firstIndex = endIndex;
+    }
+    return replies;
+  }
+}

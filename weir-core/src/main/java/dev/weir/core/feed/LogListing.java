@@ -1,0 +1,94 @@
+package dev.weir.core.feed;
+
+import dev.weir.core.feed.ChangeProtocol.Change;
+import dev.weir.core.feed.ChangeProtocol.ListRequest;
+import dev.weir.core.feed.ChangeProtocol.Listing;
+import dev.weir.core.feed.ChangeProtocol.SourceStatus;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.store.ChangeEntries;
+import dev.weir.core.store.ChangeLog;
+import dev.weir.core.store.ChangePosition;
+import dev.weir.core.version.Key;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Answers one {@link ListRequest} from the local log. Thread ownership: the event loop. */
+final class LogListing {
+  /** With the next two, this keeps a listing near a millisecond for any filter. */
+  private static final int MAX_BLOCK_COUNT = 64;
+
+  private static final int MAX_EXAMINED_COUNT = 32_768;
+  private static final int MAX_MATCHED_BYTES = 256 << 10;
+
+  private final ChangeLog log;
+  private final ListRequest request;
+  private final Supplier<SourceStatus> status;
+  private final int firstPartitionIndex;
+  private final int lastPartitionIndex;
+  private final List<Change> changes = new ArrayList<>();
+  private final Set<Key> listedKeys = new HashSet<>();
+  private int blockCount;
+  private int examinedCount;
+  private int matchedBytes;
+
+  LogListing(ChangeLog log, ClusterView view, ListRequest request, Supplier<SourceStatus> status) {
+    this.log = log;
+    this.request = request;
+    this.status = status;
+    firstPartitionIndex = view.getPartitionIndex(request.filter().firstSlot());
+    lastPartitionIndex = view.getPartitionIndex(request.filter().lastSlot());
+  }
+
+  CompletableFuture<Listing> listChanges() {
+    ChangePosition position = request.position();
+    return position == null
+        ? addBlock(Optional.empty())
+        : log.readEntries(position).thenCompose(this::addBlock);
+  }
+
+  private CompletableFuture<Listing> addBlock(Optional<ChangeEntries> block) {
+    if (block.isEmpty()) {
+      long gapStampMs = Math.max(request.gapStampMs(), log.getMaxStampMs());
+      return CompletableFuture.completedFuture(
+          new Listing(List.of(), log.getEndPosition(), false, gapStampMs, status.get()));
+    }
+    ChangeEntries entries = block.get();
+    blockCount++;
+    while (!isFull() && entries.nextEntry()) {
+      addEntry(entries);
+    }
+    ChangePosition position = entries.getPosition();
+    return !isFull() && log.isSealed(position)
+        ? log.readBlockEntries(position.blockNumber() + 1).thenCompose(this::addBlock)
+        : CompletableFuture.completedFuture(
+            new Listing(changes, position, isFull(), request.gapStampMs(), status.get()));
+  }
+
+  private boolean isFull() {
+    return changes.size() >= request.maxKeyCount()
+        || blockCount >= MAX_BLOCK_COUNT
+        || examinedCount >= MAX_EXAMINED_COUNT
+        || matchedBytes >= MAX_MATCHED_BYTES;
+  }
+
+  /** The read of a key follows the listing, so it also covers the key's later entries. */
+  private void addEntry(ChangeEntries entry) {
+    examinedCount++;
+    if (entry.getPartitionIndex() < firstPartitionIndex
+        || entry.getPartitionIndex() > lastPartitionIndex
+        || (entry.isFill() && entry.getStampMs() <= request.gapStampMs())
+        || (entry.isFillOfSingleWrite() && entry.getStampMs() < request.resolvedMs())) {
+      return;
+    }
+    var key = new Key(entry.copyKey());
+    matchedBytes += key.getBytes().length;
+    if (request.filter().selectsKey(key, List.of()) && listedKeys.add(key)) {
+      changes.add(new Change(key, entry.getStampMs(), entry.getValueBytes(), entry.getPosition()));
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.weir.core.feed;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.OperationException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Calls several nodes at once, and waits for a slow or cooled one only if the other replies do not
+ * suffice. Thread ownership: the event loop.
+ */
+final class NodeCalls<Q, R> {
+  /** Above the round trip between zones, and below the time until a silent node is cooled. */
+  private static final long GRACE_MS = 60;
+
+  private static final int MAX_DESCRIBED_FAILURE_COUNT = 3;
+
+  /** What all calls of one page share. */
+  record Scope(NodeContext context, Predicate<NodeId> isUsable, long deadlineNanos) {}
+
+  private final Scope scope;
+  private final RpcMethod<Q, R> method;
+  private final Map<NodeId, Q> unsentRequests;
+  private final Predicate<Map<NodeId, R>> isSufficient;
+  private final Map<NodeId, R> replies = new LinkedHashMap<>();
+  private final List<String> failures = new ArrayList<>();
+  private final CompletableFuture<Map<NodeId, R>> result = new CompletableFuture<>();
+  private int pendingCount;
+  private boolean isGraceOver;
+
+  NodeCalls(
+      Scope scope,
+      RpcMethod<Q, R> method,
+      Map<NodeId, Q> requests,
+      Predicate<Map<NodeId, R>> isSufficient) {
+    this.scope = scope;
+    this.method = method;
+    this.unsentRequests = new LinkedHashMap<>(requests);
+    this.isSufficient = isSufficient;
+  }
+
+  /** Returns the replies, which are insufficient if too many calls failed. */
+  CompletableFuture<Map<NodeId, R>> collectReplies() {
+    Cancellable timer =
+        scope
+            .context()
+            .loop()
+            .scheduleMillis(
+                GRACE_MS,
+                () -> {
+                  isGraceOver = true;
+                  checkProgress();
+                });
+    sendRequests(scope.isUsable());
+    checkProgress();
+    return result.whenComplete((unused, failure) -> timer.cancel());
+  }
+
+  List<String> describeFailures() {
+    return failures.subList(0, Math.min(failures.size(), MAX_DESCRIBED_FAILURE_COUNT));
+  }
+
+  private void sendRequests(Predicate<NodeId> isSelected) {
+    NodeContext context = scope.context();
+    long timeoutMs =
+        TimeUnit.NANOSECONDS.toMillis(
+            Math.max(0, scope.deadlineNanos() - context.loop().getNanos()));
+    for (NodeId node : unsentRequests.keySet().stream().filter(isSelected).toList()) {
+      pendingCount++;
+      CompletableFuture<R> call =
+          context.rpc().call(node, method, unsentRequests.remove(node), timeoutMs);
+      // A call to a stalled node would otherwise retain the other replies until its timeout.
+      result.whenComplete((unused, failure) -> call.cancel(false));
+      call.handle(
+              (reply, failure) -> {
+                if (!result.isDone()) {
+                  pendingCount--;
+                  if (failure == null) {
+                    replies.put(node, reply);
+                  } else {
+                    failures.add(OperationException.unwrap(failure).getMessage());
+                  }
+                  checkProgress();
+                }
+                return true;
+              })
+          .exceptionally(result::completeExceptionally);
+    }
+  }
+
+  private void checkProgress() {
+    if (pendingCount > 0 && !isGraceOver) {
+      return;
+    }
+    if (isSufficient.test(replies) || (pendingCount == 0 && unsentRequests.isEmpty())) {
+      result.complete(replies);
+    } else {
+      sendRequests(node -> true);
+    }
+  }
+}

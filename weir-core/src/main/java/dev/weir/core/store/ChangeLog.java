@@ -1,0 +1,234 @@
+package dev.weir.core.store;
+
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys whose states a store has changed, in arrival order (journal/change-feed.md). Readers
+ * hold nothing in it.
+ *
+ * <p>Invariant: every write that the store holds has an entry, or a stamp of at most {@link
+ * #getTrimmedStampMs}. A crash loses the last blocks, and the replay of the commit log lists their
+ * changes again.
+ *
+ * <p>Thread ownership: the event loop, and before that the thread that opens the store.
+ */
+public final class ChangeLog {
+  /** Counts uptime only, so neither an outage nor a wall clock expires a cursor. */
+  public static final Setting<Long> RETENTION_MS =
+      Setting.ofLong("changes.retention_ms", 3_600_000, 1_000, TimeUnit.DAYS.toMillis(30));
+
+  /** Lower than every stamp and every watermark. */
+  public static final long NO_STAMP = -1;
+
+  /**
+   * What a process finds on its disk.
+   *
+   * @param blocks with consecutive numbers
+   * @param unlistedStampMs without {@code blocks}, at least the stamp of every stored write
+   */
+  public record Recovered(List<ChangeBlock> blocks, long unlistedStampMs) {}
+
+  private final ChangeBlockStore blockStore;
+  private final long runId;
+  private final int blockBytes;
+  private final LongSupplier nanoClock;
+  private final List<ChangeBlock> blocks;
+
+  /** For each earlier process with a retained block, the number that follows its last block. */
+  private final Map<Long, Long> endNumbersByRun = new HashMap<>();
+
+  private final long uptimeOffsetMs;
+  private long retentionMs = Long.MAX_VALUE;
+  private IntPredicate isCaughtUp = partitionIndex -> true;
+  private ByteBuffer openContent;
+
+  /** Has the time at which it was opened, and no content. */
+  private ChangeBlock openBlock;
+
+  private long maxStampMs;
+
+  /** {@code runId} differs from that of every other process of this node. */
+  public ChangeLog(
+      ChangeBlockStore blockStore,
+      Recovered recovered,
+      long runId,
+      int blockBytes,
+      LongSupplier nanoClock) {
+    this.blockStore = blockStore;
+    this.runId = runId;
+    this.blockBytes = blockBytes;
+    this.nanoClock = nanoClock;
+    blocks = new ArrayList<>(recovered.blocks());
+    blocks.forEach(block -> endNumbersByRun.put(block.runId(), block.number() + 1));
+    ChangeBlock last = blocks.isEmpty() ? null : blocks.get(blocks.size() - 1);
+    long uptimeMs = last == null ? 0 : last.sealedUptimeMs();
+    uptimeOffsetMs = uptimeMs - TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
+    maxStampMs = last == null ? recovered.unlistedStampMs() : last.endStampMs();
+    long number = last == null ? 0 : last.number() + 1;
+    openBlock = new ChangeBlock(number, runId, 0, 0, maxStampMs, maxStampMs, uptimeMs);
+    openContent = ByteBuffer.allocate(blockBytes);
+  }
+
+  public void configure(long retentionMs, IntPredicate isCaughtUp) {
+    this.retentionMs = retentionMs;
+    this.isCaughtUp = isCaughtUp;
+  }
+
+  /** {@code state} is the key's state after the change. */
+  public void addChange(int partitionIndex, Key key, KeyState state) {
+    if (openContent.remaining() < ChangeEntries.HEADER_BYTES + key.getBytes().length) {
+      sealBlock();
+    }
+    boolean isFill = !isCaughtUp.test(partitionIndex);
+    maxStampMs =
+        Math.max(
+            maxStampMs, ChangeEntries.appendEntry(openContent, partitionIndex, key, state, isFill));
+  }
+
+  /** Passes the open block to the {@link ChangeBlockStore}, also if it is empty. */
+  public void sealBlock() {
+    ChangeBlock block = describeOpenBlock();
+    int checksum = getEndPosition().checksum();
+    blocks.add(block);
+    blockStore.appendBlock(block, openContent.array());
+    openBlock =
+        new ChangeBlock(
+            block.number() + 1, runId, 0, checksum, maxStampMs, maxStampMs, block.sealedUptimeMs());
+    openContent = ByteBuffer.allocate(blockBytes);
+  }
+
+  private ChangeBlock describeOpenBlock() {
+    return new ChangeBlock(
+        openBlock.number(),
+        runId,
+        openContent.position(),
+        openBlock.startChecksum(),
+        openBlock.startStampMs(),
+        maxStampMs,
+        getUptimeMs());
+  }
+
+  private long getUptimeMs() {
+    return uptimeOffsetMs + TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
+  }
+
+  /** Applies the retention. It runs about once a second, with the time of the stamp clock. */
+  public void runTick(long stampMs) {
+    maxStampMs = Math.max(maxStampMs, stampMs);
+    long uptimeMs = getUptimeMs();
+    if (openContent.position() > 0 && uptimeMs - openBlock.sealedUptimeMs() > retentionMs / 4) {
+      sealBlock();
+    }
+    int expiredCount = 0;
+    while (expiredCount < blocks.size()
+        && uptimeMs - blocks.get(expiredCount).sealedUptimeMs() > retentionMs) {
+      expiredCount++;
+    }
+    trimBlocksBefore(getFirstBlockNumber() + expiredCount);
+  }
+
+  public void trimBlocksBefore(long blockNumber) {
+    if (blockNumber > getFirstBlockNumber()) {
+      blocks.subList(0, (int) (blockNumber - getFirstBlockNumber())).clear();
+      endNumbersByRun.values().removeIf(endNumber -> endNumber < blockNumber);
+      blockStore.removeBlocksBefore(blockNumber);
+    }
+  }
+
+  private long getFirstBlockNumber() {
+    return openBlock.number() - blocks.size();
+  }
+
+  private ChangeBlock getBlock(long number) {
+    return number == openBlock.number()
+        ? describeOpenBlock()
+        : blocks.get((int) (number - getFirstBlockNumber()));
+  }
+
+  /** Returns at least the stamp of every change so far. */
+  public long getMaxStampMs() {
+    return maxStampMs;
+  }
+
+  /** Returns at least the stamp of every change that has no entry any more. */
+  public long getTrimmedStampMs() {
+    return getBlock(getFirstBlockNumber()).startStampMs();
+  }
+
+  public ChangePosition getEndPosition() {
+    return new ChangeEntries(describeOpenBlock(), openContent.array(), openContent.position())
+        .getPosition();
+  }
+
+  /** Returns a position before all changes from {@code stampMs} on, or null if one is trimmed. */
+  public @Nullable ChangePosition findPositionBefore(long stampMs) {
+    int lowIndex = -1;
+    int highIndex = blocks.size();
+    while (lowIndex < highIndex) {
+      int middleIndex = (lowIndex + highIndex + 1) >>> 1;
+      if (getBlock(getFirstBlockNumber() + middleIndex).startStampMs() < stampMs) {
+        lowIndex = middleIndex;
+      } else {
+        highIndex = middleIndex - 1;
+      }
+    }
+    return lowIndex < 0 ? null : getStartPosition(getFirstBlockNumber() + lowIndex);
+  }
+
+  private ChangePosition getStartPosition(long blockNumber) {
+    ChangeBlock block = getBlock(blockNumber);
+    return new ChangePosition(block.runId(), blockNumber, 0, block.startChecksum());
+  }
+
+  /**
+   * Returns the entries that follow {@code position} in its block. The result is empty if this log
+   * has no such position: it is trimmed, or belongs to a lost or rolled-back directory.
+   */
+  public CompletableFuture<Optional<ChangeEntries>> readEntries(ChangePosition position) {
+    long number = position.blockNumber();
+    Long endNumber = endNumbersByRun.get(position.runId());
+    if (endNumber != null && number >= endNumber) {
+      return readBlockEntries(endNumber);
+    }
+    if (number < getFirstBlockNumber()
+        || number > openBlock.number()
+        || getBlock(number).runId() != position.runId()
+        || getBlock(number).contentBytes() < position.offset()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return loadEntries(getBlock(number), position.offset())
+        .thenApply(entries -> Optional.of(entries).filter(it -> it.getPosition().equals(position)));
+  }
+
+  /** Returns whether a block follows that of {@code position}. */
+  public boolean isSealed(ChangePosition position) {
+    return position.blockNumber() < openBlock.number();
+  }
+
+  /** Returns all entries of an existing block. The result is empty if it is trimmed. */
+  public CompletableFuture<Optional<ChangeEntries>> readBlockEntries(long blockNumber) {
+    return blockNumber < getFirstBlockNumber()
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : loadEntries(getBlock(blockNumber), 0).thenApply(Optional::of);
+  }
+
+  private CompletableFuture<ChangeEntries> loadEntries(ChangeBlock block, int offset) {
+    return (block.number() == openBlock.number() || block.contentBytes() == 0
+            ? CompletableFuture.completedFuture(openContent.array())
+            : blockStore.readBlock(block))
+        .thenApply(content -> new ChangeEntries(block, content, offset));
+  }
+}

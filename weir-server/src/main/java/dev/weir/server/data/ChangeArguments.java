@@ -1,0 +1,35 @@
+package dev.weir.server.data;
+
+import dev.weir.core.feed.ChangeCursor;
+import dev.weir.core.feed.ChangeQuery;
+import dev.weir.core.range.ScanQuery;
+import dev.weir.protocol.ChangePoller;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unparsed arguments of a read of the change feed, over RESP or HTTP.
+ *
+ * @param selection has the slots, the glob and the limit
+ */
+public record ChangeArguments(byte[] cursor, ScanArguments selection, byte @Nullable [] block) {
+  /** Throws {@link RequestException} if an argument is invalid. */
+  public ChangeQuery toQuery() {
+    ScanQuery scan = selection.toQuery();
+    boolean startsWithScan = Arguments.matchesKeyword(cursor, "START");
+    ChangeCursor parsed =
+        startsWithScan || Arguments.matchesKeyword(cursor, "NOW")
+            ? null
+            : ScanArguments.parseOption(
+                "the cursor", cursor, token -> ChangeCursor.parseToken(token, scan.filter()));
+    return new ChangeQuery(
+        scan.filter(), parsed, startsWithScan, scan.maxKeyCount(), parseBlockMs());
+  }
+
+  private long parseBlockMs() {
+    if (block == null) {
+      return 0;
+    }
+    long blockMs = Arguments.parseInteger("BLOCK", block, 0);
+    return blockMs == 0 ? ChangePoller.MAX_BLOCK_MS : Math.min(blockMs, ChangePoller.MAX_BLOCK_MS);
+  }
+}

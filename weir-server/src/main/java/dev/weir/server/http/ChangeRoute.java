@@ -1,0 +1,121 @@
+package dev.weir.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.feed.ChangeQuery;
+import dev.weir.core.feed.ChangeResult;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.server.data.ChangeArguments;
+import dev.weir.server.data.DataService;
+import dev.weir.server.data.RequestException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** {@code /v1/changes}: one page of the change feed, or server-sent events of one page each. */
+record ChangeRoute(DataService service) implements Route {
+  /** A closed connection is noticed at a write. */
+  private static final long HEARTBEAT_INTERVAL_MS = 5_000;
+
+  private static final String FAILURE_FIELDS = "retry: 500\nevent: failure\ndata: ";
+  private static final byte[] EVENT_END = {'\n', '\n'};
+
+  private record PageBody(String cursor, boolean caughtUp, List<DataRoutes.EntryBody> entries) {}
+
+  @Override
+  public CompletableFuture<HttpReply> handle(HttpCall call) {
+    call.checkParameterNames(Set.of("cursor", "slots", "match", "limit", "block"));
+    boolean isStream =
+        call.headers().get(HttpHeaderNames.ACCEPT, "").contains(HttpReply.EVENT_STREAM_TYPE);
+    String lastEventId = call.headers().get("last-event-id", "");
+    byte[] cursor =
+        isStream && !lastEventId.isEmpty()
+            ? lastEventId.getBytes(ISO_8859_1)
+            : call.parameters().get("cursor");
+    if (cursor == null) {
+      throw HttpError.createBadRequest("missing parameter cursor; the first is NOW or START");
+    }
+    ChangeQuery query =
+        new ChangeArguments(
+                cursor, DataRoutes.parseScanArguments(call, null), call.parameters().get("block"))
+            .toQuery();
+    // The first event gives a stream its id at once, so that a reconnection misses nothing.
+    return readPage(call, isStream ? query.withCursor(query.cursor(), 0) : query, isStream);
+  }
+
+  private CompletableFuture<HttpReply> readPage(
+      HttpCall call, ChangeQuery query, boolean isStream) {
+    var reply = new CompletableFuture<HttpReply>();
+    var callback =
+        new ResultCallback<ChangeResult>() {
+          @Override
+          public void onSuccess(ChangeResult page) {
+            reply.complete(isStream ? describeEvent(query, page) : describePage(page));
+          }
+
+          /** A browser does not reconnect after an error status. */
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            HttpReply error = HttpError.of(code, message).toReply();
+            boolean isTemporary = code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED;
+            reply.complete(isStream && isTemporary ? toFailureEvent(error) : error);
+          }
+
+          @Override
+          public boolean isAbandoned() {
+            return !call.isConnected().getAsBoolean();
+          }
+        };
+    try {
+      service.admitRequest(call.receivedNanos());
+      service.readChanges(query, call.deadlineStartNanos(), callback);
+    } catch (RequestException e) {
+      callback.onFailure(e.getCode(), e.getMessage());
+    }
+    return reply;
+  }
+
+  private static HttpReply describePage(ChangeResult page) {
+    return HttpReply.ofValues(
+        200,
+        new PageBody(
+            page.cursor().encodeToken(),
+            page.cursor().isCaughtUp(),
+            DataRoutes.describeEntries(page.entries())),
+        DataRoutes.sumEntryBytes(page.entries()));
+  }
+
+  private HttpReply describeEvent(ChangeQuery query, ChangeResult page) {
+    ChangeQuery nextQuery = query.withCursor(page.cursor(), HEARTBEAT_INTERVAL_MS);
+    return toEvent(
+        "id: " + page.cursor().encodeToken() + "\ndata: ",
+        describePage(page),
+        call -> readPage(call, nextQuery, /* isStream= */ true));
+  }
+
+  /** Returns the event that ends a stream with the body of {@code error}. */
+  static HttpReply toFailureEvent(HttpReply error) {
+    return toEvent(FAILURE_FIELDS, error, null);
+  }
+
+  private static HttpReply toEvent(String fields, HttpReply json, @Nullable Route nextEvent) {
+    return new HttpReply(
+        200,
+        HttpReply.EVENT_STREAM_TYPE,
+        () -> {
+          byte[] data = json.body().get();
+          return ByteBuffer.allocate(fields.length() + data.length + EVENT_END.length)
+              .put(fields.getBytes(US_ASCII))
+              .put(data)
+              .put(EVENT_END)
+              .array();
+        },
+        json.valueBytes(),
+        nextEvent);
+  }
+}

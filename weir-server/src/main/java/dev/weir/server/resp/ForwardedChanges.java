@@ -1,0 +1,74 @@
+package dev.weir.server.resp;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.range.FutureCallback;
+import dev.weir.core.range.RangeException;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.protocol.ChangePoller;
+import dev.weir.protocol.CursorFlags;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A proxy's {@code KV.CHANGES} with {@code BLOCK}. The proxy waits itself, so that each read keeps
+ * the client's timeout and failover. Thread ownership: the event loop only.
+ */
+final class ForwardedChanges extends ChangePoller<Reply> {
+  private final EventLoop loop;
+  private final Upstream upstream;
+  private final List<byte[]> arguments;
+  private final BooleanSupplier isAbandoned;
+
+  /** {@code arguments} has no {@code BLOCK}. */
+  ForwardedChanges(
+      EventLoop loop,
+      Upstream upstream,
+      List<byte[]> arguments,
+      long blockMs,
+      BooleanSupplier isAbandoned) {
+    super(blockMs, loop::getNanos, loop::delayMillis);
+    this.loop = loop;
+    this.upstream = upstream;
+    this.arguments = arguments;
+    this.isAbandoned = isAbandoned;
+  }
+
+  @Override
+  protected CompletableFuture<Reply> readPage(@Nullable Reply previous) {
+    if (isAbandoned.getAsBoolean()) {
+      throw new RangeException(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE);
+    }
+    List<byte[]> next = new ArrayList<>(arguments);
+    next.set(1, getCursor(previous));
+    var callback = new FutureCallback<Reply>();
+    upstream.forwardQuery(next, loop.getNanos(), callback);
+    return callback.future;
+  }
+
+  @Override
+  protected boolean hasEntries(Reply page) {
+    return !getElements(getElements(page).get(1)).isEmpty();
+  }
+
+  @Override
+  protected boolean hasBacklog(@Nullable Reply previous) {
+    return CursorFlags.hasBacklog(new String(getCursor(previous), US_ASCII));
+  }
+
+  private byte[] getCursor(@Nullable Reply previous) {
+    return previous == null
+        ? arguments.get(1)
+        : ((Reply.BulkString) getElements(previous).get(0)).bytes();
+  }
+
+  private static List<Reply> getElements(Reply reply) {
+    return ((Reply.Array) reply).elements();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.weir.sim.random;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.weir.core.feed.ChangeCursor;
+import dev.weir.core.feed.ChangeQuery;
+import dev.weir.core.feed.ChangeResult;
+import dev.weir.core.store.Glob;
+import dev.weir.core.store.ScanFilter;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Slots;
+import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.random.RequestSender.Request;
+import dev.weir.sim.runtime.Simulator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the change feed from {@code START} through random nodes, and applies every entry. */
+final class FeedConsumer {
+  private static final ScanFilter ALL_KEYS =
+      new ScanFilter(0, Slots.SLOT_COUNT - 1, new Glob(new byte[] {'*'}), false);
+  private static final long RETRY_DELAY_MS = 2_500;
+
+  private final Simulator simulator;
+  private final SplittableRandom random;
+  private final RequestSender sender;
+  private final Counters counters;
+  private final List<Workload> workloads;
+  private final long maxPauseMs;
+  private final Map<Key, List<Version>> siblingsByKey = new HashMap<>();
+  private @Nullable ChangeCursor cursor;
+
+  /** Rises with each request and reply, which voids earlier timers and replies. */
+  private int generation;
+
+  private boolean isDraining;
+  private long drainedNanos = -1;
+
+  FeedConsumer(
+      SimulatedCluster cluster,
+      RequestSender sender,
+      Counters counters,
+      List<Workload> workloads,
+      long maxPauseMs) {
+    this.simulator = cluster.getSimulator();
+    this.random = simulator.getRandom().split();
+    this.sender = sender;
+    this.counters = counters;
+    this.workloads = workloads;
+    this.maxPauseMs = maxPauseMs;
+  }
+
+  void start() {
+    scheduleRead(random.nextLong(maxPauseMs / 8 + 1));
+  }
+
+  /** Reads to the end of a converged cluster's feed, and compares every key with a read. */
+  void checkConvergedState() {
+    long startNanos = simulator.getNanos();
+    isDraining = true;
+    scheduleRead(0);
+    if (!simulator.tryRunUntil(
+        () -> drainedNanos >= startNanos, SimulatedCluster.CONVERGENCE_TIMEOUT)) {
+      throw new AssertionError("a consumer does not catch up from " + cursor);
+    }
+    isDraining = false;
+    workloads.forEach(workload -> workload.checkConvergedConsumer(this::getSiblings));
+  }
+
+  private List<Version> getSiblings(Key key) {
+    return siblingsByKey.getOrDefault(key, List.of());
+  }
+
+  private void scheduleRead(long delayMs) {
+    int scheduledGeneration = ++generation;
+    simulator.scheduleMillis(
+        delayMs,
+        () -> {
+          if (generation == scheduledGeneration) {
+            sendRead();
+          }
+        });
+  }
+
+  private void sendRead() {
+    scheduleRead(RETRY_DELAY_MS);
+    int sentGeneration = generation;
+    long startNanos = simulator.getNanos();
+    var query =
+        new ChangeQuery(
+            ALL_KEYS, cursor, /* startsWithScan= */ true, 1 << random.nextInt(7), /* blockMs= */ 0);
+    sender
+        .openRequest()
+        .ifPresent(
+            request ->
+                request.sendChangeRead(
+                    query,
+                    response -> {
+                      if (generation == sentGeneration) {
+                        handleResponse(request, startNanos, response);
+                      }
+                    }));
+  }
+
+  private void handleResponse(Request request, long startNanos, Response<ChangeResult> response) {
+    if (response.isSuccess()) {
+      applyPage(request, startNanos, response.getResult());
+    } else if (response.getErrorCode() == ErrorCode.CURSOREXPIRED
+        || response.getErrorCode() == ErrorCode.ERR) {
+      simulator.fail("a cursor within the retention got " + response.getErrorMessage(), null);
+    }
+    boolean pauses = !isDraining && random.nextInt(30) == 0;
+    scheduleRead(random.nextLong(100) + (pauses ? random.nextLong(maxPauseMs + 1) : 0));
+  }
+
+  private void applyPage(Request request, long startNanos, ChangeResult page) {
+    ChangeCursor next =
+        ChangeCursor.parseToken(page.cursor().encodeToken().getBytes(US_ASCII), ALL_KEYS);
+    cursor = next;
+    counters.add("feed entries", page.entries().size());
+    if (next.components().values().stream().anyMatch(it -> it.gapStampMs() >= 0)) {
+      counters.increment("feed page with a gap");
+    }
+    page.entries().forEach(entry -> siblingsByKey.put(entry.key(), entry.result().siblings()));
+    workloads.forEach(workload -> workload.checkChanges(request, page.entries()));
+    if (next.isCaughtUp() && (isDraining || maxPauseMs > 0 || random.nextInt(4) == 0)) {
+      workloads.forEach(workload -> workload.checkCaughtUpConsumer(request, this::getSiblings));
+    }
+    if (next.isCaughtUp() && !next.hasBacklog() && page.entries().isEmpty()) {
+      drainedNanos = startNanos;
+    }
+  }
+}
