@@ -2,9 +2,8 @@
 // Stores one simulated report for each vehicle, in pipelines through `weir proxy`.
 "use strict";
 
-const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
-const Redis = require("ioredis");
+const { isTransient, openClient } = require("./connection");
 
 const REPORT_TTL_SECONDS = 6 * 3600;
 const PIPELINE_DEPTH = 500;
@@ -35,22 +34,6 @@ async function putWithRetries(client, puts) {
     }
     await sleep(Math.random() * 50 * 2 ** attempt);
   }
-}
-
-function isTransient(error) {
-  return !(error instanceof Redis.ReplyError) || /^(OVERLOADED|UNAVAILABLE)/.test(error.message);
-}
-
-async function openClient(address) {
-  const trustFile = process.env.WEIR_TRUST_FILE;
-  const client = new Redis(`redis://${address}`, {
-    password: process.env.WEIR_PASSWORD,
-    tls: trustFile ? { ca: readFileSync(trustFile) } : undefined,
-    commandTimeout: 3000, // Longer than the proxy's deadline.
-  });
-  // Later connection errors reach the commands, and ioredis reconnects.
-  await new Promise((resolve, reject) => client.once("ready", resolve).on("error", reject));
-  return client;
 }
 
 async function storeReports(address, vehicleCount) {

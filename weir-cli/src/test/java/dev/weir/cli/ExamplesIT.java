@@ -138,6 +138,33 @@ class ExamplesIT {
         .doesNotContain("Traceback", "\tat ");
   }
 
+  @Test
+  void feedConsumersResumeAfterACrashAndStreamPositions() {
+    String key = "vehicle:{90}:position";
+    String geofence = getCommand("python", "geofence") + getAddress(4) + " geofence.db";
+    String position = "{\"latitude\":52.52,\"longitude\":13.4}";
+    putValue(key, position, WriteOptions.ofWriter("vehicle-90", 1));
+    assertThat(runUntilFirstLine(geofence, "cat output")).isEqualTo(key + " entered\n");
+
+    int mapPort = basePort + 35;
+    assertThat(
+            runUntilFirstLine(
+                getCommand("node", "map") + getAddress(4) + " " + mapPort,
+                "curl -sN 127.0.0.1:" + mapPort + "/positions | grep -m 1 vehicle"))
+        .contains(key, "52.52");
+
+    client.delete(key.getBytes(UTF_8), WriteOptions.ofWriter("vehicle-90", 2)).join();
+    assertThat(runUntilFirstLine(geofence, "cat output")).isEqualTo(key + " left\n");
+  }
+
+  /** Returns the output of {@code script}, which runs before {@code program} is killed. */
+  private String runUntilFirstLine(String program, String script) {
+    return runScript(
+        0,
+        "rm -f output; %s > output & until [ -s output ] || ! kill -0 $!; do sleep 0.1; done; %s; kill -9 $!"
+            .formatted(program, script));
+  }
+
   /** The program loses the first reply to a put, as it would to a paused node. */
   @Test
   void pythonClientSendsPutWithoutWriterOnce() throws IOException {
@@ -193,8 +220,8 @@ class ExamplesIT {
   /** The locale ar_EG has digits other than ASCII, which must not reach a key. */
   private static String getCommand(String language, String name) {
     if (language.equals("node")) {
-      return "NODE_PATH='%s' node examples/node/gateway.js "
-          .formatted(StockClient.findNodeModules());
+      return "NODE_PATH='%s' node examples/node/%s.js "
+          .formatted(StockClient.findNodeModules(), name.toLowerCase(Locale.ROOT));
     }
     return language.equals("python")
         ? "%s examples/python/%s.py "

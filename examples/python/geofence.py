@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Follows the change feed, and records each vehicle that enters or leaves the center of Berlin.
+
+Each page and its cursor are saved in one SQLite transaction, so a restart after a crash loses and repeats no
+alert. The feed has current positions only: a vehicle that enters and leaves during the outage raises none.
+"""
+
+import argparse
+import json
+import sqlite3
+import sys
+import time
+
+import redis
+
+from connection import open_client
+from gateway import is_transient
+
+BLOCK_MS = 500  # With the read itself, this must stay below the connection's socket timeout.
+RETRY_DELAY_SECONDS = 0.2
+SCHEMA = """
+    CREATE TABLE IF NOT EXISTS feed AS SELECT 'START' AS cursor;
+    CREATE TABLE IF NOT EXISTS inside (key TEXT PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS alerts (key TEXT, event TEXT, recorded_at DEFAULT CURRENT_TIMESTAMP);
+"""
+
+
+def is_inside_fence(siblings):
+    """A deleted key has no sibling. It counts as outside, as does a value that is no position."""
+    try:
+        position = json.loads(siblings[0][0])
+        return 52.50 <= position["latitude"] <= 52.54 and 13.36 <= position["longitude"] <= 13.44
+    except (LookupError, TypeError, ValueError):
+        return False
+
+
+def apply_entry(database, key, siblings):
+    """Returns the event, or None. An entry that is delivered again changes no row."""
+    if is_inside_fence(siblings):
+        event, statement = "entered", "INSERT OR IGNORE INTO inside VALUES (?)"
+    else:
+        event, statement = "left", "DELETE FROM inside WHERE key = ?"
+    return event if database.execute(statement, (key,)).rowcount else None
+
+
+def read_page(client, cursor):
+    while True:
+        try:
+            return client.execute_command("KV.CHANGES", cursor, "MATCH", "vehicle:*:position", "BLOCK", BLOCK_MS)
+        except redis.RedisError as error:
+            if not is_transient(error):
+                raise
+            print(f"retrying after: {error}", file=sys.stderr)
+            time.sleep(RETRY_DELAY_SECONDS)
+
+
+def follow_feed(client, database):
+    (cursor,) = database.execute("SELECT cursor FROM feed").fetchone()
+    while True:
+        cursor, entries = read_page(client, cursor)
+        with database:
+            events = [(key, apply_entry(database, key, siblings)) for key, (_, siblings, _) in entries]
+            alerts = [(key, event) for key, event in events if event]
+            database.executemany("INSERT INTO alerts (key, event) VALUES (?, ?)", alerts)
+            database.execute("UPDATE feed SET cursor = ?", (cursor,))
+        for key, event in alerts:
+            print(key, event, flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("address", help="HOST:PORT of a proxy, or of any node")
+    parser.add_argument("database_file", help="created if it is missing; use a new one after CURSOREXPIRED")
+    options = parser.parse_args()
+    database = sqlite3.connect(options.database_file)
+    database.executescript(SCHEMA)
+    with open_client(options.address, redis.Redis) as client:
+        follow_feed(client, database)
+
+
+if __name__ == "__main__":
+    main()
