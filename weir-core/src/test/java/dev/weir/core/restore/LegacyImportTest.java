@@ -2,6 +2,7 @@ package dev.weir.core.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
@@ -100,17 +101,9 @@ class LegacyImportTest {
   }
 
   @Test
-  void thirdClusterKeepsValueThatMayHaveBeenHintedDuringTheLaterBackup() {
-    assertThat(restoreState(VALUE, PRIMARY_ID, NOW_MS, KeyState.EMPTY, 3))
-        .as("a backup from after the import entry leaves the same state as one from before it")
-        .isEqualTo(restoreState(VALUE, PRIMARY_ID, START_MS, KeyState.EMPTY, 3));
-    assertThat(
-            IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1)).vector().findCoverage(DOT.actor()))
-        .as("the standby's floor has dropped the deleted range")
-        .isNull();
-
-    assertThat(readDots(restoreBothToThirdCluster().collect(2 * NOW_MS)))
-        .containsExactly(DOT, SUCCESSOR_DOT);
+  @ExpectedToFail("BK-13: a restored version does not record the time of its backup")
+  void thirdClusterAppliesLaterImportEntryAtOnce() {
+    assertThat(readDots(restoreBothToThirdCluster())).containsExactly(SUCCESSOR_DOT);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.weir.core.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
@@ -86,6 +87,20 @@ class RestartedWriterTest {
     target.restoreBackup(isNewestFirst ? earlier : later);
 
     assertThat(target.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @Test
+  @ExpectedToFail("BK-29: a replica with only one backup leaves a foreign writer in branch 0")
+  void standbyReplicaThatMissedTheLaterBackupRemovesNoRestart() {
+    Backup earlier = loseSequenceAndRestart(NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+    standby.restoreBackup(earlier);
+    var staleReplica = new Cluster(standby.id);
+    staleReplica.restoreBackup(earlier);
+
+    standby.mergeRepair(staleReplica.state);
+
+    assertThat(standby.readSequences()).containsExactly(1L, 100L);
   }
 
   @Test

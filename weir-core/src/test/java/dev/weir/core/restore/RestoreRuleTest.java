@@ -3,6 +3,7 @@ package dev.weir.core.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.migration.Format1Conversion;
@@ -311,6 +312,15 @@ class RestoreRuleTest {
 
     assertThat(restored.versions()).hasSameSizeAs(versions);
     assertThat(restoreState(restored, backup)).isSameAs(restored);
+  }
+
+  @Test
+  @ExpectedToFail("BK-13: after an undetected loss, a floor covers older values that it never saw")
+  void standbyKeepsValueAfterUndetectedLossOfPrimary() {
+    Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    KeyState standby = restoreBackup(PRIMARY, START_MS, createWrite(lost), BEHIND, KeyState.EMPTY);
+
+    assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, createWriteWithFloors(), BEHIND, standby))).contains(lost.dot());
   }
 
   @Test
