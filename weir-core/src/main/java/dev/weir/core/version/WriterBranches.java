@@ -94,8 +94,18 @@ public final class WriterBranches {
     return new VersionVector(coverages, context.floors);
   }
 
-  /** Returns whether the held {@code version} restarted below {@code marker} of another branch. */
+  /**
+   * Returns whether the held {@code version} restarted below {@code marker} of another branch, or
+   * continues such a restart in another cluster.
+   */
   static boolean isRestart(KeyState state, Marker marker, Version version) {
+    if (marker.dot().actor().origin().clusterId() != version.dot().actor().origin().clusterId()) {
+      return version.writtenAtMs() > estimateWriteTimeMs(state, marker)
+          && CrossOriginRule.listOtherMarkers(state, marker.dot()).stream()
+              .filter(it -> isRestart(marker, it.dot(), it.timestampMs()))
+              .anyMatch(it -> version.writtenAtMs() > estimateWriteTimeMs(state, it))
+          && marker.dot().comparePosition(version.dot()) > 0;
+    }
     return isRestart(marker, version.dot(), getWriteStampMs(state, version));
   }
 

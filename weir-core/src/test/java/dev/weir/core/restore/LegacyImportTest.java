@@ -2,7 +2,6 @@ package dev.weir.core.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
@@ -18,6 +17,7 @@ import dev.weir.core.version.WriteTime;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each encoded state is what release 0.3.0 stored in the standby for a backup of the primary. */
 class LegacyImportTest {

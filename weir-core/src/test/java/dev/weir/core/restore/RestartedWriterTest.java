@@ -2,7 +2,6 @@ package dev.weir.core.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer restarts its sequence without an epoch, after a data loss or in a standby. */
 class RestartedWriterTest {
@@ -101,6 +101,18 @@ class RestartedWriterTest {
     standby.mergeRepair(staleReplica.state);
 
     assertThat(standby.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @Test
+  void writerThatRestartedAfterTheLossContinuesInTheStandby() {
+    primary.restoreBackup(loseSequenceAndRestart(NO_TTL));
+    primary.applyWrite(primary.createWrite(9, NO_TTL, primary.readContext()));
+    standby.restoreBackup(primary.createBackup());
+
+    standby.assertRefused(8);
+    standby.writeSequence(10, NO_TTL);
+
+    assertConvergence(List.of(10L));
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.weir.core.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.migration.Format1Conversion;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases that {@link RestoreModelTest} does not generate. */
 class RestoreRuleTest {
@@ -320,7 +320,9 @@ class RestoreRuleTest {
     Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);
     KeyState standby = restoreBackup(PRIMARY, START_MS, createWrite(lost), BEHIND, KeyState.EMPTY);
 
-    assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, createWriteWithFloors(), BEHIND, standby))).contains(lost.dot());
+    assertThat(
+            listLiveDots(restoreBackup(PRIMARY, NOW_MS, createWriteWithFloors(), BEHIND, standby)))
+        .contains(lost.dot());
   }
 
   @Test
