@@ -91,7 +91,7 @@ class HostOperationsTest {
     List<NodeId> nodes = Hosts.requireMemberIds(cluster.getView(), hostId);
     nodes.forEach(node -> cluster.getHost(node).getLoop().pause());
     assertThatThrownBy(() -> removeHost(hostId)).hasMessageContaining("does not answer");
-    cluster.runFor(Duration.ofSeconds(120));
+    cluster.runFor(Duration.ofMinutes(2));
 
     cluster.callNode(
         cluster.getHost(0), node -> node.getOperations().removeHost(hostId, true, false, false));

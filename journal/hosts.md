@@ -1,0 +1,43 @@
+# Using a whole host
+
+## Problem
+
+A node has one event loop and one directory. A host of 8 cores needed four hand-configured nodes, each of which planned with the same free space and filled the same disk queue.
+
+## Options
+
+These were compared by reasoning.
+
+| Option | Outcome |
+|---|---|
+| Several event loops in a node | It reworks the clock, store and catch-up, and a failed disk needs partial states. |
+| Several nodes in one JVM | One collector pause or heap exhaustion stops the host. |
+| **A supervisor and one process per node** | Chosen. Each node pays for its own heap and compilation. |
+
+- The node count is saved at the first start. Derived at each start, it would abandon nodes when the host has fewer cores.
+- Dividing the free space inside the store's admission would break the reserve file, whose release would return only a share. Admission therefore uses the real free space with multiplied floors, and only planning sees the share.
+- A host leaves in one ring update. Node by node, the first would move data to its neighbours on that host.
+- `can-stop` judges the host's own quorums. `status --wait` needs the whole cluster, which a large one never offers.
+
+## Cores per node
+
+`benchmarks/host-rate 0 3 CORES 8` at 4ad615af, on 32 virtual AMD EPYC cores: overwrites of 1 KB JSON, 15 s of warm-up and 8 s measured, with the ahead-of-time cache. The configurations alternated, and every run read its writes back.
+
+| Cores and nodes per host | Data on | Writes/s per host, in thousands | Server CPU per write, µs | Server CPU use, % |
+|---|---|---|---|---|
+| 2, 1 | tmpfs | 36, 59, 62 | 45, 21, 21 | 81, 63, 65 |
+| 8, 2 | tmpfs | 77, 71, 74 | 37, 43, 40 | 36, 38, 36 |
+| **8, 4** | tmpfs | 111, 115, 115 | 64, 50, 49 | 89, 71, 71 |
+| 8, 8 | tmpfs | 86, 115, 102 | 91, 68, 76 | 97, 97, 97 |
+| 2, 1 | One shared disk | 43 | 32 | 68 |
+| 8, 4 | One shared disk | 38 | 45 | 21 |
+
+Two cores per node is the best of the three. Six nodes and pinning were not tried.
+
+**The target, 3.5 times the rate of 2 cores, is missed: the ratios are 3.1, 1.9 and 1.9.** The cause was not isolated. These are the candidates:
+
+- One generator used 5.5 to 5.8 of its 8 cores, and three runs of two layouts ended at the same 344,000 writes/s in all. That suggests its limit.
+- It does not explain the doubled CPU time per write. The large runs kept over 20 virtual cores busy and the small ones 6, so only the former need have shared physical cores.
+- Each node of a large run had seen half as many writes after the short warm-up, and had smaller batches.
+
+Separate machines would remove the first two. On a machine with 25 to 50% steal time, one host of 8 cores took 92,000 writes/s at 52 µs, and each of three hosts of 2 cores 18,000 at 59 µs. Those single runs prove no ratio.
