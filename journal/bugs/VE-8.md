@@ -1,9 +1,12 @@
 # VE-8: A `SUPERSEDED` write appeared after one disk was lost
 
-Status: fixed
+Status: partly fixed
 
 Since 0.4.0, [refusals report recent reads](../refusals-and-reads.md). That ends the overlapping read, and a coordinator's unknown outcome without a fault. The oracle and the promise check no longer excuse that read.
 The same entry has the fixes for a direct attempt that had an effect, and for a paused replica. The rest of this entry describes 0.3.0.
+
+**Open.** On a busy host without faults, an independent tester (a model) still counted 105 unknown outcomes after a refusal in 22,844 writes (`java_superseded_write_was_read.py --direct --no-fault`). No answer was wrong.
+The client reported 40 of them; its final attempt needs an untried node, which is a suspected cause. A coordinator reported 65, which were not traced.
 
 **Found by** the independent design review, and shown on real processes by the independent history tester (both models).
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators answer {@code HINTED} here, so an {@code OK} is a direct result. */
 class ClientDirectTest extends ClientTestBase {
@@ -324,6 +326,29 @@ class ClientDirectTest extends ClientTestBase {
     assertThat(client.put(key, VALUE, LATE_WRITER).join()).isEqualTo(WriteOutcome.HINTED);
     assertThat(cluster.nodes.stream().flatMap(node -> node.commands.stream()))
         .anyMatch(command -> command.endsWith("ATTEMPT 2"));
+  }
+
+  @Test
+  @ExpectedToFail("VE-8: the final attempt needs a node that has had no attempt")
+  void refusalOfTheLastUntriedNodeHasAKnownOutcome() {
+    var attemptCount = new AtomicInteger();
+    replicas.forEach(node -> node.directReply = ":0\r\n");
+    cluster.nodes.stream()
+        .filter(node -> !replicas.contains(node))
+        .forEach(node -> node.setFrozen(true));
+    for (MockNode node : replicas) {
+      node.dropFilter =
+          arguments -> {
+            if (arguments.length > 2 && arguments[0][0] == 'K') {
+              boolean isLast = attemptCount.incrementAndGet() >= replicas.size();
+              String error = isLast ? "-SUPERSEDED replaced\r\n" : "-UNAVAILABLE no quorum\r\n";
+              node.fixedReply = arguments[arguments.length - 2][0] == 'A' ? "+HINTED\r\n" : error;
+            }
+            return false;
+          };
+    }
+
+    assertThat(client.put(key, VALUE, LATE_WRITER).join()).isEqualTo(WriteOutcome.HINTED);
   }
 
   private long countCoordinatedLateWrites() {

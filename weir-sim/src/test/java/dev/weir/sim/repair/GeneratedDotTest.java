@@ -16,8 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes without a writer, through a coordinator that is no replica and may be rolled back. */
 class GeneratedDotTest extends SingleKeyScenario {
-  private static final int TOKEN_REQUEST_ID = 16;
-
   private final SimulatedHost coordinator = fallbacks.get(0);
 
   GeneratedDotTest() {

@@ -33,6 +33,7 @@ abstract class SingleKeyScenario {
 
   static final String KEY = "key";
   static final int WRITE_MESSAGE_ID = 1;
+  static final int TOKEN_REQUEST_ID = 16;
   static final int GET_TIME_MESSAGE_ID = 19;
   static final int RAFT_MESSAGE_ID = 25;
   static final int HORIZON_MESSAGE_ID = 65;

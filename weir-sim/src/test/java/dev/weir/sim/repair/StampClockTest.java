@@ -6,6 +6,7 @@ import dev.weir.core.clock.SavedClock;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.net.Rpc;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Downtime;
@@ -315,6 +316,7 @@ class StampClockTest extends SingleKeyScenario {
             (sender, receiver, id) ->
                 id == ReplicaProtocol.WRITE.id()
                     || id == ReplicaProtocol.WRITE_REPLY.id()
+                    || id % Rpc.RESPONSE_ID_OFFSET == TOKEN_REQUEST_ID
                     || lagging.contains(cluster.getHost(sender))
                         == lagging.contains(cluster.getHost(receiver)));
     cluster.getHosts().stream()
