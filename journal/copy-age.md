@@ -78,5 +78,8 @@ In the rest of VE-41, one node knows that a value is older than its lag says. Th
 | Option | Objection |
 |---|---|
 | A running peer reports the last stamp at which it agreed with the paused node | A node that resumes from a memory snapshot uses those stamps again, so live values would be hidden. |
+| The third replica's reply excludes a coordinator's earlier writes | It leaves direct writes, and other nodes' values with the remaining stamps. |
+| Paused nodes tag their copies, and an untagged copy wins | Every path out of the store must tag, and a quorum of the two paused nodes needs the third. |
+| Paused nodes extend the TTL of each value that no running replica has, and withdraw the lag | A replica must tell its own copies from repaired ones, also after a restart. |
 | A freed copy hides the others in a read | It misses a quorum of the two stopped nodes, and a file that is still open proves no age. |
 | A node that frees such a value removes its version, and repair spreads that | A key without versions is invisible to the comparison by time. |

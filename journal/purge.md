@@ -61,16 +61,21 @@ After a purge that was wrong, and 3 of 500 seeds of `PURGES` failed.
 |---|---|
 | No marker below the purge time is late | Reasoned. An old disk's marker would remove an acknowledged restart. |
 | Purge no key that was written below the complete time | Reasoned. Nothing would be freed during the first TTL of an outage. |
-| Flag each value that arrives below the purge time | Reasoned. Every write of a returning zone would need a second version. |
+| **Flag each value that arrives below the purge time** | Chosen. Most writes of a returning zone get a second version until the watermark passes them. That cost was not measured. |
 | Keep the value under its writer, with another digest | Reasoned. A context that saw the value would not replace it. |
 | Trust a marker whose source is complete beyond it | Reasoned. A complete replica can pass on an old disk's marker. |
-| **An old disk reports itself** | Chosen. It costs nothing until one returns. |
+| An old disk reports itself | Built in 3ddf4883, and reverted. |
 
-The horizon needs each member's report, so a disk is old if a peer's horizon exceeds the disk's last contact with any peer. That includes a fenced node.
-It then publishes the end of its stamps (`OldDiskReturn`), which precedes every frame until the horizon has passed the return, and which every node saves.
-A marker that a purge can have removed is late only if it was stamped before that end (`PurgedMarkers`).
+In that commit, a disk was old if a peer's horizon exceeded the disk's last contact with any peer. It published the end of its stamps, and a marker that a purge can have removed was late only below that end.
+Of the seeds 1,000 to 1,999, it fixed 1,047 and 1,492. It had two faults:
 
-One number stands for all old disks. A marker from before the return of any of them therefore still counts as late, which keeps the value.
+- An independent tester (a model) found by reading that two old disks which meet each other first never report. Their marker could then remove an acknowledged value, which is worse than the sibling.
+- A fenced node reports too, and one number stood for all disks, so seed 1,222 still failed.
+
+A value that a copy lacks below its purge time never got `OK`. The copy adds a derived tombstone as its flag, and no marker whose bound has passed is late for a flagged value.
+Purge times are saved with the complete times. A missing flag keeps the value, as on a refilled copy before its first purge. `PurgeTest.expiredMarkerOfAnOldDiskRemovesNoAcknowledgedValue` guards that side.
+
+Seed 1,749 failed with or without these changes. Its trace matches the [second limit](#limits-that-any-purge-has), which the oracle now models.
 
 ## Measured
 

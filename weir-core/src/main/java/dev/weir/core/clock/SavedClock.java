@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hostTime the host's clocks at {@code stampMs}; null if 0.2.0 saved it
  * @param ages null if a release before 0.4.0 saved it
- * @param contactStampMs the clock at the last state from a peer; 0 before release 0.4.0
  */
 public record SavedClock(
     long stampMs,
@@ -35,9 +34,7 @@ public record SavedClock(
     @Nullable HostTime hostTime,
     @Nullable AgeSnapshot ages,
     long uptimeMs,
-    OffsetHistory offsets,
-    OldDiskReturn oldDisk,
-    long contactStampMs) {
+    OffsetHistory offsets) {
 
   /**
    * Processes with one {@code lineageId} ran in one boot.
@@ -72,7 +69,6 @@ public record SavedClock(
 
   /** An older blob omits these records. */
   public SavedClock {
-    oldDisk = Objects.requireNonNullElse(oldDisk, OldDiskReturn.NONE);
     offsets = Objects.requireNonNullElse(offsets, OffsetHistory.EMPTY);
     assumedOutage = Objects.requireNonNullElse(assumedOutage, Downtime.NONE);
     restores = Objects.requireNonNullElse(restores, RestorePeriod.NONE);
@@ -85,8 +81,7 @@ public record SavedClock(
       @Nullable HostTime hostTime,
       @Nullable AgeSnapshot ages,
       long uptimeMs,
-      OffsetHistory offsets,
-      long contactStampMs) {
+      OffsetHistory offsets) {
     return new SavedClock(
         state.stampMs(),
         state.horizonMs(),
@@ -101,9 +96,7 @@ public record SavedClock(
         hostTime,
         ages,
         uptimeMs,
-        offsets,
-        state.extension().oldDisk(),
-        contactStampMs);
+        offsets);
   }
 
   /**
@@ -162,8 +155,7 @@ public record SavedClock(
             mayHaveJumped ? 0 : saved.timeline().id(),
             /* continuousSinceMs= */ 0,
             /* isJumpCheckPending= */ false,
-            List.of(),
-            oldDisk));
+            List.of()));
   }
 
   /** Returns the time since the save if one monotonic clock has measured it, or else 0. */

@@ -92,10 +92,6 @@ public final class StampClock {
   /** The horizon of new writes. It passes {@link #horizonMs} while a member is overdue. */
   private long writeHorizonMs;
 
-  /** The clock at the last state from a peer. This disk has reported no higher stamp floor. */
-  private long contactStampMs;
-
-  private OldDiskReturn oldDisk;
   private boolean hasHeardFromPeer;
   private boolean hasSteppedForward;
 
@@ -154,8 +150,7 @@ public final class StampClock {
                 null,
                 AgeSnapshot.EMPTY,
                 0,
-                OffsetHistory.EMPTY,
-                /* contactStampMs= */ 0)
+                OffsetHistory.EMPTY)
             : SavedClock.CODEC.fromBytes(bytes);
     suspendedMs = loop.readSuspendedMillis();
     SavedClock.HostTime now = readHostTime();
@@ -169,9 +164,6 @@ public final class StampClock {
     continuousSinceMs = saved.stampMs();
     hiddenPauses.dropRecentWrites(saved.stampMs());
 
-    contactStampMs =
-        savedClock.contactStampMs() == 0 ? savedClock.stampMs() : savedClock.contactStampMs();
-    oldDisk = saved.extension().oldDisk();
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
     writeHorizonMs = Math.max(horizonMs, horizonFloorMs);
@@ -397,13 +389,12 @@ public final class StampClock {
             lags.getPreviousTimelineId(),
             timeline.lag().lagMs() == 0 ? 0 : continuousSinceMs,
             isJumpCheckPending(),
-            relayedReports,
-            oldDisk));
+            relayedReports));
   }
 
   /**
    * Returns the state if it must precede every message, because stamps may lag or a member may not
-   * know of an import or an old disk; or else null.
+   * know of an import; or else null.
    */
   public @Nullable StampState getStateIfLagging() {
     boolean hasRecentImport = horizonMs < downtimes.getRecorded().importEndStampMs();
@@ -411,7 +402,6 @@ public final class StampClock {
             && (!lags.isConfirmed()
                 || lags.getLag().lagMs() != 0
                 || hasRecentImport
-                || horizonMs < oldDisk.returnStampMs()
                 || hiddenPauses.hasReport())
         ? getState()
         : null;
@@ -494,7 +484,6 @@ public final class StampClock {
     }
     wallClock.detectStep();
     long leadMs = state.stampMs() - getMillis();
-    boolean hasNewOldDisk = recordOldDisks(state);
     if (state.horizonMs() > getMillis()) {
       lags.dropUnconfirmedWrites();
     }
@@ -511,31 +500,14 @@ public final class StampClock {
     state.extension().relayedReports().forEach(hiddenPauses::compareReport);
     publishSharedLag();
     reportLagChange(previousLag);
-    contactStampMs = getMillis();
     // The process may end before its first periodic save. A restart of all nodes would then start
     // from wall time again, or set the clock back by more than the interval between two saves.
-    if (!hasHeardFromPeer || hasNewOldDisk) {
+    if (!hasHeardFromPeer) {
       hasHeardFromPeer = true;
       Futures.detachFuture(loop, saveState());
     }
     saveIfChanged();
     return isLagKnown && !state.extension().isJumpCheckPending();
-  }
-
-  /** Returns whether {@code state} has news of an old disk, which may be this node's. */
-  private boolean recordOldDisks(StampState state) {
-    OldDiskReturn previous = oldDisk;
-    oldDisk = oldDisk.merge(state.extension().oldDisk());
-    if (isStarted() && state.horizonMs() > contactStampMs) {
-      long endStampMs = Math.max(getMillis() + FLOOR_LAG_MS, store.getEndStampMs());
-      oldDisk = oldDisk.merge(new OldDiskReturn(endStampMs, state.stampMs()));
-    }
-    return !oldDisk.equals(previous);
-  }
-
-  /** Returns a stamp above those of all writes that old disks have brought, or 0 without any. */
-  public long getOldDiskEndStampMs() {
-    return oldDisk.endStampMs();
   }
 
   private void reportLagChange(StampLag previousLag) {
@@ -654,8 +626,7 @@ public final class StampClock {
                         hostTime,
                         agesSnapshot,
                         ages.getUptimeMs(),
-                        downtimes.getOffsets(),
-                        contactStampMs)))
+                        downtimes.getOffsets())))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {

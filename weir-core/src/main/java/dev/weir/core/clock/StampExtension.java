@@ -14,7 +14,6 @@ import java.util.List;
  * @param continuousSinceMs the sender's clock after its last start or jump; 0 unless it knows a lag
  * @param isJumpCheckPending whether the sender may hold writes whose lag it has not published yet
  * @param relayedReports the reports of other nodes; empty except in a clock sample
- * @param oldDisk omitted by {@link #CODEC}, because peer protocol 5 lacks it
  */
 record StampExtension(
     Downtime assumedOutage,
@@ -24,8 +23,7 @@ record StampExtension(
     long previousTimelineId,
     long continuousSinceMs,
     boolean isJumpCheckPending,
-    List<HiddenPauseTracker.Report> relayedReports,
-    OldDiskReturn oldDisk) {
+    List<HiddenPauseTracker.Report> relayedReports) {
   private static final Codec<List<HiddenPauseTracker.Report>> REPORTS_CODEC =
       Codec.listOf(HiddenPauseTracker.Report.CODEC);
 
@@ -38,8 +36,7 @@ record StampExtension(
           0,
           0,
           false,
-          List.of(),
-          OldDiskReturn.NONE);
+          List.of());
 
   static final Codec<StampExtension> CODEC =
       Codec.of(
@@ -62,19 +59,5 @@ record StampExtension(
                   input.readLong(),
                   input.readLong(),
                   input.readBoolean(),
-                  REPORTS_CODEC.decode(input),
-                  OldDiskReturn.NONE));
-
-  StampExtension withOldDisk(OldDiskReturn newOldDisk) {
-    return new StampExtension(
-        assumedOutage,
-        outageEndStampMs,
-        restores,
-        pauseReport,
-        previousTimelineId,
-        continuousSinceMs,
-        isJumpCheckPending,
-        relayedReports,
-        newOldDisk);
-  }
+                  REPORTS_CODEC.decode(input)));
 }

@@ -95,9 +95,8 @@ public record StampState(
       timeline.encodeExtension(output);
       StampExtension.CODEC.encode(extension, output);
     }
-    if (hasWrites || !extension.oldDisk().equals(OldDiskReturn.NONE)) {
+    if (hasWrites) {
       timeline.encodeTagsAndGaps(output);
-      OldDiskReturn.CODEC.encode(extension.oldDisk(), output);
     }
   }
 
@@ -108,11 +107,8 @@ public record StampState(
     }
     Timeline timeline = base.timeline.decodeExtension(input);
     StampExtension extension = StampExtension.CODEC.decode(input);
-    return input.isReadable()
-        ? base.withTimeline(
-            timeline.decodeTagsAndGaps(input),
-            extension.withOldDisk(OldDiskReturn.CODEC.decode(input)))
-        : base.withTimeline(timeline, extension);
+    return base.withTimeline(
+        input.isReadable() ? timeline.decodeTagsAndGaps(input) : timeline, extension);
   }
 
   private StampState withTimeline(Timeline newTimeline, StampExtension newExtension) {

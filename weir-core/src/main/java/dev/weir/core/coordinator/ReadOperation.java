@@ -11,7 +11,6 @@ import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
-import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.EarlyRestarts;
@@ -305,8 +304,7 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   private KeyState mergeCountedCopies() {
-    return ReplicaCopy.mergeCopies(
-        countedCopies, Absence.getPurgedMarkers(dispatcher.context, dispatcher.purgeDelayMs));
+    return ReplicaCopy.mergeCopies(countedCopies, dispatcher.context.stamps().getMillis());
   }
 
   /** Only a result with an expiring version waits for a starting process to confirm its clock. */

@@ -4,12 +4,10 @@ import dev.weir.core.feed.ChangeProtocol.PartitionReply;
 import dev.weir.core.feed.ChangeProtocol.PartitionRequest;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaCopy;
-import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.PurgedMarkers;
 import dev.weir.core.version.StateParts;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,14 +48,10 @@ final class BatchRead {
   private final NodeCalls.Scope scope;
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
   private final Map<Key, Partition> partitionsByKey;
-  private final PurgedMarkers purgedMarkers;
   private List<String> failures = List.of();
 
   BatchRead(NodeCalls.Scope scope, ClusterView view, Collection<Key> keys) {
     this.scope = scope;
-    purgedMarkers =
-        Absence.getPurgedMarkers(
-            scope.context(), Absence.getPurgeDelayMs(scope.context().settings()));
     partitionsByKey = new HashMap<>(2 * keys.size());
     for (Key key : keys) {
       Partition partition =
@@ -191,7 +185,7 @@ final class BatchRead {
   }
 
   private KeyState mergeCopies(List<ReplicaCopy> copies) {
-    KeyState state = ReplicaCopy.mergeCopies(copies, purgedMarkers);
+    KeyState state = ReplicaCopy.mergeCopies(copies, scope.context().stamps().getMillis());
     for (int i = 0; i < copies.size() && !state.isLoaded(); i++) {
       state = StateParts.attachValues(state, copies.get(i).state()::findVersion);
     }

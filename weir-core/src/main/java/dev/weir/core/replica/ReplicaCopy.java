@@ -3,7 +3,6 @@ package dev.weir.core.replica;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
-import dev.weir.core.version.PurgedMarkers;
 import java.util.List;
 
 /**
@@ -17,13 +16,13 @@ public record ReplicaCopy(NodeId node, KeyState state, long watermarkMs) {
     return copies.stream().mapToLong(ReplicaCopy::watermarkMs).max().orElse(0);
   }
 
-  public static KeyState mergeCopies(List<ReplicaCopy> copies, PurgedMarkers purged) {
+  public static KeyState mergeCopies(List<ReplicaCopy> copies, long nowMs) {
     KeyState merged = KeyState.EMPTY;
     for (ReplicaCopy copy : copies) {
       merged = merged.merge(copy.state);
     }
     for (ReplicaCopy copy : copies) {
-      KeyState preserved = LateMarkers.preserveValues(copy.state, copy.watermarkMs, purged, merged);
+      KeyState preserved = LateMarkers.preserveValues(copy.state, copy.watermarkMs, nowMs, merged);
       merged = preserved.isEmpty() ? merged : merged.merge(preserved);
     }
     return merged;

@@ -1,11 +1,9 @@
 package dev.weir.core.ring;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
-import dev.weir.core.version.PurgedMarkers;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -60,14 +58,6 @@ public record Absence(
   /** Returns the least time from the last bound of a key to its purge. */
   public static long getPurgeDelayMs(Settings settings) {
     return settings.get(TIMEOUT_MS).orElse(Long.MAX_VALUE);
-  }
-
-  /** No node purges before all are upgraded, and release 0.3.0 reports no old disk. */
-  public static PurgedMarkers getPurgedMarkers(NodeContext context, long purgeDelayMs) {
-    return context.features().isOpen()
-        ? new PurgedMarkers(
-            context.stamps().getMillis() - purgeDelayMs, context.stamps().getOldDiskEndStampMs())
-        : PurgedMarkers.NONE;
   }
 
   public Absence withPhase(Phase newPhase) {

@@ -141,6 +141,15 @@ public final class KeyOracle {
             > getRetentionNanos(successor);
   }
 
+  /** A limit: two overdue nodes stamped {@code attempt} after an outage beyond its retention. */
+  private boolean mayLagBeyondItsBound(WriteAttempt attempt) {
+    return writesBeforePurge.contains(attempt.write.name())
+        && attempt.outcome != WriteOutcome.OK
+        && !isPermanent(attempt.write)
+        && attempt.interval.startNanos <= attempt.interval.lagEndNanos
+        && attempt.interval.maxLagNanos > getRetentionNanos(attempt.write);
+  }
+
   /** Any read returns only values that were written, and none beside one that replaces it. */
   public Optional<String> checkRead(Set<String> values, RequestInterval read) {
     for (String value : values) {
@@ -360,6 +369,7 @@ public final class KeyOracle {
     }
     if (replacer.write.followsInSequence(write)
         && !mayOutlast(write, replacer.write, read)
+        && !mayLagBeyondItsBound(replacer)
         && (attempt.interval.endNanos < replacer.interval.startNanos
             || mustBeRemembered(replacer.write, attempt, read))) {
       return true;

@@ -380,7 +380,7 @@ class StampClockTest extends SingleKeyScenario {
     var state = StampState.createInitial(getStamps(first).getMillis(), 1L << 60, Downtime.NONE);
     byte[] blob =
         SavedClock.CODEC.toBytes(
-            SavedClock.of(state, BackwardStep.NONE, null, null, 0, OffsetHistory.EMPTY, 0));
+            SavedClock.of(state, BackwardStep.NONE, null, null, 0, OffsetHistory.EMPTY));
     cluster.callNode(first, node -> node.getContext().blobs().put("stamp-clock", blob));
     first.crash();
     first.start();

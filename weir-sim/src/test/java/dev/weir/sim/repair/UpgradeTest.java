@@ -201,8 +201,7 @@ class UpgradeTest extends SingleKeyScenario {
                         null,
                         null,
                         0,
-                        OffsetHistory.EMPTY,
-                        0))));
+                        OffsetHistory.EMPTY))));
     host.cutPower();
   }
 }

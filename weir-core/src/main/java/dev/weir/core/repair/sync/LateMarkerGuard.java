@@ -1,11 +1,9 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.ring.Absence;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
-import dev.weir.core.version.PurgedMarkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,22 +26,27 @@ final class LateMarkerGuard {
   }
 
   /**
-   * Returns {@code deltas}, each with the local values that its late markers would remove. It
-   * completes at once unless one has a marker below this copy's complete time.
+   * Returns {@code deltas}, each with the local values that its late markers would remove, and with
+   * the flags of its late values. It completes at once unless one has a marker below this copy's
+   * complete time, or a value below its purge time.
    */
   CompletableFuture<List<KeyEntry>> addPreservedValues(int partitionIndex, List<KeyEntry> deltas) {
     long completeMs = context.partitions().getCompleteTimeMs(partitionIndex);
+    long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
     List<Integer> oldIndexes =
         IntStream.range(0, deltas.size())
-            .filter(index -> LateMarkers.hasMarkerBefore(deltas.get(index).state(), completeMs))
+            .filter(
+                index ->
+                    LateMarkers.hasMarkerBefore(deltas.get(index).state(), completeMs)
+                        || !LateMarkers.flagLateValues(
+                                KeyState.EMPTY, purgeTimeMs, deltas.get(index).state())
+                            .isEmpty())
             .boxed()
             .toList();
     if (oldIndexes.isEmpty()) {
       return CompletableFuture.completedFuture(deltas);
     }
-    PurgedMarkers purged =
-        Absence.getPurgedMarkers(
-            context.node(), Absence.getPurgeDelayMs(context.node().settings()));
+    long nowMs = context.node().stamps().getMillis();
     List<Integer> coveringIndexes = new ArrayList<>();
     List<KeyEntry> extended = new ArrayList<>(deltas);
     return context
@@ -54,7 +57,12 @@ final class LateMarkerGuard {
             oldIndexes.stream().map(index -> deltas.get(index).key()).toList(),
             (local, i) -> {
               int index = oldIndexes.get(i);
-              if (LateMarkers.coversValue(local, completeMs, purged, deltas.get(index).state())) {
+              KeyState remote = deltas.get(index).state();
+              KeyState flags = LateMarkers.flagLateValues(local, purgeTimeMs, remote);
+              if (!flags.isEmpty()) {
+                extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(flags)));
+              }
+              if (LateMarkers.coversValue(local, completeMs, nowMs, remote)) {
                 coveringIndexes.add(index);
               }
             })
@@ -65,7 +73,7 @@ final class LateMarkerGuard {
                     coveringIndexes,
                     1,
                     index ->
-                        extendDelta(partitionIndex, completeMs, purged, deltas.get(index))
+                        extendDelta(partitionIndex, completeMs, nowMs, extended.get(index))
                             .thenAccept(delta -> extended.set(index, delta))))
         .thenApply(
             loaded -> {
@@ -81,7 +89,7 @@ final class LateMarkerGuard {
   }
 
   private CompletableFuture<KeyEntry> extendDelta(
-      int partitionIndex, long completeMs, PurgedMarkers purged, KeyEntry delta) {
+      int partitionIndex, long completeMs, long nowMs, KeyEntry delta) {
     KeyState remote = delta.state();
     return context
         .store()
@@ -89,12 +97,12 @@ final class LateMarkerGuard {
             partitionIndex,
             List.of(delta.key()),
             states ->
-                List.of(LateMarkers.selectCoveredValues(states.get(0), completeMs, purged, remote)))
+                List.of(LateMarkers.selectCoveredValues(states.get(0), completeMs, nowMs, remote)))
         .thenApply(
             states ->
                 new KeyEntry(
                     delta.key(),
                     remote.merge(
-                        LateMarkers.preserveValues(states.get(0), completeMs, purged, remote))));
+                        LateMarkers.preserveValues(states.get(0), completeMs, nowMs, remote))));
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
@@ -37,7 +39,14 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionStates {
   /** {@code position} ties the times to the data, in case only the data is rolled back. */
   record Saved(
-      LogPosition position, Map<Integer, Long> completeTimesMs, Set<Integer> backfillPartitions) {}
+      LogPosition position,
+      Map<Integer, Long> completeTimesMs,
+      Set<Integer> backfillPartitions,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> purgeTimesMs) {
+    Saved {
+      purgeTimesMs = Objects.requireNonNullElse(purgeTimesMs, Map.of());
+    }
+  }
 
   private record TreeIdentity(HashTree tree, long id) {}
 
@@ -46,6 +55,7 @@ public final class PartitionStates {
   private final Topology topology;
   private final BlobWriter<Saved> blob;
   private final Int2LongMap completeTimesMs = new Int2LongOpenHashMap();
+  private final Int2LongMap purgeTimesMs = new Int2LongOpenHashMap();
 
   /** By partition: the number of the latest unfinished request for a {@link Backfill}. */
   private final Map<Integer, Long> backfillRequests = new TreeMap<>();
@@ -76,13 +86,14 @@ public final class PartitionStates {
       // A start raises the incarnation of a store that has lost data too, and then proves nothing.
       if (saved.position().incarnation() == recovered.incarnation()) {
         completeTimesMs.putAll(saved.completeTimesMs());
+        purgeTimesMs.putAll(saved.purgeTimesMs());
       }
       saved.backfillPartitions().forEach(index -> backfillRequests.put(index, 0L));
     }
   }
 
   public void start() {
-    if (!completeTimesMs.isEmpty()) {
+    if (!completeTimesMs.isEmpty() || !purgeTimesMs.isEmpty()) {
       blob.requestWrite(); // With this incarnation, for the next start.
     }
     store.addDataLossListener(this::resetPartition);
@@ -127,6 +138,18 @@ public final class PartitionStates {
       completeTimesMs.put(partitionIndex, timeMs);
       blob.requestWrite();
     }
+  }
+
+  /** Unlike {@link Store#getPurgeTimeMs}, this includes the purges of earlier processes. */
+  long getPurgeTimeMs(int partitionIndex) {
+    return purgeTimesMs.get(partitionIndex);
+  }
+
+  /** The copy must durably have merged every write below {@code timeMs} that got {@code OK}. */
+  public void setPurgeTime(int partitionIndex, long timeMs) {
+    purgeTimesMs.put(partitionIndex, timeMs);
+    blob.requestWrite();
+    store.setPurgeTimeMs(partitionIndex, timeMs);
   }
 
   /** Does nothing unless this copy is complete to {@code watermarkMs}. */
@@ -185,7 +208,10 @@ public final class PartitionStates {
 
   private Saved createSaved() {
     return new Saved(
-        store.getDurablePosition(), new TreeMap<>(completeTimesMs), backfillRequests.keySet());
+        store.getDurablePosition(),
+        new TreeMap<>(completeTimesMs),
+        backfillRequests.keySet(),
+        new TreeMap<>(purgeTimesMs));
   }
 
   private void applyView() {
@@ -219,7 +245,8 @@ public final class PartitionStates {
   }
 
   private void clearTimes(int partitionIndex) {
-    if (completeTimesMs.remove(partitionIndex) != 0) {
+    boolean hadPurgeTime = purgeTimesMs.remove(partitionIndex) != 0;
+    if (completeTimesMs.remove(partitionIndex) != 0 || hadPurgeTime) {
       blob.requestWrite();
     }
     if (store.getWatermarkMs(partitionIndex) != 0) {

@@ -16,7 +16,6 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
-import dev.weir.core.version.PurgedMarkers;
 import dev.weir.core.version.Version;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -282,7 +281,7 @@ final class SyncRun {
    */
   private void recordCorrection(KeyEntry entry, KeyState local) {
     if (LateMarkers.coversValue(
-        entry.state(), session.getSourceCompleteTimeMs(), PurgedMarkers.NONE, local)) {
+        entry.state(), session.getSourceCompleteTimeMs(), /* nowMs= */ 0, local)) {
       corrections.add(entry.key());
     } else {
       recordMissingMarker(entry, local);

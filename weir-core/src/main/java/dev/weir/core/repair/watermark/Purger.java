@@ -107,7 +107,7 @@ final class Purger {
                 () -> {
                   if (context.partitions().getGeneration(partitionIndex) == generation
                       && canPurge(partitionIndex)) {
-                    context.store().setPurgeTimeMs(partitionIndex, timeMs);
+                    context.partitions().setPurgeTime(partitionIndex, timeMs);
                   }
                 })
             .whenComplete((result, failure) -> syncingPartitions.remove(partitionIndex)));
