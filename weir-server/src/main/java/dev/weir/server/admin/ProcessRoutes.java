@@ -18,9 +18,7 @@ public final class ProcessRoutes {
 
   private ProcessRoutes() {}
 
-  /**
-   * @param checkRestart runs on {@code worker}, and throws if the node would not start again
-   */
+  /** {@code checkRestart} runs on {@code worker}, and throws if the node would not start again */
   public static void registerRoutes(Router router, Runnable checkRestart, Executor worker) {
     var identity = new ProcessIdentity(ProcessHandle.current().pid(), System.currentTimeMillis());
     var operatorRouter = new OperatorRouter(router);
