@@ -10,7 +10,14 @@ The first proof also covers a key whose pins overflowed under 0.3.0, where Weir 
 The standby's import entry proves the delete only against the start of the earlier backup, which a version does not record. Its write time would remove a `HINTED` write that the later backup lacked.
 `LegacyImportTest.thirdClusterAppliesLaterImportEntryAtOnce` is the expected failure. Release 0.3.0 kept that time, so this is new.
 
-The undetected loss is open too. Its proof holds, but a restore without `--new-origin` skips the value, which is the unsafe side. `RestoreRuleTest.floorOfItsOwnClusterSparesLostValue` is the expected failure.
+Left to try: record the backup's time in each restored key. Release 0.3.0 did not destroy that information.
+
+**An undetected loss** needs the loss of two disks, and leaves the same key as a replacement ([proof](#why-no-fix-is-possible)). A restore skips the value, which stays in the backup, and reports the count and the remedy.
+That is a limit: `RestoreRuleTest.valueBelowFloorOfItsOwnClusterIsReportedAndStaysRestorable`.
+It is open in a standby, which frees its copy when it restores a later backup. `RestoreRuleTest.standbyKeepsValueAfterUndetectedLossOfPrimary` is the expected failure.
+
+Keeping such values by default was rejected. Of the 300 histories of `RestoreModelTest.restoreIntoItsOwnClusterChangesNoValue`, which have no fault, 266 restore a replaced value below a floor. Each would revive it.
+A floor with a lower limit would recognize a key that was lost whole, but no rollback, and was not built.
 
 ## Up to 0.3.0
 
