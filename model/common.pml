@@ -15,7 +15,7 @@
 
 /* CHANGE_COUNT bounds the views that the log appends while faults occur. Recovery may need 5 more. */
 #if CHECKS(PROGRESS)
-#define VIEW_CAPACITY (CHANGE_COUNT + 6)
+#define VIEW_CAPACITY (CHANGE_COUNT + 7)
 #else
 #define VIEW_CAPACITY (CHANGE_COUNT + 1)
 #endif

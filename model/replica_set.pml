@@ -192,7 +192,7 @@ inline pull_from_peer() {
 #endif
 
 #define CAN_CLAIM \
-  (HAS(IN_SYNC(OWN) & ~caught_up & ~claimed, node) && HAS(completed_exclusions, durable_view[node]) && IS_EPOCH_CURRENT)
+  (HAS(OWN.replicas & ~caught_up & ~claimed, node) && HAS(completed_exclusions, durable_view[node]) && IS_EPOCH_CURRENT)
 
 #define IS_CLONE (node == CLONED_NODE && clone_state == CLONE_RUNS)
 
@@ -209,7 +209,14 @@ inline claim_lineage() {
 #elif defined(MUTANT_CATCH_UP_BY_CLAIM_ALONE)
 #define REQUIRED_SOURCES (HAS(claimed, node) -> 0 : OWNERS(OWN) & ~BIT(node))
 #else
-#define REQUIRED_SOURCES ((HAS(claimed, node) -> IN_SYNC(OWN) : OWNERS(OWN)) & ~BIT(node))
+#define REQUIRED_SOURCES (OWNERS(OWN) & ~(HAS(claimed, node) -> OWN.excluded : 0) & ~BIT(node))
+#endif
+
+/* The excluded replica needs only one of the other two. */
+#ifdef MUTANT_SOLE_SOURCE_NO_CLAIM
+#define IS_SOLE_SOURCE (HAS(OWN.excluded, node) && HAS(completed_exclusions, durable_view[node]) && HAS(OWN.replicas, peer))
+#else
+#define IS_SOLE_SOURCE (HAS(claimed & OWN.excluded, node) && HAS(OWN.replicas, peer))
 #endif
 
 #ifdef MUTANT_NO_WAIT_FOR_WRITES
@@ -226,7 +233,7 @@ inline claim_lineage() {
 
 inline sync_for_catch_up() {
   pull_from_peer();
-  ADD(synced_sources[node], peer);
+  synced_sources[node] = synced_sources[node] | (IS_SOLE_SOURCE -> IN_SYNC(OWN) : BIT(peer));
   clone_witnesses = clone_witnesses | (IS_CLONE << peer)
 }
 
@@ -347,7 +354,7 @@ end:
 #endif
 #if TRANSFERS
   STEP("is the source of a fenced transfer",
-    MAY_BE_ABSENT && INCLUDES(BIT(node), NEWEST.excluded) && HAS(LIVE_NODES & ~NEWEST.replicas, peer),
+    MAY_BE_ABSENT && HAS(LIVE_NODES & ~NEWEST.replicas, peer),
 #ifdef MUTANT_REPLACE_WITHOUT_FENCE
     append_view((NEWEST.replicas & ~BIT(node)) | BIT(peer), 0, 0, 0); ADD(caught_up, peer))
 #else
@@ -356,7 +363,8 @@ end:
   STEP("starts the final sync without the peer", CAN_START_FINAL_SYNC, final_sources = CHOSEN_SOURCES; synced_sources[node] = 0)
   PAIR_STEP("takes the final sync", IS_TARGET && HAS(final_sources & ~synced_sources[node], peer) && IS_FINAL_SOURCE,
     take_final_sync())
-  LOG_STEP("log: commits", is_commit_requested && MAY_CHANGE(true), append_view(NEXT_REPLICAS(NEWEST), 0, 0, 0))
+  LOG_STEP("log: commits", is_commit_requested && MAY_CHANGE(true),
+    append_view(NEXT_REPLICAS(NEWEST), 0, 0, NEWEST.excluded & ~NEWEST.source))
   LOG_STEP("log: aborts", NEWEST.target && MAY_CHANGE(SHOULD_ABORT), append_view(NEWEST.replicas, 0, 0, NEWEST.excluded))
 #endif
   PAIR_STEP("syncs for its catch-up", IS_CATCHING_UP && HAS(REQUIRED_SOURCES & ~synced_sources[node], peer) && IS_CATCH_UP_SOURCE,

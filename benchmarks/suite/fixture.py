@@ -115,7 +115,7 @@ class Fixture(ExitStack):
     def finish_load(self):
         self.report = self.load.wait_for_report()
         self.cluster.require_running()
-        self.figures["peak_rss_mib"] = max(node.get_peak_rss_mib() for node in self.cluster.nodes)
+        self.figures["peak_rss_mib"] = max(node.get_peak_rss_mib() for node in self.cluster.nodes if node.process)
         for promise, verdict in self.report.verdicts.items():
             if verdict["status"] != "NOT_CHECKED":
                 self.figures[f"promise_{promise}"] = verdict["status"]

@@ -60,6 +60,7 @@ public final class Node {
   private final NodeContext context;
   private final Membership topology;
   private final ClusterOperations operations;
+  private final MemberPoller poller;
   private final Scheduler scheduler;
   private final PeerHealth health;
   private final Repair repair;
@@ -87,17 +88,14 @@ public final class Node {
     repair = new Repair(context, topology, scheduler, handoff, health::isUsable);
     var fanOut = new FanOut(context, topology);
     lastCopies = new LastCopyTracker(context, topology, health, repair, handoff, fanOut);
-    operations =
-        new ClusterOperations(
+    poller =
+        new MemberPoller(
             context,
             topology,
-            lastCopies,
-            new MemberPoller(
-                context,
-                topology,
-                fanOut,
-                repair.getCollectionHolds(),
-                new HolderReporter(context, topology, repair, handoff, fanOut, lastCopies)));
+            fanOut,
+            repair.getCollectionHolds(),
+            new HolderReporter(context, topology, repair, handoff, fanOut, lastCopies));
+    operations = new ClusterOperations(context, topology, lastCopies, poller);
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
     hintReceiver =
@@ -147,6 +145,7 @@ public final class Node {
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();
     repair.start();
+    repair.getInSyncReporter().start(poller::isWorking, operations::changeInSyncReplicas);
     transfers.start();
     hintReceiver.start();
     Futures.detachFuture(

@@ -144,7 +144,7 @@ public final class SimulatedCluster {
   private final KeyLimits keyLimits;
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedHost> clones = new ArrayList<>();
-  private final OwnershipChecker ownershipChecker = new OwnershipChecker();
+  private OwnershipChecker ownershipChecker = new OwnershipChecker();
   private final List<Consumer<ClusterView>> viewListeners = new ArrayList<>();
   private @Nullable ClusterView latestView;
   private long nextSequence;
@@ -249,6 +249,13 @@ public final class SimulatedCluster {
   /** Returns the newest view that any node has held. */
   public ClusterView getView() {
     return Objects.requireNonNull(latestView, "the cluster is not initialized");
+  }
+
+  /** After the loss of most voters' disks, forgets the views that no running node holds. */
+  public void forgetLostViews() {
+    ownershipChecker = new OwnershipChecker();
+    latestView = null;
+    hosts.forEach(this::checkView);
   }
 
   /** Registers a callback for each new {@link #getView}. It runs inside the first node's task. */

@@ -101,6 +101,12 @@ class HandoffTest {
   @Test
   void offersNoSpareCopyUntilTheOutageEnds() {
     crashReplicas(2);
+    // The new placement epoch costs one scan.
+    cluster.runUntil(
+        () ->
+            cluster.getView().getPlacements().stream()
+                .anyMatch(it -> it.inSync().isExclusionComplete()),
+        Duration.ofSeconds(30));
     assertThat(countConfirmationsOfNewHints()).isZero();
 
     replicas.get(2).start();

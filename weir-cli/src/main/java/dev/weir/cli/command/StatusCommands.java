@@ -251,7 +251,15 @@ public final class StatusCommands {
           (out, ring) -> {
             out.println("epoch " + ring.path("epoch").asLong());
             Table.printRows(
-                out, ring.path("partitions"), "index", "slots", "replicas", "fallbacks", "moving");
+                out,
+                ring.path("partitions"),
+                "index",
+                "slots",
+                "replicas",
+                "fallbacks",
+                "moving",
+                "excluded",
+                "exclusion_complete");
           });
     }
   }

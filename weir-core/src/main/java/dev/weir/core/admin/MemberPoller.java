@@ -57,23 +57,28 @@ public final class MemberPoller implements MemberPoll {
         .orElse(0);
   }
 
+  /** See {@link MemberReport#working}. */
+  public boolean isWorking() {
+    ClusterView view = topology.getView();
+    StoreStatus store = context.store().getStatus();
+    return view != null
+        && !view.hasAddressConflict(context.self())
+        && (store.error() == null || store.hasFullDisk())
+        && store.oldestPendingSyncMs() < STALLED_SYNC_MS;
+  }
+
   private MemberReport createReport() {
     ClusterView view = topology.getView();
     ClusterView durableView = topology.getDurableView();
     StoreStatus store = context.store().getStatus();
-    boolean isWorking =
-        view != null
-            && !view.hasAddressConflict(context.self())
-            && (store.error() == null || store.hasFullDisk())
-            && store.oldestPendingSyncMs() < STALLED_SYNC_MS;
     return new MemberReport(
-        isWorking,
+        isWorking(),
         store.diskBytes(),
         store.freeDiskBytes(),
         store.diskLow(),
         holds.hasHold(),
         durableView == null ? 0 : durableView.getEpoch(),
         view == null ? 0 : findMaxWatermarkMs(view),
-        isWorking ? holderReporter.createReport() : HolderReport.EMPTY);
+        isWorking() ? holderReporter.createReport() : HolderReport.EMPTY);
   }
 }

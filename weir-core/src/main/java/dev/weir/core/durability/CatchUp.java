@@ -1,5 +1,7 @@
 package dev.weir.core.durability;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.weir.core.absence.InSyncChange;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
@@ -8,6 +10,8 @@ import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.sync.SyncResult;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.InSyncState;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
@@ -21,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,11 +43,21 @@ import org.slf4j.LoggerFactory;
  * The proof passes to later processes of the same {@link DiskLineage}, as soon as one other replica
  * confirms that no other lineage has used the name since; see {@link LineageClaims}.
  *
+ * <p>Under a complete exclusion ({@link InSyncState}), one source has every {@code OK} write, and
+ * suffices after a claim. The omitted replica then is like a fallback that still holds hints.
+ *
  * <p>Thread ownership: the event loop.
  */
 public final class CatchUp {
-  /** Maps each partition to the last process of {@code lineageId} in which it counted. */
-  record Saved(long lineageId, Map<Integer, Long> incarnationsByPartition) {}
+  /**
+   * Maps each partition to the last process of {@code lineageId} in which it counted.
+   *
+   * @param checkedClaimEpoch see {@link CatchUpClaims#getCheckedEpoch}
+   */
+  record Saved(
+      long lineageId,
+      Map<Integer, Long> incarnationsByPartition,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long checkedClaimEpoch) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
 
@@ -59,6 +74,9 @@ public final class CatchUp {
   private static final long MIN_RETRY_DELAY_MS = 100;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
   private static final long TICK_MS = 100;
+
+  /** By then, a running replica has answered and an inherited flag is confirmed. */
+  private static final long CLAIM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The syncs of one partition at one placement epoch. */
   private static final class Attempt {
@@ -86,6 +104,7 @@ public final class CatchUp {
   private final DataLossDetector lossDetector;
   private final LateRollbackDetector lateRollbacks;
   private final BlobWriter<Saved> blob;
+  private final CatchUpClaims claims;
 
   private final BitSet synced = new BitSet();
 
@@ -119,6 +138,7 @@ public final class CatchUp {
     if (saved != null && saved.lineageId() == context.node().lineage().id()) {
       inheritedIncarnations.putAll(saved.incarnationsByPartition());
     }
+    this.claims = new CatchUpClaims(context, saved == null ? 0 : saved.checkedClaimEpoch());
     context.partitions().addResetListener(this::resetPartition);
     context.node().stamps().addSuspensionListener(this::resetAllPartitions);
   }
@@ -130,21 +150,40 @@ public final class CatchUp {
     diskCheck.start();
     context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
     context.store().addDataLossListener(lossDetector::recordCorruption);
-    context.topology().addListener(this::updatePartitions);
+    context.topology().addListener(this::followView);
     loop.scheduleRepeating(TICK_MS, this::updatePartitions);
+    followView();
+  }
+
+  private void followView() {
+    if (claims.checkNewClaims(this::handleClaimConflict)) {
+      blob.requestWrite();
+    }
     updatePartitions();
   }
 
+  /** A pending claim stays, since its commit would otherwise be the next conflict. */
+  private void handleClaimConflict(int partitionIndex) {
+    dataLossTimesNanos.put(partitionIndex, loop.getNanos());
+    restartCatchUp(partitionIndex);
+  }
+
+  Optional<InSyncChange> findPendingClaim(Placement placement) {
+    return claims.findPendingRequest(placement);
+  }
+
   /**
-   * Returns whether the copy is caught up, and another replica has recently confirmed that no other
-   * process has claimed this node's name.
+   * Returns whether the copy is caught up and not excluded, and another in-sync replica has
+   * recently confirmed that no other process has claimed this node's name.
    */
   public boolean countsForQuorum(int partitionIndex) {
     if (isCaughtUp(partitionIndex) || hasWitnessedFence(partitionIndex)) {
-      List<NodeId> replicas = context.getPlacement(partitionIndex).replicas();
+      Placement placement = context.getPlacement(partitionIndex);
+      List<NodeId> replicas = placement.replicas();
       for (int index = 0; index < replicas.size(); index++) {
-        if (diskCheck.hasLeaseFrom(replicas.get(index))) {
-          return true;
+        NodeId replica = replicas.get(index);
+        if (diskCheck.hasLeaseFrom(replica) && !placement.inSync().isExcluded(replica)) {
+          return !placement.inSync().isExcluded(context.node().selfId());
         }
       }
     }
@@ -158,10 +197,10 @@ public final class CatchUp {
     return !isCopyLost(partitionIndex)
         && !hasAddressConflict()
         && context.getOtherReplicas(partitionIndex).stream().allMatch(diskCheck::hasLeaseFrom)
-        && followsEarlierWrites(partitionIndex, loop.getNanos());
+        && followsEarlierWrites(partitionIndex, null, loop.getNanos());
   }
 
-  /** Returns whether the copy holds every write that was acknowledged in this node's name. */
+  /** Returns whether the copy holds every {@code OK} write with a vote in this node's name. */
   public boolean isCaughtUp(int partitionIndex) {
     return caughtUp.get(partitionIndex);
   }
@@ -271,10 +310,22 @@ public final class CatchUp {
 
   /** Returns the number of owned partitions that do not count for reads. */
   public int countPartitionsNotCaughtUp() {
-    return (int) context.getOwnedPartitions().stream().filter(index -> !isCaughtUp(index)).count();
+    return (int)
+        context.getOwnedPartitions().stream()
+            .filter(index -> !isCaughtUp(index) || isExcluded(index, context.node().selfId()))
+            .count();
+  }
+
+  private boolean isExcluded(int partitionIndex, NodeId replica) {
+    return context.getPlacement(partitionIndex).inSync().isExcluded(replica);
   }
 
   private void resetPartition(int partitionIndex) {
+    claims.discardClaim(partitionIndex);
+    restartCatchUp(partitionIndex);
+  }
+
+  private void restartCatchUp(int partitionIndex) {
     if (inheritedIncarnations.remove(partitionIndex) != null || caughtUp.get(partitionIndex)) {
       blob.requestWrite();
     }
@@ -346,10 +397,12 @@ public final class CatchUp {
         lossDetector.recordLostReplica(partitionIndex, replica);
       }
     }
+    NodeId omitted = selectOmittedReplica(partitionIndex);
+    sources.remove(omitted);
     sources.removeIf(
         source -> {
           Long startNanos = attempt.syncStartTimesNanos.get(source);
-          return startNanos != null && followsEarlierWrites(partitionIndex, startNanos);
+          return startNanos != null && followsEarlierWrites(partitionIndex, omitted, startNanos);
         });
     if (sources.isEmpty()) {
       markCaughtUp(partitionIndex);
@@ -358,7 +411,7 @@ public final class CatchUp {
     for (NodeId source : sources) {
       if (diskCheck.hasClaimAt(source)
           && (!attempt.syncStartTimesNanos.containsKey(source)
-              || followsEarlierWrites(partitionIndex, loop.getNanos()))
+              || followsEarlierWrites(partitionIndex, omitted, loop.getNanos()))
           && attempt.busySources.add(source)) {
         startSync(partitionIndex, source, attempt);
       }
@@ -366,9 +419,37 @@ public final class CatchUp {
     Long incarnation = inheritedIncarnations.get(partitionIndex);
     if (incarnation != null
         && context.getOtherReplicas(partitionIndex).stream()
+            .filter(replica -> !isExcluded(partitionIndex, replica))
             .anyMatch(replica -> diskCheck.isSoleClaimSince(replica, incarnation))) {
       setCaughtUp(partitionIndex);
     }
+  }
+
+  /**
+   * Returns the replica that a complete exclusion makes unnecessary as a source, once this process
+   * holds the claim: the excluded one or, if that is this node, a silent one.
+   */
+  private @Nullable NodeId selectOmittedReplica(int partitionIndex) {
+    Placement placement = context.getPlacement(partitionIndex);
+    List<NodeId> replicas = context.getOtherReplicas(partitionIndex);
+    if (!placement.inSync().isExclusionComplete() || replicas.size() < Placement.QUORUM_SIZE) {
+      return null;
+    }
+    for (int index = 0; index < replicas.size(); index++) {
+      NodeId omitted = replicas.get(index);
+      NodeId source = replicas.get(1 - index);
+      boolean isUnnecessary =
+          isExcluded(partitionIndex, context.node().selfId())
+              ? !diskCheck.hasLeaseFrom(omitted)
+              : isExcluded(partitionIndex, omitted);
+      if (isUnnecessary
+          && diskCheck.hasLeaseFrom(source)
+          && loop.getNanos() - diskCheck.getClaimNanos(source) >= CLAIM_DELAY_NANOS
+          && (isCaughtUp(partitionIndex) || claims.tryClaim(placement))) {
+        return omitted;
+      }
+    }
+    return null;
   }
 
   private boolean hasAddressConflict() {
@@ -469,7 +550,8 @@ public final class CatchUp {
   /**
    * Returns whether a sync from {@code startNanos} finds all writes that this copy may have lost.
    */
-  private boolean followsEarlierWrites(int partitionIndex, long startNanos) {
+  private boolean followsEarlierWrites(
+      int partitionIndex, @Nullable NodeId omitted, long startNanos) {
     List<NodeId> replicas = context.getOtherReplicas(partitionIndex);
     Long lossNanos = dataLossTimesNanos.get(partitionIndex);
     if (lossNanos != null && startNanos - lossNanos < IN_FLIGHT_NANOS) {
@@ -478,6 +560,7 @@ public final class CatchUp {
     return isCaughtUp(partitionIndex)
         || diskCheck.isFirstStart(replicas)
         || replicas.stream()
+            .filter(replica -> !replica.equals(omitted))
             .allMatch(
                 replica ->
                     diskCheck.hasClaimAt(replica)
@@ -494,6 +577,6 @@ public final class CatchUp {
     Map<Integer, Long> incarnations = new TreeMap<>(inheritedIncarnations);
     long incarnation = context.store().getDurablePosition().incarnation();
     caughtUp.stream().forEach(partitionIndex -> incarnations.put(partitionIndex, incarnation));
-    return new Saved(context.node().lineage().id(), incarnations);
+    return new Saved(context.node().lineage().id(), incarnations, claims.getCheckedEpoch());
   }
 }

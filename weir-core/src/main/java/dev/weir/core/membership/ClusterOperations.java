@@ -2,6 +2,7 @@ package dev.weir.core.membership;
 
 import static dev.weir.core.membership.ClusterOperationException.Code.INVALID;
 
+import dev.weir.core.absence.InSyncChange;
 import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
@@ -247,6 +248,10 @@ public final class ClusterOperations implements TransferLog {
 
   public CompletableFuture<OperationResult> raiseLossEpoch(long minLossEpoch) {
     return client.sendCommand(new Command.RaiseLossEpoch(minLossEpoch));
+  }
+
+  public CompletableFuture<OperationResult> changeInSyncReplicas(List<InSyncChange> changes) {
+    return client.sendCommand(new Command.ChangeInSyncReplicas(context.selfId(), changes));
   }
 
   /** Needs no metadata quorum. */

@@ -2,6 +2,7 @@ package dev.weir.core.membership;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.weir.core.absence.InSyncChange;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.HangFault;
@@ -19,6 +20,7 @@ import java.util.List;
   @JsonSubTypes.Type(Command.AbortTransfer.class),
   @JsonSubTypes.Type(Command.ForceTransfer.class),
   @JsonSubTypes.Type(Command.AdvanceTransfer.class),
+  @JsonSubTypes.Type(Command.ChangeInSyncReplicas.class),
   @JsonSubTypes.Type(Command.RaiseLossEpoch.class),
   @JsonSubTypes.Type(Command.SetHangFault.class)
 })
@@ -43,6 +45,8 @@ sealed interface Command {
   record ForceTransfer(long transferId, boolean dryRun) implements Command {}
 
   record AdvanceTransfer(long transferId, TransferState finished) implements Command {}
+
+  record ChangeInSyncReplicas(NodeId replica, List<InSyncChange> changes) implements Command {}
 
   record RaiseLossEpoch(long minLossEpoch) implements Command {}
 

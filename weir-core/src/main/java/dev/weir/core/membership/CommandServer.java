@@ -139,7 +139,8 @@ final class CommandServer {
       return transfers.forceTransfer(force);
     } else if (command instanceof Command.AdvanceTransfer advance) {
       return transfers.advanceTransfer(advance);
-
+    } else if (command instanceof Command.ChangeInSyncReplicas change) {
+      return current.changeInSyncReplicas(change);
     } else if (command instanceof Command.RaiseLossEpoch raise) {
       return current.submitEdit(
           editor ->

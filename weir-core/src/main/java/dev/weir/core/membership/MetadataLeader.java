@@ -1,6 +1,7 @@
 package dev.weir.core.membership;
 
 import dev.weir.core.absence.AbsenceSupervisor;
+import dev.weir.core.absence.ExclusionPlanner;
 import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
@@ -54,6 +55,7 @@ final class MetadataLeader {
   private final DepartureTracker departures;
   private final VoterSelector voterSelector;
   private final UpgradeTracker upgrade;
+  private final ExclusionPlanner exclusions;
   private final AbsenceSupervisor absences;
   private final List<QueuedEdit> queuedEdits = new ArrayList<>();
   private boolean ready;
@@ -76,7 +78,8 @@ final class MetadataLeader {
     this.departures = new DepartureTracker(context.loop());
     this.voterSelector = new VoterSelector(context, log);
     this.upgrade = new UpgradeTracker(context);
-    this.absences = new AbsenceSupervisor(context, poll, this::getView);
+    this.exclusions = new ExclusionPlanner(context.loop(), poll);
+    this.absences = new AbsenceSupervisor(context, exclusions, this::getView);
   }
 
   void start() {
@@ -150,6 +153,14 @@ final class MetadataLeader {
     return result;
   }
 
+  CompletableFuture<OperationResult> changeInSyncReplicas(Command.ChangeInSyncReplicas command) {
+    return submitEdit(
+        editor -> {
+          exclusions.applyChanges(editor, command.replica(), command.changes());
+          return OperationResult.of(true, "updated the in-sync replicas");
+        });
+  }
+
   private void commitNextUpdate() {
     if (updating || stopped) {
       return;
@@ -158,6 +169,7 @@ final class MetadataLeader {
     Map<CompletableFuture<OperationResult>, OperationResult> outcomes = runQueuedEdits(editor);
     editor.setVoters(voterSelector.getVoters());
     planner.planTransfers(editor);
+    exclusions.planExclusions(editor);
     departures.advanceDepartures(editor);
     upgrade.advanceUpgrade(editor);
     solveIfNeeded(editor.getMemberList());

@@ -3,6 +3,7 @@ package dev.weir.core.repair;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.durability.CatchUp;
+import dev.weir.core.durability.InSyncReporter;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.exchange.Exchange;
@@ -39,6 +40,7 @@ public final class Repair {
   private final RepairContext context;
   private final PartitionSync sync;
   private final CatchUp catchUp;
+  private final InSyncReporter inSyncReporter;
   private final Watermarks watermarks;
   private final Exchange exchange;
   private final ManualRepair manualRepair;
@@ -61,6 +63,7 @@ public final class Repair {
             new RepairCounters());
     sync = new PartitionSync(context);
     catchUp = new CatchUp(context, sync);
+    inSyncReporter = new InSyncReporter(context, sync, catchUp);
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
     manualRepair = new ManualRepair(context, sync);
@@ -134,6 +137,10 @@ public final class Repair {
 
   public long getCompleteTimeMs(int partitionIndex) {
     return context.partitions().getCompleteTimeMs(partitionIndex);
+  }
+
+  public InSyncReporter getInSyncReporter() {
+    return inSyncReporter;
   }
 
   public CatchUp getCatchUp() {

@@ -69,14 +69,17 @@ public record InSyncState(
         excluded, syncedReplicas, Stream.concat(others, Stream.of(claim)).toList());
   }
 
-  /** An exclusion holds for one replica set, and both of its syncs must be from one epoch. */
-  InSyncState toNextEpoch(List<NodeId> oldReplicas, List<NodeId> replicas) {
-    if (!replicas.containsAll(oldReplicas)) {
-      return new InSyncState(
-          null,
-          List.of(),
-          claims.stream().filter(claim -> replicas.contains(claim.replica())).toList());
-    }
-    return excluded == null || isExclusionComplete() ? this : withExcluded(excluded);
+  /**
+   * Both syncs of an exclusion must be from one epoch. A complete one survives a transfer, whose
+   * target has synced the earlier writes and was in every fenced quorum.
+   */
+  InSyncState toNextEpoch(List<NodeId> replicas) {
+    boolean keepsExclusion = excluded != null && replicas.contains(excluded);
+    return new InSyncState(
+        keepsExclusion ? excluded : null,
+        keepsExclusion && isExclusionComplete()
+            ? replicas.stream().filter(replica -> !isExcluded(replica)).toList()
+            : List.of(),
+        claims.stream().filter(claim -> replicas.contains(claim.replica())).toList());
   }
 }

@@ -232,8 +232,7 @@ public final class ViewEditor {
     List<NodeId> nonOwners = new ArrayList<>(fallbacks);
     nonOwners.removeIf(
         node -> replicas.contains(node) || (transfer != null && transfer.target().equals(node)));
-    InSyncState inSync =
-        epoch == old.epoch() ? old.inSync() : old.inSync().toNextEpoch(old.replicas(), replicas);
+    InSyncState inSync = epoch == old.epoch() ? old.inSync() : old.inSync().toNextEpoch(replicas);
     putPlacement(
         new Placement(
             old.partitionIndex(),

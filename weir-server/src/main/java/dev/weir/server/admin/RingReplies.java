@@ -14,6 +14,8 @@ final class RingReplies {
 
   /**
    * @param moving {@code SOURCE->TARGET} during a transfer
+   * @param excluded the replica that counts in no quorum
+   * @param exclusionComplete whether another replica can catch up without {@code excluded}
    */
   record Partition(
       int index,
@@ -21,7 +23,9 @@ final class RingReplies {
       String slots,
       List<NodeId> replicas,
       List<NodeId> fallbacks,
-      @Nullable String moving) {}
+      @Nullable String moving,
+      @Nullable NodeId excluded,
+      boolean exclusionComplete) {}
 
   record Location(
       long epoch, int slot, int partition, List<NodeId> replicas, List<NodeId> fallbacks) {}
@@ -59,6 +63,8 @@ final class RingReplies {
         view.getFirstSlot(index) + "-" + (view.getFirstSlot(index + 1) - 1),
         placement.replicas(),
         placement.fallbacks(),
-        transfer == null ? null : transfer.source() + "->" + transfer.target());
+        transfer == null ? null : transfer.source() + "->" + transfer.target(),
+        placement.inSync().excluded(),
+        placement.inSync().isExclusionComplete());
   }
 }

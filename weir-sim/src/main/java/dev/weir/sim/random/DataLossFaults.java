@@ -99,6 +99,24 @@ final class DataLossFaults {
     return true;
   }
 
+  /** Backs up the disk of {@code host} now, and restores it after {@code delayMs}. */
+  boolean tryScheduleRollback(SimulatedHost host, long delayMs) {
+    if (!tryClaimHost(host)) {
+      return false;
+    }
+    hasScheduledLoss = true;
+    Backup backup = createBackup(host);
+    undos.scheduleUndo(
+        "restore backup " + host,
+        delayMs,
+        () -> {
+          hasScheduledLoss = false;
+          restoreBackup(host, backup);
+          scheduleStart(host);
+        });
+    return true;
+  }
+
   boolean tryRestoreUniqueWrites(SimulatedHost host) {
     if (!tryClaimHost(host)) {
       return false;

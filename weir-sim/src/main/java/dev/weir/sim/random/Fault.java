@@ -15,6 +15,11 @@ public enum Fault {
   REPLICA_SET_OUTAGE,
   /** A few hosts are cut off together, and may stop, for longer than the absence timeout. */
   LONG_ABSENCE,
+  /**
+   * One replica misses writes, a second becomes unreachable, and the third then reboots or is
+   * rolled back, before or after the second is excluded.
+   */
+  REBOOT_DURING_OUTAGE,
   ISOLATION,
   TWO_WAY_PARTITION,
   ONE_WAY_PARTITION,

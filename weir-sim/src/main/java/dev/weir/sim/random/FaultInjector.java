@@ -44,6 +44,7 @@ final class FaultInjector {
   private final NetworkFaults networkFaults;
   private final HostFaults hostFaults;
   private final DataLossFaults dataLossFaults;
+  private final ExclusionFaults exclusionFaults;
   private final Set<Transfer> seenTransferSteps = new HashSet<>();
   private final Set<AutomaticAction> seenActions = new HashSet<>();
 
@@ -74,6 +75,8 @@ final class FaultInjector {
     clocks = new ClockHistory(cluster, health, countsDowntime);
     hostFaults = new HostFaults(cluster, undos, faults.counters(), clocks);
     dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
+    exclusionFaults =
+        new ExclusionFaults(cluster, undos, hostFaults, networkFaults, dataLossFaults, faults);
     chainsFaults = random.nextBoolean();
     maxHostCount =
         cluster.getHosts().size() > SMALL_CLUSTER_HOST_COUNT
@@ -231,6 +234,7 @@ final class FaultInjector {
       case ABORT_TRANSFER, FORCE_TRANSFER -> tryEndTransfer(fault == Fault.FORCE_TRANSFER);
       case REPLICA_SET_OUTAGE -> tryDisableReplicas();
       case LONG_ABSENCE -> tryStartAbsence(host);
+      case REBOOT_DURING_OUTAGE -> exclusionFaults.tryRebootDuringOutage();
       case STALLED_BLOB -> tryStallBlob(host);
       case EMPTY_DISK -> dataLossFaults.tryEmptyDisk(host);
       case ROLLED_BACK_DISK -> dataLossFaults.tryRollBackDisk(host);

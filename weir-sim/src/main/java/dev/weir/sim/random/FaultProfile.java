@@ -39,6 +39,7 @@ public enum FaultProfile {
       Fault.SHORT_LIVED_KEY,
       Fault.DELAYED_COLLECTION),
   ABSENCES(true, Fault.LONG_ABSENCE, Fault.CRASH, Fault.STALE_VIEW, Fault.ISOLATED_PAIR_LOSS),
+  EXCLUSIONS(true, Fault.REBOOT_DURING_OUTAGE, Fault.SHORT_LIVED_KEY),
   PURGES(
       true,
       Fault.LONG_ABSENCE,

@@ -36,6 +36,7 @@ public final class RandomSimulation {
   private final SplittableRandom random;
   private final Counters counters = new Counters();
   private final boolean hasLongRounds;
+  private final long minLongRoundSeconds;
   private final boolean hasShortGracePeriod;
   private final SimulatedCluster cluster;
   private final FaultInjector injector;
@@ -54,6 +55,8 @@ public final class RandomSimulation {
         new EnabledFaults(
             onlyProfile != null ? profile.faults : selectFaults(profile), random.split(), counters);
     hasLongRounds = profile.needsLongRounds || random.nextInt(10) == 0;
+    // An exclusion and the catch-up after it take over 20 s.
+    minLongRoundSeconds = profile == FaultProfile.EXCLUSIONS ? 35 : 15;
     hasShortGracePeriod = hasLongRounds || random.nextInt(4) > 0;
     Duration gracePeriod =
         hasShortGracePeriod
@@ -133,7 +136,8 @@ public final class RandomSimulation {
     }
     return profile.faults.contains(Fault.LONG_ABSENCE)
         ? Math.min(FaultInjector.SMALL_CLUSTER_HOST_COUNT, random.nextInt(4, 11))
-        : random.nextInt(profile == FaultProfile.LONG_OUTAGES ? 5 : 3, 7);
+        : random.nextInt(
+            profile == FaultProfile.LONG_OUTAGES || profile == FaultProfile.EXCLUSIONS ? 5 : 3, 7);
   }
 
   private Result runRounds() {
@@ -160,7 +164,8 @@ public final class RandomSimulation {
   private void runRound() {
     workload.start(hasLongRounds ? random.nextLong(30, 120) : random.nextLong(5, 40));
     injector.runRound(
-        Duration.ofSeconds(hasLongRounds ? random.nextLong(15, 40) : random.nextLong(2, 16)),
+        Duration.ofSeconds(
+            hasLongRounds ? random.nextLong(minLongRoundSeconds, 40) : random.nextLong(2, 16)),
         hasLongRounds ? random.nextLong(1_000, 6_000) : random.nextLong(100, 1_500),
         workload::readRecentKeys);
     injector.loseAnotherDiskOnceHealthy();

@@ -51,7 +51,9 @@ class HostIdentityTest {
     assertThat(after.getMember(cluster.getHost(0).getId()).descriptor().hostIdentity())
         .isEqualTo(rebooted);
     assertThat(after.countHosts()).isEqualTo(4);
-    assertThat(after.getPlacements()).isEqualTo(before.getPlacements());
+    assertThat(after.getPlacements())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("epoch", "inSync")
+        .isEqualTo(before.getPlacements());
   }
 
   @Test

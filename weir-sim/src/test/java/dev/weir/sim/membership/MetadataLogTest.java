@@ -288,8 +288,10 @@ class MetadataLogTest {
     cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(leader.getView().getEpoch()).as("epoch of the minority").isEqualTo(epoch);
+    assertThat(cluster.getView().getControl().hangFault())
+        .isEqualTo(leader.getView().getControl().hangFault());
     assertThat(cluster.callNode(wiped, node -> node.getOperations().hangTransfers(null, 7)).epoch())
-        .isEqualTo(epoch + 1);
+        .isGreaterThan(epoch);
   }
 
   /** Two voters have the higher term, two others the longer log, and a majority needs both. */

@@ -17,15 +17,17 @@ class OutageLimitsTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("TI-9: a rebooted copy counts only after a sync from both other replicas")
-  void readsSurviveARebootWhileAReplicaIsDown() {
-    putSequence(first, 1, 0).getResult();
-    third.crash();
-    second.cutPower();
-    second.start();
-    fixture.runSeconds(60);
+  @ExpectedToFail("TI-9: one dead and one rebooted voter of three cannot commit a claim")
+  void readsOfThreeNodesSurviveARebootWhileAReplicaIsDown() {
+    var small = new RepairFixture(RepairFixture.configureThreeNodes());
+    small.cluster.writeValue(small.first, KEY, "value");
+    small.third.crash();
+    small.runSeconds(30);
+    small.second.cutPower();
+    small.second.start();
+    small.runSeconds(30);
 
-    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+    assertThat(small.cluster.readValues(small.first, KEY)).containsExactly("value");
   }
 
   @Test

@@ -170,6 +170,7 @@ class RestoreAfterLossTest extends SingleKeyScenario {
 
   private void eraseDisks(List<SimulatedHost> hosts) {
     hosts.forEach(host -> host.replaceDisk(new DiskImage()));
+    cluster.forgetLostViews();
     cluster.getNetwork().heal();
     hosts.forEach(SimulatedHost::start);
     fixture.waitUntilCaughtUp();

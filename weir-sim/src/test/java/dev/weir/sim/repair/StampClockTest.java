@@ -191,8 +191,9 @@ class StampClockTest extends SingleKeyScenario {
     first.setClockSkewMs(hasWallClockStopped ? -120_000 : 0);
     first.getLoop().resume();
 
+    // The coordinator has not learned the epoch of its exclusion.
     assertThat(writeKey(first, writer, 0, "report", null, 60).getResult())
-        .isEqualTo(WriteOutcome.OK);
+        .isEqualTo(WriteOutcome.HINTED);
     assertReplicasHold("report");
   }
 
