@@ -37,4 +37,5 @@ This covers only a write that no running node has seen. The pair acknowledges it
 
 This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
 
-A lag now keeps the 8 widest gaps between its pauses, so a second pause prolongs no value between them (`twoHiddenPausesProlongNoValueBetweenThem`). The last seconds before a pause stay open.
+A lag now keeps the 8 widest gaps between its pauses, so a second pause prolongs no value between them (`twoHiddenPausesProlongNoValueBetweenThem`).
+That first held only for stamps at which the two nodes stored nothing, because a dead member ends no sample round. `JumpCheck` now also uses the samples between two jumps. The last seconds before a pause stay open.

@@ -2,6 +2,7 @@ package dev.weir.core.clock;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.version.Interval;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
@@ -71,6 +72,11 @@ final class HiddenPauseTracker {
   private long previousRoundStartMs;
   private Report ownReport = Report.NONE;
   private long totalJumpMs;
+
+  /** The clock after the last reported jump, and after the one before it; or 0. */
+  private long lastJumpStampMs;
+
+  private long previousJumpStampMs;
   private long reportBoundMs;
 
   /** Whether another node's report has stamps in common with this one. */
@@ -110,6 +116,13 @@ final class HiddenPauseTracker {
 
   /** Returns a lag without writes, which delays freeing and the horizon, and changes no read. */
   StampLag recordJump(long jumpMs, long newStampMs) {
+    // Queued frames deliver the jump of one pause in parts.
+    if (newStampMs - jumpMs - lastJumpStampMs > StampClock.FLOOR_LAG_MS) {
+      reported = excludeCheckedStamps(reported);
+      previousJumpStampMs = totalJumpMs == 0 ? 0 : lastJumpStampMs;
+      check.recordJump();
+    }
+    lastJumpStampMs = newStampMs;
     previousRoundWrites.forEach(this::addReportedWrites);
     currentRoundWrites.forEach(this::addReportedWrites);
     ownReport =
@@ -136,6 +149,7 @@ final class HiddenPauseTracker {
    * @param continuousSinceMs see {@link StampExtension}; 0 if unknown
    */
   void recordSample(NodeId peer, long requestStampMs, boolean answersJump, long continuousSinceMs) {
+    check.recordSample(peer, requestStampMs);
     if (totalJumpMs == 0) {
       check.recordSampleBeforeJump(peer, requestStampMs);
     }
@@ -204,7 +218,16 @@ final class HiddenPauseTracker {
   private void updateSharedLag() {
     WriteRange writes =
         hasSecondReport ? check.selectLaggingWrites(reportedWritesByCoordinator) : WriteRange.EMPTY;
-    sharedLag = writes.equals(WriteRange.EMPTY) ? StampLag.NONE : createLag(writes);
+    sharedLag =
+        writes.equals(WriteRange.EMPTY) ? StampLag.NONE : excludeCheckedStamps(createLag(writes));
+  }
+
+  /** Excludes the writes that followed the previous jump, and preceded the last pause. */
+  private StampLag excludeCheckedStamps(StampLag lag) {
+    long endStampMs = check.getLastJumpMinStampMs();
+    return previousJumpStampMs == 0 || endStampMs <= previousJumpStampMs
+        ? lag
+        : lag.addGap(new Interval(previousJumpStampMs, endStampMs - 1));
   }
 
   void dropPassedReport(long horizonMs) {
@@ -216,6 +239,7 @@ final class HiddenPauseTracker {
       reported = StampLag.NONE;
       ownReport = Report.NONE;
       totalJumpMs = 0;
+      previousJumpStampMs = 0;
       hasSecondReport = false;
       sharedLag = StampLag.NONE;
     }

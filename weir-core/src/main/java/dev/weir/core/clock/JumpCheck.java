@@ -23,11 +23,32 @@ final class JumpCheck {
   /** No stored write with a lower stamp lags; 0 if no peer has shown such a limit. */
   private long minLaggingStampMs;
 
+  /** As {@link #requestStampsMs}, for all samples and for those before the last jump. */
+  private final Map<NodeId, Long> latestRequestStampsMs = new HashMap<>();
+
+  private Map<NodeId, Long> lastJumpRequestStampsMs = Map.of();
+
+  /** The last jump is no lag of a stored write with a lower stamp; 0 without such a limit. */
+  private long lastJumpMinStampMs;
+
+  void recordSample(NodeId peer, long requestStampMs) {
+    latestRequestStampsMs.put(peer, requestStampMs);
+  }
+
+  long getLastJumpMinStampMs() {
+    return lastJumpMinStampMs;
+  }
+
   void recordSampleBeforeJump(NodeId peer, long requestStampMs) {
     requestStampsMs.put(peer, requestStampMs);
   }
 
+  void recordJump() {
+    lastJumpRequestStampsMs = Map.copyOf(latestRequestStampsMs);
+  }
+
   void discardAnswers() {
+    lastJumpMinStampMs = 0;
     continuousSinceMsByPeer.clear();
     minLaggingStampMs = 0;
   }
@@ -35,10 +56,17 @@ final class JumpCheck {
   /** The clock of {@code peer} equals this one, and has not jumped since {@code sinceMs}. */
   void recordAnswer(NodeId peer, long sinceMs) {
     continuousSinceMsByPeer.put(peer, sinceMs);
-    long requestStampMs = requestStampsMs.getOrDefault(peer, 0L);
-    if (sinceMs <= requestStampMs) {
-      minLaggingStampMs = Math.max(minLaggingStampMs, requestStampMs - StampClock.FLOOR_LAG_MS);
-    }
+    minLaggingStampMs =
+        Math.max(
+            minLaggingStampMs, computeLimitMs(requestStampsMs.getOrDefault(peer, 0L), sinceMs));
+    lastJumpMinStampMs =
+        Math.max(
+            lastJumpMinStampMs,
+            computeLimitMs(lastJumpRequestStampsMs.getOrDefault(peer, 0L), sinceMs));
+  }
+
+  private static long computeLimitMs(long requestStampMs, long continuousSinceMs) {
+    return continuousSinceMs <= requestStampMs ? requestStampMs - StampClock.FLOOR_LAG_MS : 0;
   }
 
   boolean hasAnswer(NodeId peer) {

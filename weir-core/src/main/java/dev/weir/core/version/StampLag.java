@@ -64,6 +64,14 @@ public record StampLag(
         : this;
   }
 
+  public StampLag addGap(Interval gap) {
+    List<Interval> newGaps =
+        Stream.concat(gaps.stream(), Stream.of(gap))
+            .sorted(Comparator.comparingLong(Interval::min))
+            .toList();
+    return new StampLag(writes, lagMs, offsetMs, newGaps, sources);
+  }
+
   public StampLag merge(StampLag other) {
     if (other.equals(NONE) || other.equals(this)) {
       return this;

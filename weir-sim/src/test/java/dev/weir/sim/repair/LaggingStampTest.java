@@ -708,8 +708,9 @@ class LaggingStampTest extends SingleKeyScenario {
     checkValueIsHiddenButStoredForItsTtl(() -> pair.forEach(SimulatedHost::cutPower));
   }
 
-  @Test
-  void twoHiddenPausesProlongNoValueBetweenThem() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoHiddenPausesProlongNoValueBetweenThem(boolean isCoordinatorPaused) {
     fallbacks.get(0).cutPower();
     fixture.runSeconds(10);
     for (int sequence = 1; sequence <= 2; sequence++) {
@@ -720,7 +721,8 @@ class LaggingStampTest extends SingleKeyScenario {
       healFaults();
       fixture.runSeconds(10);
       if (sequence == 1) {
-        writeKey(third, "other", 1, "other:1", null, TTL_SECONDS).getResult();
+        writeKey(isCoordinatorPaused ? first : third, "other", 1, "other:1", null, TTL_SECONDS)
+            .getResult();
       }
       fixture.runSeconds(10);
     }
