@@ -575,12 +575,12 @@ public final class StampClock {
 
   /**
    * {@code timeMs} is at most the stamp floor that each unfenced member has saved and reported.
-   * Only all members confirm this clock, because a fenced one may have kept running.
+   * The fenced ones have reported {@code fencedTimeMs}. One that has not reported since this clock started may have kept running, so the clock stays unconfirmed.
    */
-  public void recordClusterFloor(long timeMs, boolean coversAllMembers) {
+  public void recordClusterFloor(long timeMs, long fencedTimeMs) {
     wallClock.detectStep();
     raiseHorizon(Math.min(timeMs, getMillis()));
-    if (coversAllMembers && timeMs > timelineStartMs) {
+    if (Math.min(timeMs, fencedTimeMs) > timelineStartMs) {
       confirmClock();
     }
   }

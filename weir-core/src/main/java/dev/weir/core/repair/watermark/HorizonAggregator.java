@@ -217,7 +217,7 @@ final class HorizonAggregator {
     if (floors != null) {
       clusterFloors = floors;
       ClusterView view = Objects.requireNonNull(context.topology().getView());
-      stamps.recordClusterFloor(floors.stampFloorMs(), view.getFences().fencedNodes().isEmpty());
+      stamps.recordClusterFloor(floors.stampFloorMs(), view.getFences().maxFloorMs());
 
       context
           .loop()
