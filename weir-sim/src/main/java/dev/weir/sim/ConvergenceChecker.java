@@ -1,5 +1,6 @@
 package dev.weir.sim;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
@@ -28,7 +29,7 @@ public final class ConvergenceChecker {
       SimulatedCluster cluster, Predicate<Key> isSelected) {
     ClusterView view = cluster.getView();
     return view.getMembers().stream()
-        .flatMap(member -> checkMember(cluster.getHost(member.id()), member, view).stream())
+        .flatMap(member -> checkMember(cluster.getHost(member.id()), member, view).or(() -> findHint(cluster.getHost(member.id()), view, isSelected)).stream())
         .findFirst()
         .or(
             () ->
@@ -59,6 +60,15 @@ public final class ConvergenceChecker {
     return Optional.empty();
   }
 
+  private static Optional<String> findHint(SimulatedHost host, ClusterView view, Predicate<Key> isSelected) {
+    return host.getStore().getPartitionsWithData().stream()
+        .filter(index -> !view.getPlacement(index).isOwner(host.getId()))
+        .flatMap(index -> host.getStore().getStates(index).keySet().stream())
+        .filter(isSelected)
+        .findFirst()
+        .map(key -> "node " + host + " holds a hint for key " + key);
+  }
+
   private static Optional<String> checkPartition(
       SimulatedCluster cluster, Placement placement, Predicate<Key> isSelected) {
     if (placement.transfer() != null) {
@@ -66,14 +76,8 @@ public final class ConvergenceChecker {
     }
     int partitionIndex = placement.partitionIndex();
     Set<Key> keys = new TreeSet<>();
-    for (Member member : cluster.getView().getMembers()) {
-      SimulatedHost host = cluster.getHost(member.id());
-      List<Key> heldKeys =
-          host.getStore().getStates(partitionIndex).keySet().stream().filter(isSelected).toList();
-      if (!heldKeys.isEmpty() && !placement.isReplica(member.id())) {
-        return Optional.of("node " + host + " holds a hint for key " + heldKeys.get(0));
-      }
-      keys.addAll(heldKeys);
+    for (NodeId replica : placement.replicas()) {
+      cluster.getHost(replica).getStore().getStates(partitionIndex).keySet().stream().filter(isSelected).forEach(keys::add);
     }
     long nowMs = cluster.getSimulator().getWallClockMillis();
     ReadTime time = getReadTime(cluster.getHost(placement.replicas().get(0)));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The binary form of a view update, on the wire, in the metadata log and on disk. A snapshot is an
  * update with base epoch 0; a delta holds what changed since its base epoch.
  *
- * <p>Layout: format version, cluster id, base epoch, epoch, the member list if it changed, the
+ * <p>Layout: format version, cluster id, base epoch, epoch, the member list or its changes, the
  * control state, changed placements. A placement names nodes by their index in the member list.
  * Format 2 adds each member's {@link HostIdentity} and each placement's {@link InSyncState}, and is
  * written once all members are upgraded.
@@ -35,15 +35,12 @@ public final class ViewCodec {
   private ViewCodec() {}
 
   public static byte[] encodeSnapshot(ClusterView view) {
-    return encodeUpdate(0, view, true, view.getPlacements());
+    return encodeUpdate(null, view, view.getPlacements());
   }
 
   /** Encodes the difference between {@code base} and {@code next}, which derives from it. */
-  @SuppressWarnings("ReferenceEquality") // Views share what is unchanged.
   public static byte[] encodeDelta(ClusterView base, ClusterView next) {
-    List<Placement> changed = next.listChangedPlacements(base);
-    return encodeUpdate(
-        base.getEpoch(), next, base.getMemberList() != next.getMemberList(), changed);
+    return encodeUpdate(base, next, next.listChangedPlacements(base));
   }
 
   /** Returns whether {@code update} applies to any older view, and not to one epoch only. */
@@ -52,18 +49,14 @@ public final class ViewCodec {
   }
 
   private static byte[] encodeUpdate(
-      long baseEpoch, ClusterView view, boolean includesMemberList, List<Placement> placements) {
+      @Nullable ClusterView base, ClusterView view, List<Placement> placements) {
     ByteBuf output = Wire.createBuffer(256 + 20 * placements.size());
     int version = view.getControl().protocol().isUpgraded() ? FORMAT_VERSION : FORMAT_WITHOUT_HOSTS;
     output.writeByte(version).writeLong(view.getClusterId());
-    Wire.writeVarLong(output, baseEpoch);
+    Wire.writeVarLong(output, base == null ? 0 : base.getEpoch());
     Wire.writeVarLong(output, view.getEpoch());
-    output.writeBoolean(includesMemberList);
-    if (includesMemberList) {
-      createMembersCodec(version).encode(view.getMembers(), output);
-      NodeId.LIST_CODEC.encode(view.getBannedIds(), output);
-    }
-    CONTROL.encode(view.getControl(), output);
+    new MemberListCodec(version != FORMAT_WITHOUT_HOSTS).writeMembers(base == null ? null : base.getMemberList(), view.getMemberList(), output);
+CONTROL.encode(view.getControl(), output);
     createPlacementsCodec(view.getMemberList()).encode(placements, output);
     return ByteBufUtil.getBytes(output);
   }
@@ -88,56 +81,16 @@ public final class ViewCodec {
     if (base != null && (base.getClusterId() != clusterId || base.getEpoch() >= epoch)) {
       return null;
     }
-    MemberList memberList =
-        input.readBoolean()
-            ? new MemberList(
-                createMembersCodec(version).decode(input), NodeId.LIST_CODEC.decode(input))
-            : null;
-    ControlState control = CONTROL.decode(input);
-    if (baseEpoch == 0 && memberList != null) {
-      return new ClusterView(
-          clusterId, epoch, memberList, control, createPlacementsCodec(memberList).decode(input));
-    }
-    if (base == null || base.getEpoch() != baseEpoch) {
+    ClusterView deltaBase = baseEpoch == 0 ? null : base;
+    if (baseEpoch != (deltaBase == null ? 0 : deltaBase.getEpoch())) {
       return null;
     }
-    memberList = memberList == null ? base.getMemberList() : memberList;
-    return base.withChanges(
-        epoch, memberList, control, createPlacementsCodec(memberList).decode(input));
-  }
-
-  private static Codec<List<Member>> createMembersCodec(int version) {
-    return Codec.listOf(
-        Codec.of(
-            (member, output) -> writeMember(member, version, output),
-            input -> readMember(version, input)));
-  }
-
-  private static void writeMember(Member member, int version, ByteBuf output) {
-    NodeId.CODEC.encode(member.id(), output);
-    Wire.writeString(output, member.descriptor().host());
-    Wire.writeVarLong(output, member.descriptor().clientPort());
-    Wire.writeString(output, member.descriptor().zone());
-    if (version != FORMAT_WITHOUT_HOSTS) {
-      Wire.writeString(output, member.descriptor().hostIdentity().hostId());
-      Wire.writeString(output, member.descriptor().hostIdentity().bootId());
-    }
-    Wire.writeVarLong(output, member.state().ordinal());
-  }
-
-  private static Member readMember(int version, ByteBuf input) {
-    var descriptor =
-        new NodeDescriptor(
-            NodeId.CODEC.decode(input),
-            Wire.readString(input),
-            Wire.readVarInt(input),
-            Wire.readString(input));
-    if (version != FORMAT_WITHOUT_HOSTS) {
-      descriptor =
-          descriptor.withHostIdentity(
-              new HostIdentity(Wire.readString(input), Wire.readString(input)));
-    }
-    return new Member(descriptor, Wire.readEnum(input, MemberState.values()));
+    MemberList memberList = new MemberListCodec(version != FORMAT_WITHOUT_HOSTS).readMembers(deltaBase == null ? null : deltaBase.getMemberList(), input);
+    ControlState control = CONTROL.decode(input);
+    List<Placement> placements = createPlacementsCodec(memberList).decode(input);
+    return deltaBase == null
+        ? new ClusterView(clusterId, epoch, memberList, control, placements)
+        : deltaBase.withChanges(epoch, memberList, control, placements);
   }
 
   private static Codec<List<Placement>> createPlacementsCodec(MemberList memberList) {

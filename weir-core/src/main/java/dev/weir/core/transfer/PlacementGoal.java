@@ -17,7 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The placements that the solver chose for a set of active members. */
-public record PlacementGoal(List<Member> activeMembers, List<Placement> placements) {
+public record PlacementGoal(List<ActiveNode> activeNodes, List<Placement> placements) {
+  /** What the solver knows of a member. A reboot changes none of it. */
+  public record ActiveNode(NodeId id, String zone, String hostId) {}
+
   /** One replica's move. */
   public record Step(NodeId source, NodeId target) {}
 
@@ -27,11 +30,14 @@ public record PlacementGoal(List<Member> activeMembers, List<Placement> placemen
     List<Placement> current = view.getPlacements();
     return loop.computeAsync(() -> PlacementSolver.forChange(memberList, current).solve())
         .thenApply(
-            placements -> new PlacementGoal(memberList.getMembers(MemberState.ACTIVE), placements));
+            placements -> new PlacementGoal(listActiveNodes(memberList), placements));
   }
 
   public boolean isValidFor(MemberList memberList) {
-    return activeMembers.equals(memberList.getMembers(MemberState.ACTIVE));
+    return activeNodes.equals(listActiveNodes(memberList)); }
+
+  private static List<ActiveNode> listActiveNodes(MemberList memberList) {
+    return memberList.getMembers(MemberState.ACTIVE).stream().map(Member::descriptor).map(it -> new ActiveNode(it.id(), it.zone(), memberList.getHosts().getHostId(it))).toList();
   }
 
   /**

@@ -99,7 +99,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean isRead;
   private boolean isWrite;
 
-  /** It is a write that any two nodes can store, so its failure predicts that of other writes. */
+  /** It is a write that any two holders can store, so its failure often predicts that of other writes. */
   private boolean usesSloppyQuorum;
 
   private boolean isKeepAlive;
@@ -401,7 +401,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void sendReply(ChannelHandlerContext context, HttpReply reply) {
     isRouteRunning = false;
-    // A failed sequence check gives 429. After its check, any two nodes can store every write.
+    // A failed sequence check gives 429. After its check, any two holders can store a write.
     if ((isWrite && reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code())
         || (usesSloppyQuorum && reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())) {
       deadline.recordFailure(startedNanos, System.nanoTime());

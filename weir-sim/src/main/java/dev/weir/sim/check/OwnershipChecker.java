@@ -1,5 +1,8 @@
 package dev.weir.sim.check;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -37,16 +40,26 @@ public final class OwnershipChecker {
   private final Map<Long, ClusterView> viewsByEpoch = new HashMap<>();
   private final Map<Integer, NavigableMap<Long, Ownership>> histories = new HashMap<>();
 
-  /** Returns how {@code view} contradicts an earlier one, if it does. */
-  public Optional<String> checkView(ClusterView view) {
-    ClusterView known = viewsByEpoch.putIfAbsent(view.getEpoch(), view);
-    if (known != null) {
-      return known.getPlacements().equals(view.getPlacements())
-              && known.getMembers().equals(view.getMembers())
-          ? Optional.empty()
-          : Optional.of("two different views have epoch=" + view.getEpoch());
+  /**
+   * Returns how {@code view} contradicts an earlier one, if it does.
+   *
+   * @param previous a view that has passed. What the two share is not compared again.
+   */
+  public Optional<String> checkView(ClusterView view, @Nullable ClusterView previous) {
+    ClusterView known = viewsByEpoch.get(view.getEpoch());
+    ClusterView knownPrevious = previous == null ? null : viewsByEpoch.get(previous.getEpoch());
+    List<Placement> changed = view.listChangedPlacements(previous);
+    if (known == null) {
+      // The known views share their unchanged placements, whichever node had each first.
+      viewsByEpoch.put(view.getEpoch(), knownPrevious == null ? view : knownPrevious.withChanges(view.getEpoch(), view.getMemberList(), view.getControl(), changed));
+      return changed.stream().flatMap(it -> checkPlacement(it).stream()).findFirst();
     }
-    return view.getPlacements().stream().flatMap(p -> checkPlacement(p).stream()).findFirst();
+    return known.getMembers().equals(view.getMembers())
+            && Stream.concat(changed.stream(), known.listChangedPlacements(knownPrevious).stream())
+                .map(Placement::partitionIndex)
+                .allMatch(index -> known.getPlacement(index).equals(view.getPlacement(index)))
+        ? Optional.empty()
+        : Optional.of("two different views have epoch=" + view.getEpoch());
   }
 
   private Optional<String> checkPlacement(Placement placement) {

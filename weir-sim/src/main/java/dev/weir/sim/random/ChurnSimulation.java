@@ -1,5 +1,6 @@
 package dev.weir.sim.random;
 
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.AutomaticAction;
@@ -34,6 +35,7 @@ public final class ChurnSimulation {
   private static final long MIN_OUTAGE_MS = 5_000;
   private static final long MAX_OUTAGE_MS = 4 * ABSENCE_TIMEOUT_MS;
   private static final int STEP_TIMEOUT_SECONDS = 900;
+ private static final int PROGRESS_INTERVAL_SECONDS = 20;
 
   private final Counters counters = new Counters();
   private final SimulatedCluster cluster;
@@ -120,6 +122,7 @@ public final class ChurnSimulation {
         throw new AssertionError("step=" + name + " took over " + STEP_TIMEOUT_SECONDS + " s");
       }
       cluster.runFor(Duration.ofSeconds(1));
+ if (seconds % PROGRESS_INTERVAL_SECONDS == 0) { output.accept("  after " + seconds + " s: " + describeView(cluster.getView())); }
     } while (!isFinished.getAsBoolean());
     long nodeSeconds = (long) seconds * cluster.getHosts().size();
     output.accept(
@@ -171,4 +174,10 @@ public final class ChurnSimulation {
             .filter(host -> host.isRunning() && !protectedNodes.contains(host.getId()))
             .toList());
   }
+
+private static String describeView(ClusterView view) {
+ return "%d transfers, %d partitions with former holders, absent: %s".formatted(view.getTransferringPlacements().size(),
+  view.getPlacements().stream().filter(it -> !it.formerHolders().nodes().isEmpty()).count(),
+  view.getControl().absence().absences().stream().map(it -> it.node() + " " + it.phase()).toList());
+}
 }

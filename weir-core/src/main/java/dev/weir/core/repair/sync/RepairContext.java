@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import java.util.ArrayList;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -56,10 +57,12 @@ public record RepairContext(
   /** Returns the partition's replicas, without this node and without banned nodes. */
   public List<NodeId> getOtherReplicas(int partitionIndex) {
     ClusterView view = topology.getView();
-    return view == null
-        ? List.of()
-        : view.getPlacement(partitionIndex).replicas().stream()
-            .filter(replica -> !replica.equals(node.selfId()) && !view.isBanned(replica))
-            .toList();
+    if (view == null) { return List.of(); }
+    // Several timers call this for every partition, and a stream would dominate their cost.
+    List<NodeId> others = new ArrayList<>(Placement.REPLICA_COUNT);
+    for (NodeId replica : view.getPlacement(partitionIndex).replicas()) {
+      if (!replica.equals(node.selfId()) && !view.isBanned(replica)) { others.add(replica); }
+    }
+    return others;
   }
 }
