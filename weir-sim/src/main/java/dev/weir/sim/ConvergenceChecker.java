@@ -29,7 +29,11 @@ public final class ConvergenceChecker {
       SimulatedCluster cluster, Predicate<Key> isSelected) {
     ClusterView view = cluster.getView();
     return view.getMembers().stream()
-        .flatMap(member -> checkMember(cluster.getHost(member.id()), member, view).or(() -> findHint(cluster.getHost(member.id()), view, isSelected)).stream())
+        .flatMap(
+            member ->
+                checkMember(cluster.getHost(member.id()), member, view)
+                    .or(() -> findHint(cluster.getHost(member.id()), view, isSelected))
+                    .stream())
         .findFirst()
         .or(
             () ->
@@ -60,7 +64,8 @@ public final class ConvergenceChecker {
     return Optional.empty();
   }
 
-  private static Optional<String> findHint(SimulatedHost host, ClusterView view, Predicate<Key> isSelected) {
+  private static Optional<String> findHint(
+      SimulatedHost host, ClusterView view, Predicate<Key> isSelected) {
     return host.getStore().getPartitionsWithData().stream()
         .filter(index -> !view.getPlacement(index).isOwner(host.getId()))
         .flatMap(index -> host.getStore().getStates(index).keySet().stream())
@@ -77,7 +82,9 @@ public final class ConvergenceChecker {
     int partitionIndex = placement.partitionIndex();
     Set<Key> keys = new TreeSet<>();
     for (NodeId replica : placement.replicas()) {
-      cluster.getHost(replica).getStore().getStates(partitionIndex).keySet().stream().filter(isSelected).forEach(keys::add);
+      cluster.getHost(replica).getStore().getStates(partitionIndex).keySet().stream()
+          .filter(isSelected)
+          .forEach(keys::add);
     }
     long nowMs = cluster.getSimulator().getWallClockMillis();
     ReadTime time = getReadTime(cluster.getHost(placement.replicas().get(0)));

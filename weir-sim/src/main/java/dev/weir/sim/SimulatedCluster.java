@@ -146,7 +146,7 @@ public final class SimulatedCluster {
   private final List<SimulatedHost> clones = new ArrayList<>();
   private OwnershipChecker ownershipChecker = new OwnershipChecker();
   private final Map<SimulatedHost, ClusterView> checkedViews = new HashMap<>();
- private final List<Consumer<ClusterView>> viewListeners = new ArrayList<>();
+  private final List<Consumer<ClusterView>> viewListeners = new ArrayList<>();
   private @Nullable ClusterView latestView;
   private long nextSequence;
   private int seedNodeCount;
@@ -255,7 +255,7 @@ public final class SimulatedCluster {
   /** After the loss of most voters' disks, forgets the views that no running node holds. */
   public void forgetLostViews() {
     ownershipChecker = new OwnershipChecker();
- checkedViews.clear();
+    checkedViews.clear();
     latestView = null;
     hosts.forEach(this::checkView);
   }
@@ -270,7 +270,9 @@ public final class SimulatedCluster {
     if (view == null) {
       return;
     }
-    ownershipChecker.checkView(view, checkedViews.put(host, view)).ifPresent(violation -> simulator.fail(violation, null));
+    ownershipChecker
+        .checkView(view, checkedViews.put(host, view))
+        .ifPresent(violation -> simulator.fail(violation, null));
     if (latestView == null || view.getEpoch() > latestView.getEpoch()) {
       latestView = view;
       viewListeners.forEach(listener -> listener.accept(view));

@@ -96,8 +96,10 @@ final class TombstoneCollector {
   /** Returns the partition with the highest fraction of due keys among those worth a scan. */
   private int selectPartition() {
     long dueKeyCount = countDueKeys();
- if (dueKeyCount == 0) { return NO_PARTITION; }
- boolean isDense = dueKeyCount * KEYS_PER_DUE_KEY >= index.getRowCount();
+    if (dueKeyCount == 0) {
+      return NO_PARTITION;
+    }
+    boolean isDense = dueKeyCount * KEYS_PER_DUE_KEY >= index.getRowCount();
     int selectedIndex = NO_PARTITION;
     double maxFraction = 0;
     for (int candidateIndex : index.listPartitionIndexes()) {

@@ -574,8 +574,9 @@ public final class StampClock {
   }
 
   /**
-   * {@code timeMs} is at most the stamp floor that each unfenced member has saved and reported.
-   * The fenced ones have reported {@code fencedTimeMs}. One that has not reported since this clock started may have kept running, so the clock stays unconfirmed.
+   * {@code timeMs} is at most the stamp floor that each unfenced member has saved and reported. The
+   * fenced ones have reported {@code fencedTimeMs}. One that has not reported since this clock
+   * started may have kept running, so the clock stays unconfirmed.
    */
   public void recordClusterFloor(long timeMs, long fencedTimeMs) {
     wallClock.detectStep();

@@ -1,14 +1,15 @@
 package dev.weir.core.ring;
 
-import java.util.ArrayList;
-import io.netty.buffer.ByteBuf;
 import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.HostIdentity;
-import java.util.List;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.weir.core.codec.Wire;
+
 /**
  * The member list in a view update. A reboot or a change of state sends only that member.
  *
@@ -16,7 +17,11 @@ import dev.weir.core.codec.Wire;
  *     {@link Form#CHANGED_MEMBERS}
  */
 record MemberListCodec(boolean isUpgraded) {
-  private enum Form { UNCHANGED, WHOLE_LIST, CHANGED_MEMBERS }
+  private enum Form {
+    UNCHANGED,
+    WHOLE_LIST,
+    CHANGED_MEMBERS
+  }
 
   /** {@code base} is null in a snapshot. */
   void writeMembers(@Nullable MemberList base, MemberList next, ByteBuf output) {
@@ -24,7 +29,10 @@ record MemberListCodec(boolean isUpgraded) {
       Wire.writeVarLong(output, Form.UNCHANGED.ordinal());
     } else if (isUpgraded && base != null && hasSameIds(base, next)) {
       Wire.writeVarLong(output, Form.CHANGED_MEMBERS.ordinal());
-      createListCodec().encode(next.getMembers().stream().filter(it -> !it.equals(base.getMember(it.id()))).toList(), output);
+      createListCodec()
+          .encode(
+              next.getMembers().stream().filter(it -> !it.equals(base.getMember(it.id()))).toList(),
+              output);
     } else {
       Wire.writeVarLong(output, Form.WHOLE_LIST.ordinal());
       createListCodec().encode(next.getMembers(), output);
@@ -50,7 +58,10 @@ record MemberListCodec(boolean isUpgraded) {
 
   private static boolean hasSameIds(MemberList base, MemberList next) {
     return base.getBannedIds().equals(next.getBannedIds())
-        && base.getMembers().stream().map(Member::id).toList().equals(next.getMembers().stream().map(Member::id).toList());
+        && base.getMembers().stream()
+            .map(Member::id)
+            .toList()
+            .equals(next.getMembers().stream().map(Member::id).toList());
   }
 
   private Codec<List<Member>> createListCodec() {
@@ -70,9 +81,16 @@ record MemberListCodec(boolean isUpgraded) {
   }
 
   private Member readMember(ByteBuf input) {
-    var descriptor = new NodeDescriptor(NodeId.CODEC.decode(input), Wire.readString(input), Wire.readVarInt(input), Wire.readString(input));
+    var descriptor =
+        new NodeDescriptor(
+            NodeId.CODEC.decode(input),
+            Wire.readString(input),
+            Wire.readVarInt(input),
+            Wire.readString(input));
     if (isUpgraded) {
-      descriptor = descriptor.withHostIdentity(new HostIdentity(Wire.readString(input), Wire.readString(input)));
+      descriptor =
+          descriptor.withHostIdentity(
+              new HostIdentity(Wire.readString(input), Wire.readString(input)));
     }
     return new Member(descriptor, Wire.readEnum(input, MemberState.values()));
   }

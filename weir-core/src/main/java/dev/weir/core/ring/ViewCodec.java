@@ -3,7 +3,6 @@ package dev.weir.core.ring;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.HostIdentity;
-import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -55,8 +54,9 @@ public final class ViewCodec {
     output.writeByte(version).writeLong(view.getClusterId());
     Wire.writeVarLong(output, base == null ? 0 : base.getEpoch());
     Wire.writeVarLong(output, view.getEpoch());
-    new MemberListCodec(version != FORMAT_WITHOUT_HOSTS).writeMembers(base == null ? null : base.getMemberList(), view.getMemberList(), output);
-CONTROL.encode(view.getControl(), output);
+    new MemberListCodec(version != FORMAT_WITHOUT_HOSTS)
+        .writeMembers(base == null ? null : base.getMemberList(), view.getMemberList(), output);
+    CONTROL.encode(view.getControl(), output);
     createPlacementsCodec(view.getMemberList()).encode(placements, output);
     return ByteBufUtil.getBytes(output);
   }
@@ -85,7 +85,9 @@ CONTROL.encode(view.getControl(), output);
     if (baseEpoch != (deltaBase == null ? 0 : deltaBase.getEpoch())) {
       return null;
     }
-    MemberList memberList = new MemberListCodec(version != FORMAT_WITHOUT_HOSTS).readMembers(deltaBase == null ? null : deltaBase.getMemberList(), input);
+    MemberList memberList =
+        new MemberListCodec(version != FORMAT_WITHOUT_HOSTS)
+            .readMembers(deltaBase == null ? null : deltaBase.getMemberList(), input);
     ControlState control = CONTROL.decode(input);
     List<Placement> placements = createPlacementsCodec(memberList).decode(input);
     return deltaBase == null

@@ -29,15 +29,18 @@ public record PlacementGoal(List<ActiveNode> activeNodes, List<Placement> placem
       EventLoop loop, MemberList memberList, ClusterView view) {
     List<Placement> current = view.getPlacements();
     return loop.computeAsync(() -> PlacementSolver.forChange(memberList, current).solve())
-        .thenApply(
-            placements -> new PlacementGoal(listActiveNodes(memberList), placements));
+        .thenApply(placements -> new PlacementGoal(listActiveNodes(memberList), placements));
   }
 
   public boolean isValidFor(MemberList memberList) {
-    return activeNodes.equals(listActiveNodes(memberList)); }
+    return activeNodes.equals(listActiveNodes(memberList));
+  }
 
   private static List<ActiveNode> listActiveNodes(MemberList memberList) {
-    return memberList.getMembers(MemberState.ACTIVE).stream().map(Member::descriptor).map(it -> new ActiveNode(it.id(), it.zone(), memberList.getHosts().getHostId(it))).toList();
+    return memberList.getMembers(MemberState.ACTIVE).stream()
+        .map(Member::descriptor)
+        .map(it -> new ActiveNode(it.id(), it.zone(), memberList.getHosts().getHostId(it)))
+        .toList();
   }
 
   /**

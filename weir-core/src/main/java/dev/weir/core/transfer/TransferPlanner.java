@@ -108,6 +108,11 @@ public final class TransferPlanner {
         && editor.getAbsence().hasPhase(node, Absence.Phase.SUSPENDED);
   }
 
+  /** Two absent nodes that became related would prevent each other's fence. */
+  private static boolean mayBeHolder(ViewEditor editor, Placement placement, NodeId node) {
+    return placement.fallbacks().contains(node) || editor.getAbsence().findAbsence(node).isEmpty();
+  }
+
   private static boolean isReached(Placement current, Placement next) {
     return current.transfer() == null
         && current.replicas().equals(next.replicas())
@@ -222,12 +227,15 @@ public final class TransferPlanner {
     editor.setPreferences(
         partitionIndex,
         steps.isEmpty() ? next.replicas() : placement.replicas(),
-        Stream.concat(next.fallbacks().stream(), next.replicas().stream()).toList());
+        Stream.concat(next.fallbacks().stream(), next.replicas().stream())
+            .filter(node -> mayBeHolder(editor, placement, node))
+            .toList());
     if (placement.transfer() != null || abortNanosByPartition.containsKey(partitionIndex)) {
       return;
     }
     for (PlacementGoal.Step step : steps) {
       if (!unreachableNodes.contains(step.target())
+          && mayBeHolder(editor, placement, step.target())
           && slots.hasFreeSlot(step.target())
           && !isRestorationSuspended(editor, step.source())) {
         boolean forced = isGivenUp(editor, step.source());

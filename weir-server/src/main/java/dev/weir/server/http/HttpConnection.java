@@ -99,7 +99,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean isRead;
   private boolean isWrite;
 
-  /** It is a write that any two holders can store, so its failure often predicts that of other writes. */
+  /**
+   * It is a write that any two holders can store, so its failure often predicts that of other
+   * writes.
+   */
   private boolean usesSloppyQuorum;
 
   private boolean isKeepAlive;

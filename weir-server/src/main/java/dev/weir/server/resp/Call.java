@@ -10,7 +10,10 @@ final class Call {
   final DeadlinePolicy.Receipt receipt;
   int requestBytes;
 
-  /** It is a write that any two holders can store, so its failure often predicts that of other writes. */
+  /**
+   * It is a write that any two holders can store, so its failure often predicts that of other
+   * writes.
+   */
   boolean usesSloppyQuorum;
 
   /** The size of the read results that {@link #reply} refers to. */

@@ -1,8 +1,5 @@
 package dev.weir.sim.check;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -10,11 +7,14 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that all views that any node ever holds form one history, in which a partition's replicas
@@ -51,7 +51,12 @@ public final class OwnershipChecker {
     List<Placement> changed = view.listChangedPlacements(previous);
     if (known == null) {
       // The known views share their unchanged placements, whichever node had each first.
-      viewsByEpoch.put(view.getEpoch(), knownPrevious == null ? view : knownPrevious.withChanges(view.getEpoch(), view.getMemberList(), view.getControl(), changed));
+      viewsByEpoch.put(
+          view.getEpoch(),
+          knownPrevious == null
+              ? view
+              : knownPrevious.withChanges(
+                  view.getEpoch(), view.getMemberList(), view.getControl(), changed));
       return changed.stream().flatMap(it -> checkPlacement(it).stream()).findFirst();
     }
     return known.getMembers().equals(view.getMembers())

@@ -1,9 +1,9 @@
 package dev.weir.sim.random;
 
-import dev.weir.core.ring.ClusterView;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.AutomaticAction;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.protocol.Slots;
 import dev.weir.sim.SimulatedCluster;
@@ -30,12 +30,12 @@ public final class ChurnSimulation {
   /** The least for which some hosts are related to neither lost one. */
   static final int MIN_NODE_COUNT = 48;
 
-  private static final long ABSENCE_TIMEOUT_MS = 20_000;
-  private static final long GRACE_MS = 40_000;
+  private static final long ABSENCE_TIMEOUT_MS = 10_000;
+  private static final long GRACE_MS = 20_000;
   private static final long MIN_OUTAGE_MS = 5_000;
   private static final long MAX_OUTAGE_MS = 4 * ABSENCE_TIMEOUT_MS;
   private static final int STEP_TIMEOUT_SECONDS = 900;
- private static final int PROGRESS_INTERVAL_SECONDS = 20;
+  private static final int PROGRESS_INTERVAL_SECONDS = 20;
 
   private final Counters counters = new Counters();
   private final SimulatedCluster cluster;
@@ -57,7 +57,7 @@ public final class ChurnSimulation {
             .nodeCount(nodeCount)
             .seedNodeCount(3)
             .zoneCount(3)
-            .partitionCount(Integer.highestOneBit(Math.min(Slots.SLOT_COUNT, 10 * nodeCount)))
+            .partitionCount(Integer.highestOneBit(Math.min(Slots.SLOT_COUNT, 5 * nodeCount)))
             .setting("node.absence_timeout_ms", String.valueOf(ABSENCE_TIMEOUT_MS))
             .setting("tombstone.grace_ms", String.valueOf(GRACE_MS))
             .build();
@@ -122,7 +122,9 @@ public final class ChurnSimulation {
         throw new AssertionError("step=" + name + " took over " + STEP_TIMEOUT_SECONDS + " s");
       }
       cluster.runFor(Duration.ofSeconds(1));
- if (seconds % PROGRESS_INTERVAL_SECONDS == 0) { output.accept("  after " + seconds + " s: " + describeView(cluster.getView())); }
+      if (seconds % PROGRESS_INTERVAL_SECONDS == 0) {
+        output.accept("  after " + seconds + " s: " + describeView(cluster.getView()));
+      }
     } while (!isFinished.getAsBoolean());
     long nodeSeconds = (long) seconds * cluster.getHosts().size();
     output.accept(
@@ -175,9 +177,15 @@ public final class ChurnSimulation {
             .toList());
   }
 
-private static String describeView(ClusterView view) {
- return "%d transfers, %d partitions with former holders, absent: %s".formatted(view.getTransferringPlacements().size(),
-  view.getPlacements().stream().filter(it -> !it.formerHolders().nodes().isEmpty()).count(),
-  view.getControl().absence().absences().stream().map(it -> it.node() + " " + it.phase()).toList());
-}
+  private static String describeView(ClusterView view) {
+    return "%d transfers, %d partitions with former holders, absent: %s"
+        .formatted(
+            view.getTransferringPlacements().size(),
+            view.getPlacements().stream()
+                .filter(it -> !it.formerHolders().nodes().isEmpty())
+                .count(),
+            view.getControl().absence().absences().stream()
+                .map(it -> it.node() + " " + it.phase())
+                .toList());
+  }
 }

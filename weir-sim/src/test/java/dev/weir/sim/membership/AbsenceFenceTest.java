@@ -109,4 +109,23 @@ class AbsenceFenceTest {
     assertThat(cluster.getDurableValues(fallback, KEY)).containsExactly("value");
     assertThat(response.isSuccess()).isFalse();
   }
+
+  /** Some member is fenced throughout. The first may have kept running during the reboot. */
+  @Test
+  void clocksAreConfirmedOnceEachMemberHasReportedSinceARebootOfAll() {
+    SimulatedHost observer = cluster.getReplicas(KEY).get(1);
+    fallback.cutPower();
+    fixture.waitForPhase(fallback, Phase.FENCED);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.getHosts().stream().filter(host -> host != fallback).forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(30));
+    replica.cutPower();
+    fixture.waitForPhase(replica, Phase.FENCED);
+    assertThat(observer.getNode().getContext().stamps().isConfirmed()).isFalse();
+
+    fallback.start();
+
+    cluster.runUntil(observer.getNode().getContext().stamps()::isConfirmed, Duration.ofSeconds(30));
+  }
 }

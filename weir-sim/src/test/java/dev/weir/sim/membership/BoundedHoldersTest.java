@@ -37,16 +37,20 @@ class BoundedHoldersTest {
     fixture.driver.runOperation(it -> it.removeNode(host.getId(), true, false));
   }
 
-  @Test
-  void unrelatedHostsThatDieTogetherAreFencedAndTheWatermarkAdvances() {
+  /** With a delay, the first restoration is planned while the second host is still active. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void twoUnrelatedHostsAreFencedAndTheWatermarkAdvances(int delaySeconds) {
     startCluster(SimulatedCluster.builder());
     fixture.driver.writeKeys(50, "value");
     List<SimulatedHost> lostHosts = List.of(replica, unrelated);
-    lostHosts.forEach(SimulatedHost::cutPower);
+    replica.cutPower();
+    cluster.runFor(Duration.ofSeconds(delaySeconds));
+    unrelated.cutPower();
 
     lostHosts.forEach(host -> fixture.waitForPhase(host, Phase.FENCED));
     long fenceTimeMs = cluster.getSimulator().getWallClockMillis();
-    cluster.runFor(Duration.ofSeconds(20));
+    cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(cluster.getView().getPlacements())
         .allMatch(

@@ -67,7 +67,9 @@ final class DueCounts {
   }
 
   long countDueKeys(long watermarkMs) {
- if (getFirstDueTimeMs() > watermarkMs) { return 0; }
+    if (getFirstDueTimeMs() > watermarkMs) {
+      return 0;
+    }
     long keyCount = 0;
     for (Long2LongMap.Entry entry : countsByDueTimeMs.long2LongEntrySet()) {
       if (entry.getLongKey() > watermarkMs) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class SyncAge {
   private static final long SAMPLE_INTERVAL_MS = 250;
 
- /** A sample of the lag visits every partition. A status takes its own. */
- private static final long LAG_SAMPLE_INTERVAL_MS = 2_000;
+  /** A sample of the lag visits every partition. A status takes its own. */
+  private static final long LAG_SAMPLE_INTERVAL_MS = 2_000;
 
   /** A gap this long between two samples is a pause of the process. */
   private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -38,7 +38,7 @@ final class SyncAge {
   void start() {
     lastSampleNanos = context.loop().getNanos();
     context.loop().scheduleRepeating(SAMPLE_INTERVAL_MS, this::detectOutage);
- context.loop().scheduleRepeating(LAG_SAMPLE_INTERVAL_MS, this::takeSample);
+    context.loop().scheduleRepeating(LAG_SAMPLE_INTERVAL_MS, this::takeSample);
   }
 
   /** As of the last sample. Returns null if this process has not yet synced from every peer. */
@@ -66,13 +66,15 @@ final class SyncAge {
         || !view.getPeers(context.selfId()).stream().allMatch(health::isReachable)) {
       lastOutageNanos = nowNanos;
     }
-    }
+  }
 
- void takeSample() {
- detectOutage();
- if (membership.getView() == null) { return; }
- long nowNanos = lastSampleNanos;
- // A new replica has no lag before its first exchange round, so the earlier time then stands.
+  void takeSample() {
+    detectOutage();
+    if (membership.getView() == null) {
+      return;
+    }
+    long nowNanos = lastSampleNanos;
+    // A new replica has no lag before its first exchange round, so the earlier time then stands.
     long lagMs = repair.getSyncLagsMs().values().stream().max(Long::compare).orElse(0L);
     if (lagMs != Long.MAX_VALUE) {
       syncedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(lagMs);

@@ -1,6 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import java.util.ArrayList;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -10,6 +9,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.store.Store;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -57,11 +57,15 @@ public record RepairContext(
   /** Returns the partition's replicas, without this node and without banned nodes. */
   public List<NodeId> getOtherReplicas(int partitionIndex) {
     ClusterView view = topology.getView();
-    if (view == null) { return List.of(); }
+    if (view == null) {
+      return List.of();
+    }
     // Several timers call this for every partition, and a stream would dominate their cost.
     List<NodeId> others = new ArrayList<>(Placement.REPLICA_COUNT);
     for (NodeId replica : view.getPlacement(partitionIndex).replicas()) {
-      if (!replica.equals(node.selfId()) && !view.isBanned(replica)) { others.add(replica); }
+      if (!replica.equals(node.selfId()) && !view.isBanned(replica)) {
+        others.add(replica);
+      }
     }
     return others;
   }
