@@ -2,6 +2,7 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.store.DiskLineage;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.InSyncState;
 import dev.weir.core.version.Key;
@@ -131,6 +132,32 @@ class InSyncReplicasTest extends SingleKeyScenario {
     cluster.runFor(RESUME_TIMEOUT);
 
     assertReadIsUnavailable(first);
+  }
+
+  @Test
+  void originalDoesNotCountAfterItsCloneHasClaimedItsName() {
+    third.crash();
+    waitUntilExcluded(third);
+    DiskLineage lineage = second.getProcess().context().lineage();
+    second.cutPower();
+    DiskImage originalImage = second.getDisk().getImage().copy();
+    second.start();
+    fixture.waitUntil(() -> hasVote(second), RESUME_TIMEOUT);
+    assertThat(putSequence(first, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    second.crash();
+    dropMessages(FETCH_MESSAGE_ID);
+    third.start();
+    fixture.waitUntil(() -> hasVote(third), RESUME_TIMEOUT);
+    first.crash();
+
+    second.replaceDisk(originalImage);
+    second.getDisk().getEvidence().recordExit(lineage, originalImage, /* isPowerLoss= */ false);
+    second.start();
+    cluster.runFor(RESUME_TIMEOUT);
+
+    assertThat(second.getProcess().context().lineage().isContinued()).isTrue();
+    assertThat(fixture.isCaughtUp(second, KEY)).isFalse();
+    assertReadIsUnavailable(third);
   }
 
   @Test
