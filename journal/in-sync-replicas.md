@@ -1,6 +1,6 @@
 # A reboot while another replica is down
 
-Status: modelled in `model/replica_set.pml`, and not built yet.
+Status: modelled in `model/replica_set.pml`, and built.
 
 ## Problem
 
@@ -17,8 +17,8 @@ partition has no quorum. On 6 nodes, 29 to 49% of the reads failed. The partitio
 
 ## State
 
-`Placement` gains `excluded`, one replica or none, and the flag `isExclusionComplete`. `ControlState` gains, by member, the last lineage that was
-claimed through the log, with the claiming process's incarnation. Both start only once the feature gate is open.
+Each `Placement` has an `InSyncState`: the excluded replica, the two sync reports, and each replica's latest claim. It stays empty until the feature gate opens.
+The first design kept the claims in `ControlState`, where every view update would have carried one for each member.
 
 **Invariant.** While the newest placement has a complete exclusion, both other replicas have stored every `OK` write.
 
@@ -26,36 +26,46 @@ claimed through the log, with the claiming process's incarnation. Both start onl
 
 | Step | Rule | Code | Mutant |
 |---|---|---|---|
-| Exclude | After about 5 s of silence, the leader sets `excluded` and raises the placement epoch. It skips a partition with an exclusion or a fenced transfer. | `ViewEditor` | |
-| | An excluded replica counts in no quorum and gives no vote. It still is a copy for `HINTED`. | `Placement.isQuorum`, `CatchUp.countsForQuorum` | `EXCLUDED_COUNTS` |
-| Complete | B and C each sync from the other, and report to the leader. | A new class beside `TransferExecutor` | `COMPLETE_WITHOUT_SYNC` |
-| | The source has the epoch on disk before the sync starts. | As `TransferAttempt.awaitFence` | `REPORT_BEFORE_PEER_EPOCH` |
-| | The source is caught up. | `SyncResult.wasSourceCaughtUp` | `REPORT_FROM_OLD_DISK` |
-| | The leader sets the flag after both reports, without a new epoch. | `ViewEditor` | `COMPLETE_AFTER_ONE_REPORT` |
-| | A report counts only in its epoch. A new leader needs both again. | | `REPORT_OUTLIVES_EPOCH` |
-| Claim | A rebooted B commits its lineage to the log, and waits for the view of that commit. The claim holds for the partitions whose exclusion is complete in that view, at those epochs, and for this process only. | `CatchUp`, a new `Command` | `NO_LOG_CLAIM` |
-| Catch up | With a claim, `listSources` and `followsEarlierWrites` leave out the excluded replica. B still syncs from C, and from the target of a fenced transfer, at the same epoch. | `CatchUp` | `CATCH_UP_BY_CLAIM_ALONE` |
-| | The sync starts `IN_FLIGHT_NANOS` after C has saved B's lineage, as now. | | `NO_WAIT_FOR_WRITES` |
+| Exclude | After 5 s of failed polls, the leader sets `excluded` and raises the placement epoch. It skips a partition with an exclusion, a fenced transfer, or a second failed or banned replica. | `ExclusionPlanner` | |
+| | An excluded replica gives no vote. It still is a copy for `HINTED`. Its direct vote is provisional, so no client changes. | `CatchUp.countsForQuorum` | `EXCLUDED_COUNTS` |
+| Complete | B and C each sync from the other, and report to the leader. | `InSyncReporter` | `COMPLETE_WITHOUT_SYNC` |
+| | The source has the epoch on disk before the sync starts, | | `REPORT_BEFORE_PEER_EPOCH` |
+| | and is caught up. | | `REPORT_FROM_OLD_DISK` |
+| | Both reports complete the exclusion, without a new epoch. | `InSyncState` | `COMPLETE_AFTER_ONE_REPORT` |
+| | A report is accepted only in its epoch. | `InSyncChange` | `REPORT_OUTLIVES_EPOCH` |
+| Claim | A rebooted B commits a random token to the placement, at the epoch of a complete exclusion, and waits for a view with it. | `CatchUpClaims` | `NO_LOG_CLAIM` |
+| Catch up | With a claim, B omits A. It still syncs from C, and from the target of a fenced transfer, at the same epoch. | `CatchUp` | `CATCH_UP_BY_CLAIM_ALONE` |
+| | The sync starts `IN_FLIGHT_NANOS` after C has saved B's lineage. | | `NO_WAIT_FOR_WRITES` |
 | | C need not be caught up, so both may reboot. | | `SOURCE_MUST_COUNT` |
+| | With a claim, a rebooted A omits B if that is silent. | | `SOLE_SOURCE_NO_CLAIM` |
 | Clones | A lease, and the confirmation of an inherited flag, come only from a replica that is not excluded. | `CatchUp` | `LEASE_FROM_EXCLUDED` |
-| | A process resets its partitions, before it counts under a view, if that view has a claim of another lineage that its previous durable view lacked. | `CatchUp.handleNameConflict` | `CLAIM_NOT_IN_VIEW` |
-| Readmit | When A answers, the leader clears both fields and raises the epoch. It needs no sync and neither B nor C, because any two replicas still intersect. | `ViewEditor` | `READMIT_NEEDS_BOTH` |
-| Transfer | While a replica is excluded, only it may be a transfer's source. The fence and an abort keep both fields, and the commit clears them. | `ViewEditor`, `TransferPlanner` | |
+| | A process resets a partition when it sees a new claim in its name with another token. | `CatchUpClaims` | `CLAIM_NOT_IN_VIEW` |
+| Readmit | Once A is caught up, it asks the leader to end the exclusion at a new epoch. That needs neither B nor C, because any two replicas still intersect. | `InSyncReporter` | `READMIT_NEEDS_BOTH` |
+| Transfer | Any replica may be the source. A complete exclusion survives the fence, an abort and the commit, unless A was the source. | `InSyncState` | |
 
 The claim is needed because B's disk may predate a readmission. B and A may have acknowledged writes since then, while C has not learned that epoch.
 
-An address change raises the epoch and keeps both fields; the model has no such step. A forced removal of B or C must readmit A, or be refused.
+An address change raises the epoch and keeps the exclusion; the model has no such step. No replica is omitted while another is banned.
 
-## Limits
+## Limits and costs
 
-- The claim needs the metadata log. Three voters with one dead and one rebooted have no quorum, so a cluster of three gains nothing. It must not exclude, since a
-  readmission could then wait for the log too. A cluster of four replaces the dead voter after 20 s.
+- The claim needs the metadata log. Three voters with one dead and one rebooted have no quorum, so a cluster of three excludes nobody. A cluster of four replaces the dead voter after 20 s.
+- A readmission needs the log too. If A reaches C but not the leader, and B then fails, the partition has no quorum. Before, A and C formed one.
 - If B reboots before the exclusion is complete, the partition waits for A or an operator. That history equals one in which B was rolled back.
-- `LastCopyTracker` keeps B's reboot as a possible loss of hints until A answers or is [released](bounded-holders.md). B must not show as `catching_up` for that alone.
+- `LastCopyTracker` keeps B's reboot as a possible loss of hints until A answers or is [released](bounded-holders.md).
+- Each new epoch restarts the scan of the partition's hints. A coordinator that has not learned it answers `HINTED`.
+- Full disks ([ME-31](bugs/ME-31.md)) gain nothing, since the one remaining sync needs the same space.
 
-## Bounds of the model
+## Checks
 
-The exclusion was searched with 3 nodes: 3 epochs with a lost disk or a clone, and 2 epochs with a lost disk and any number of reboots. A search of 3 epochs with both passed
-once, in 3.6 million states. With transfers it has the bounds in [re-replication.md](re-replication.md).
+The exclusion was searched with 3 nodes: 3 epochs with a lost disk or a clone, and 2 epochs with a lost disk and any number of reboots. With transfers, `model/run` has the bounds
+in [re-replication.md](re-replication.md). One search of 4 nodes, 3 epochs and a lost disk passed in 12.2 million states.
 
-**Wrong guess: that a readmission needs a sync.** A has kept whatever it acknowledged, or else is not caught up. A read of A and B finds every `OK` write as before.
+200 seeds of the simulator's profile `EXCLUSIONS` passed, with 114 claims. With exclusions that count as complete at once, the oracle failed 4 of those seeds for a stale quorum read.
+`InSyncReplicasTest` failed under each of four mutations of the code: no claim, one report, a vote of the excluded replica, and an ignored claim of a clone.
+
+## Wrong guesses
+
+- **A readmission needs a sync.** A has kept whatever it acknowledged, or else is not caught up. A read of A and B finds every `OK` write as before.
+- **Only A may be a transfer's source.** That would have stopped every rebalance of a dead node's partitions. Ending the exclusion at each commit would have reopened the window in which a reboot blocks.
+- **A's only source must be caught up.** The mutant without that rule held. Such a source counts only after its own sync from B, so the rule was deleted.

@@ -18,7 +18,10 @@ A node that moves while a member that is no peer is down needs an operator, whic
 The rule stays, because [ME-27](ME-27.md) can lose a write, while this leaves the node's partitions with two working replicas.
 [Bounded holders](../bounded-holders.md) have since narrowed it to related nodes, as they have the removal and the fence. `BoundedHoldersTest` covers both sides.
 
-**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns` and `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` are the expected failures.
+The [in-sync replica set](../in-sync-replicas.md) has fixed the reads of clusters with 4 or more nodes. The first row below now holds only until an exclusion is complete, and
+`InSyncReplicasTest.oldDiskDoesNotCountBeforeTheExclusionIsComplete` shows the safe side.
+
+**Tests.** `OutageLimitsTest.readsOfThreeNodesSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns` and `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` are the expected failures.
 
 An independent tester (a model) moved a node while another was down. On 3 nodes, `node replace --accept-data-loss` timed out and all requests failed, as on 0.2.0. On 5 nodes it worked, and 38% of the keys stayed unreadable.
 
