@@ -70,7 +70,9 @@ def measure_rolling_reboot(fixture):
     fixture.add_phase_figures("down")
     for name, kind in (("reads_accepted_percent", "reads"), ("writes_accepted_percent", "writes")):
         rows = [row for row in fixture.report.timeline if row["phase"] != "warmup"]
-        accepted_count, offered_count = (sum(int(row[f"{kind}_{each}"]) for row in rows) for each in ("accepted", "offered"))
+        accepted_count, offered_count = (
+            sum(int(row[f"{kind}_{each}"]) for row in rows) for each in ("accepted", "offered")
+        )
         fixture.figures[name] = 100 * accepted_count / offered_count
     for name, is_degraded in (("last_hinted_write_s", has_hinted_write), ("reads_resumed_s", has_failed_read)):
         figures = {

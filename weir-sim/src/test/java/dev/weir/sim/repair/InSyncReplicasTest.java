@@ -2,9 +2,9 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.store.DiskLineage;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.InSyncState;
+import dev.weir.core.store.DiskLineage;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
