@@ -5,6 +5,7 @@ import dev.weir.core.migration.LegacyProofs;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
@@ -69,6 +70,7 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
     long heldAtMs = hasOwnStamp ? stateImport.getStartTimeMs() + source.stampOffsetMs() : 0;
     imported = losses.exemptLostVersions(imported, stateImport.clusterId(), heldAtMs);
     imported = new RollbackRule(stateImport, current).separateHistories(imported);
+    imported = CoverBounds.removeDeletedRetries(imported, current);
     return new LegacyProofs(
             stateImport.clusterId(), losses, source.clusterId(), stateImport.getCopyTimeMs(backup))
         .removeReplacedVersions(imported, current);

@@ -1,8 +1,10 @@
 package dev.weir.core.restore;
 
+import dev.weir.core.migration.LegacyProofs;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ClusterOrigin;
+import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Floor;
 import dev.weir.core.version.Floors;
@@ -22,13 +24,14 @@ import java.util.Map;
  * Translates a key state of {@code source} into one that the cluster {@code clusterId} merges like
  * any other. It needs no state of that cluster, so imports commute and can be repeated.
  *
- * <p>Invariant: dots, horizons, bounds and floors keep their values and their {@link
+ * <p>Invariant: dots, horizons, bounds and floors stay on the stamp clock of their {@link
  * ClusterOrigin}. Only the times of repair and collection are set on this cluster's stamp clock.
  */
 public record StateImport(BackupSource source, long clusterId, WriteTime time, long graceMs) {
   public KeyState importState(KeyState state) {
     long shiftMs = time.stampMs() - estimateSourceStampMs(state);
-    KeyState renamed = OriginMapper.mapOrigins(state, this::renameOrigin);
+    KeyState limited = CoverBounds.limitWriters(state, it -> !LegacyProofs.isLegacyEntry(it));
+    KeyState renamed = OriginMapper.mapOrigins(limited, this::renameOrigin);
     Map<Actor, Long> valueBoundsMs = new HashMap<>();
     for (Version version : renamed.versions()) {
       valueBoundsMs.merge(version.dot().actor(), computeValueBoundMs(version), Math::max);

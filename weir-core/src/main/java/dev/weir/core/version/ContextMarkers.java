@@ -18,6 +18,6 @@ public final class ContextMarkers {
         .anyMatch(
             marker ->
                 marker.localBoundMs() >= horizonMs
-                    && state.vector().findCoveringDot(marker.dot(), marker.boundMs()) == null);
+                    && state.vector().findCoveringDot(marker.dot(), marker.coverBoundMs()) == null);
   }
 }

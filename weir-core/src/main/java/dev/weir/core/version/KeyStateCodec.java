@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * floor    = origin, generated floor, writer floor, bound, [local bound, wall time]
  * origin   = cluster id (8 bytes), loss epoch, start of the backup of format 1
  * coverage = flags (1 byte), id length, id, [origin], (marker count, marker... | ranges)
- * marker   = epoch, sequence, digest, timestamp, bound (0: permanent), [local bound], [expiry]
+ * marker   = epoch, sequence, digest, timestamp, bound (0: permanent), [local bound], [expiry],
+ *            [cover bound]
  * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
@@ -55,6 +56,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   /** Each marker has its expiry time. */
   private static final int EXPIRY_FLAG = 0x04;
+
+  /** Each marker has its cover bound. */
+  private static final int COVER_BOUND_FLAG = 0x08;
 
   /** Starts a state of one marker and its version. No vector starts with these bytes. */
   private static final short SINGLE_WRITE_TAG = 0x0220;
@@ -94,6 +98,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
             && vector.coverages.get(0) instanceof WriterCoverage writer
             && writer.markers.size() == 1
             && writer.actor().origin().isLocal()
+ && !writer.markers.get(0).hasLimitedCoverBound()
             && writer.markers.get(0).expiresAtMs() != Marker.NO_EXPIRY_TIME
             && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs()
         ? writer.markers.get(0)
@@ -284,7 +289,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     ClusterOrigin origin = coverage.actor().origin();
     int flags = origin.isLocal() ? 0 : ORIGIN_FLAG;
     if (coverage instanceof WriterCoverage writer) {
-      flags |= WRITER_FLAG | getExpiryFlag(writer);
+      flags |= WRITER_FLAG | getMarkerFlags(writer);
     }
     Wire.writeBytes(output.writeByte(flags), coverage.actor().id());
     if (!origin.isLocal()) {
@@ -309,13 +314,14 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
   }
 
-  private static int getExpiryFlag(WriterCoverage writer) {
+  private static int getMarkerFlags(WriterCoverage writer) {
+    int flags = 0;
     for (int i = 0; i < writer.markers.size(); i++) {
-      if (writer.markers.get(i).expiresAtMs() != Marker.NO_EXPIRY_TIME) {
-        return EXPIRY_FLAG;
-      }
+      Marker marker = writer.markers.get(i);
+      flags |= marker.expiresAtMs() == Marker.NO_EXPIRY_TIME ? 0 : EXPIRY_FLAG;
+      flags |= marker.hasLimitedCoverBound() ? COVER_BOUND_FLAG : 0;
     }
-    return 0;
+    return flags;
   }
 
   private static void encodeMarker(Marker marker, int flags, ByteBuf output) {
@@ -329,6 +335,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
     if ((flags & EXPIRY_FLAG) != 0) {
       Wire.writeVarLong(output, marker.expiresAtMs());
+    }
+    if ((flags & COVER_BOUND_FLAG) != 0) {
+      writeOptionalTime(output, marker.coverBoundMs());
     }
   }
 
@@ -391,7 +400,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
     int flags = input.readUnsignedByte();
-    requireValid((flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG)) == 0, "flags");
+    requireValid((flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | COVER_BOUND_FLAG)) == 0, "flags");
     var actor =
         new Actor(
             (flags & WRITER_FLAG) != 0,
@@ -432,7 +441,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long boundMs = readOptionalTime(input);
     long localBoundMs = readLocalBound(actor, boundMs, input);
     long expiresAtMs = (flags & EXPIRY_FLAG) == 0 ? Marker.NO_EXPIRY_TIME : Wire.readVarLong(input);
-    return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs);
+    long coverBoundMs = (flags & COVER_BOUND_FLAG) == 0 ? boundMs : readOptionalTime(input);
+    requireValid(coverBoundMs <= boundMs, "cover bound");
+    return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs);
   }
 
   private static long readLocalBound(Actor actor, long boundMs, ByteBuf input) {

@@ -2,14 +2,15 @@ package dev.weir.core.version;
 
 /**
  * What a key remembers of one write of a writer. Within its origin, it covers that dot and the
- * writer's earlier positions, but only for versions whose horizon has not passed {@code boundMs}.
+ * writer's earlier positions, but only for versions whose horizon has not passed {@code coverBoundMs}.
  * {@link CrossOriginRule} has its effect on other origins.
  *
  * @param localBoundMs the bound on this cluster's stamp clock, by which it is collected. It equals
  *     {@code boundMs} unless the origin is foreign.
  * @param expiresAtMs the wall time at which its value expires, or {@link #NO_EXPIRY_TIME}
+ * @param coverBoundMs equals {@code boundMs} unless a restore has lowered it: see {@link CoverBounds}
  */
-public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs, long expiresAtMs) {
+public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs, long expiresAtMs, long coverBoundMs) {
   /** The write has no TTL, or its coordinator's release did not record the time. */
   public static final long NO_EXPIRY_TIME = 0;
 
@@ -17,20 +18,38 @@ public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs,
     this(dot, timestampMs, boundMs, boundMs, NO_EXPIRY_TIME);
   }
 
+  public Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs, long expiresAtMs) {
+    this(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, boundMs);
+  }
+
   public Marker withExpiryTime(long newExpiresAtMs) {
-    return new Marker(dot, timestampMs, boundMs, localBoundMs, newExpiresAtMs);
+    return new Marker(dot, timestampMs, boundMs, localBoundMs, newExpiresAtMs, coverBoundMs);
   }
 
   public Marker withLocalBound(long newLocalBoundMs) {
-    return new Marker(dot, timestampMs, boundMs, newLocalBoundMs, expiresAtMs);
+    return new Marker(dot, timestampMs, boundMs, newLocalBoundMs, expiresAtMs, coverBoundMs);
+  }
+
+  Marker limitCoverBound(long maxMs) {
+    return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, Math.min(coverBoundMs, maxMs));
+  }
+
+  boolean hasLimitedCoverBound() {
+    return coverBoundMs < boundMs;
+  }
+
+  /** This is a total order, which keeps the pruning of markers associative. */
+  boolean outlasts(Marker other) {
+    return coverBoundMs == other.coverBoundMs ? boundMs > other.boundMs : coverBoundMs > other.coverBoundMs;
   }
 
   /** Merges the markers of a write and its retry. */
   Marker merge(Marker other) {
-    if (boundMs != other.boundMs || timestampMs != other.timestampMs) {
-      boolean isOtherPreferred =
-          other.boundMs > boundMs || (other.boundMs == boundMs && other.timestampMs < timestampMs);
-      return isOtherPreferred ? other : this;
+    if (boundMs != other.boundMs || coverBoundMs != other.coverBoundMs) {
+      return other.outlasts(this) ? other : this;
+    }
+    if (timestampMs != other.timestampMs) {
+      return other.timestampMs < timestampMs ? other : this;
     }
     return localBoundMs == other.localBoundMs && expiresAtMs == other.expiresAtMs
         ? this
@@ -39,12 +58,12 @@ public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs,
             timestampMs,
             boundMs,
             Math.min(localBoundMs, other.localBoundMs),
-            Math.max(expiresAtMs, other.expiresAtMs));
+            Math.max(expiresAtMs, other.expiresAtMs), coverBoundMs);
   }
 
   /** Omits {@code expiresAtMs}, which replicas can differ in for a write during the upgrade. */
   long getHash() {
     return Key.HASHER.hashLongLongLongToLong(
-        dot.getHash(), timestampMs, boundMs + Bounds.hashLocalBound(boundMs, localBoundMs));
+        dot.getHash() + (boundMs - coverBoundMs), timestampMs, boundMs + Bounds.hashLocalBound(boundMs, localBoundMs));
   }
 }

@@ -57,6 +57,6 @@ public final class OriginMapper {
         marker.timestampMs(),
         marker.boundMs(),
         origin.isForeign() ? marker.localBoundMs() : marker.boundMs(),
-        marker.expiresAtMs());
+        marker.expiresAtMs(), marker.coverBoundMs());
   }
 }

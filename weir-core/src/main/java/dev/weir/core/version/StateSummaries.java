@@ -19,7 +19,8 @@ public final class StateSummaries {
     if (vector.coverages.size() == 1
         && vector.floors.isEmpty()
         && vector.coverages.get(0) instanceof WriterCoverage coverage
-        && coverage.markers.size() == 1) {
+        && coverage.markers.size() == 1
+ && !coverage.markers.get(0).hasLimitedCoverBound()) {
       Marker marker = coverage.markers.get(0);
       Dot dot = marker.dot();
       long writerHash = Key.HASHER.hashLongLongToLong(dot.actor().getHash(), dot.epoch());

@@ -95,30 +95,43 @@ public final class WriterBranches {
   }
 
   /**
-   * Returns whether the held {@code version} restarted below {@code marker} of another branch, or
+   * Returns whether the held {@code version} restarted below {@code marker} in its cluster, or
    * continues such a restart in another cluster.
    */
   static boolean isRestart(KeyState state, Marker marker, Version version) {
     if (marker.dot().actor().origin().clusterId() != version.dot().actor().origin().clusterId()) {
       return version.writtenAtMs() > estimateWriteTimeMs(state, marker)
-          && CrossOriginRule.listOtherMarkers(state, marker.dot()).stream()
-              .filter(it -> isRestart(marker, it.dot(), it.timestampMs()))
+          && listRestarts(state, marker).stream()
               .anyMatch(it -> version.writtenAtMs() > estimateWriteTimeMs(state, it))
           && marker.dot().comparePosition(version.dot()) > 0;
     }
-    return isRestart(marker, version.dot(), getWriteStampMs(state, version));
+    return isRestart(marker, version.dot(), getWriteStampMs(state, version), version.horizonMs());
   }
 
-  private static boolean isRestart(Marker marker, Dot dot, long timestampMs) {
-    return mayPrecede(marker.dot(), dot)
-        && marker.dot().comparePosition(dot) > 0
-        && marker.timestampMs() < timestampMs;
+  private static boolean isRestart(Marker marker, Dot dot, long timestampMs, long horizonMs) {
+    ClusterOrigin origin = marker.dot().actor().origin();
+    ClusterOrigin otherOrigin = dot.actor().origin();
+    boolean followsCoverBound =
+        marker.hasLimitedCoverBound()
+            && marker.coverBoundMs() < horizonMs
+            && origin.withBranch(otherOrigin.branch()).equals(otherOrigin);
+    boolean followsInOtherBranch =
+        !origin.equals(otherOrigin) && mayPrecede(marker.dot(), dot) && marker.timestampMs() < timestampMs;
+    return marker.dot().comparePosition(dot) > 0 && (followsCoverBound || followsInOtherBranch);
   }
 
-  /** Returns whether {@code state} remembers a restart below {@code marker} in another branch. */
+  /** Returns whether {@code state} remembers a restart below {@code marker} in its cluster. */
   static boolean hasRestart(KeyState state, Marker marker) {
-    return CrossOriginRule.listOtherMarkers(state, marker.dot()).stream()
-        .anyMatch(it -> isRestart(marker, it.dot(), it.timestampMs()));
+    return !listRestarts(state, marker).isEmpty();
+  }
+
+  private static List<Marker> listRestarts(KeyState state, Marker marker) {
+    List<Marker> markers = new ArrayList<>(CrossOriginRule.listOtherMarkers(state, marker.dot()));
+    if (state.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer) {
+      markers.addAll(writer.markers);
+    }
+    markers.removeIf(it -> !isRestart(marker, it.dot(), it.timestampMs(), it.timestampMs() - CoverBounds.MAX_RACE_MS));
+    return markers;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.weir.core.version;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A writer's markers.
  *
- * <p>Invariant: there is at least one, they are sorted by dot, and each has a higher bound than all
+ * <p>Invariant: there is at least one, they are sorted by dot, and each {@link Marker#outlasts} all
  * markers of later positions. A writer that keeps its TTL therefore has one marker, and one that
  * deleted a value without a TTL has two.
  */
@@ -19,7 +20,7 @@ public final class WriterCoverage implements Coverage {
 
   final List<Marker> markers;
 
-  /** For each marker, the highest bound among the markers of later positions. */
+  /** For each marker, the highest cover bound among the markers of later positions. */
   private final long[] laterBoundsMs;
 
   private WriterCoverage(List<Marker> markers) {
@@ -40,13 +41,22 @@ public final class WriterCoverage implements Coverage {
 
   /** Drops those of {@code sortedMarkers} that a later one outlasts. */
   public static WriterCoverage of(List<Marker> sortedMarkers) {
-    long[] laterBoundsMs = computeLaterBounds(sortedMarkers);
     List<Marker> retained = new ArrayList<>(sortedMarkers.size());
-    for (int i = 0; i < sortedMarkers.size(); i++) {
-      if (sortedMarkers.get(i).boundMs() > laterBoundsMs[i]) {
-        retained.add(sortedMarkers.get(i));
+    Marker longest = null;
+    Marker longestOfLaterPositions = null;
+    for (int i = sortedMarkers.size() - 1; i >= 0; i--) {
+      Marker marker = sortedMarkers.get(i);
+      if (longest != null && longest.dot().comparePosition(marker.dot()) > 0) {
+        longestOfLaterPositions = longest;
+      }
+      if (longestOfLaterPositions == null || marker.outlasts(longestOfLaterPositions)) {
+        retained.add(marker);
+      }
+      if (longest == null || marker.outlasts(longest)) {
+        longest = marker;
       }
     }
+    Collections.reverse(retained);
     return new WriterCoverage(retained);
   }
 
@@ -61,7 +71,7 @@ public final class WriterCoverage implements Coverage {
           i + 1 < markers.size()
               && markers.get(i).dot().comparePosition(markers.get(i + 1).dot()) == 0;
       laterBoundsMs[i] = sharesPosition ? laterBoundsMs[i + 1] : maxBoundMs;
-      maxBoundMs = Math.max(maxBoundMs, markers.get(i).boundMs());
+      maxBoundMs = Math.max(maxBoundMs, markers.get(i).coverBoundMs());
     }
     return laterBoundsMs;
   }
@@ -92,7 +102,7 @@ public final class WriterCoverage implements Coverage {
       return true;
     }
     return index >= 0
-        ? markers.get(index).boundMs() >= version.horizonMs()
+        ? markers.get(index).coverBoundMs() >= version.horizonMs()
         : findCoveringDot(version.dot(), version.horizonMs()) != null;
   }
 
@@ -101,7 +111,7 @@ public final class WriterCoverage implements Coverage {
     for (int i = markers.size() - 1; i >= 0; i--) {
       Dot dot = markers.get(i).dot();
       int order = dot.comparePosition(covered);
-      if (markers.get(i).boundMs() >= horizonMs
+      if (markers.get(i).coverBoundMs() >= horizonMs
           && (order > 0 || (order == 0 && dot.digest() == covered.digest()))) {
         return dot;
       }
@@ -115,7 +125,7 @@ public final class WriterCoverage implements Coverage {
     for (int i = 0; i < markers.size(); i++) {
       Dot dot = markers.get(i).dot();
       if (dot.comparePosition(covered) > 0 || (includesOwnMarker && dot.equals(covered))) {
-        boundMs = Math.max(boundMs, markers.get(i).boundMs());
+        boundMs = Math.max(boundMs, markers.get(i).coverBoundMs());
       }
     }
     return boundMs;
@@ -126,7 +136,7 @@ public final class WriterCoverage implements Coverage {
     return markers.size() == 1
         && other.markers.size() == 1
         && markers.get(0).dot().comparePosition(other.markers.get(0).dot()) < 0
-        && markers.get(0).boundMs() <= other.markers.get(0).boundMs()
+        && !markers.get(0).outlasts(other.markers.get(0))
         && actor().equals(other.actor());
   }
 

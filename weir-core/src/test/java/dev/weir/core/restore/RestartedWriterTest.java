@@ -16,12 +16,14 @@ import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer restarts its sequence without an epoch, after a data loss or in a standby. */
 class RestartedWriterTest {
@@ -90,7 +92,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-29: a replica with only one backup leaves a foreign writer in branch 0")
   void standbyReplicaThatMissedTheLaterBackupRemovesNoRestart() {
     Backup earlier = loseSequenceAndRestart(NO_TTL);
     standby.restoreBackup(primary.createBackup());
@@ -101,6 +102,67 @@ class RestartedWriterTest {
     standby.mergeRepair(staleReplica.state);
 
     assertThat(standby.readSequences()).containsExactly(1L, 100L);
+  }
+
+  /** Each replica gets some of the backups, in any order, with repair in between. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void replicasKeepEachSequenceThatNoLaterWriteExceeds(long targetId, boolean hasStalledHorizon) {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new Random(seed);
+      var source = new Cluster(primary.id);
+      source.maxHorizonMs = hasStalledHorizon ? wallMs : Long.MAX_VALUE;
+      long ttlMs = random.nextBoolean() ? NO_TTL : TTL_MS;
+      List<Backup> backups = new ArrayList<>();
+      List<Long> expected = new ArrayList<>();
+      for (long sequence : random.longs(1, 100).distinct().limit(8).toArray()) {
+        source.state = KeyState.EMPTY;
+        source.writeSequence(sequence, ttlMs);
+        if (!backups.isEmpty() && random.nextBoolean()) {
+          source.restoreBackup(backups.get(random.nextInt(backups.size())));
+        }
+        backups.add(source.createBackup());
+        expected.removeIf(it -> it < sequence);
+        expected.add(0, sequence);
+      }
+      var replicas = List.of(new Cluster(targetId), new Cluster(targetId), new Cluster(targetId));
+      Collections.shuffle(backups, random);
+      for (Backup backup : backups) {
+        replicas.get(random.nextInt(3)).restoreBackup(backup);
+        replicas.get(random.nextInt(3)).restoreBackup(backup);
+        replicas.get(random.nextInt(3)).mergeRepair(replicas.get(random.nextInt(3)).state);
+      }
+      replicas.forEach(it -> replicas.get(0).mergeRepair(it.state));
+
+      assertThat(replicas.get(0).readSequences()).as("seed=%d", seed).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteOfFirstAttemptRemovesRetryOfEarlierBackup(boolean isNewestFirst) {
+    KeyState hint = primary.createWrite(1, NO_TTL, VersionVector.EMPTY);
+    primary.writeSequence(1, NO_TTL);
+    Backup earlier = primary.createBackup();
+    primary.mergeRepair(hint);
+    primary.deleteWithContext();
+    Backup later = primary.createBackup();
+
+    standby.restoreBackup(isNewestFirst ? later : earlier);
+    standby.restoreBackup(isNewestFirst ? earlier : later);
+
+    assertConvergence(List.of());
+  }
+
+  @Test
+  void restartContinuesInStandbyThatHasBothBackups() {
+    standby.restoreBackup(loseSequenceAndRestart(NO_TTL));
+    standby.restoreBackup(primary.createBackup());
+
+    standby.writeSequence(2, NO_TTL);
+    standby.writeSequence(3, NO_TTL);
+
+    assertConvergence(List.of(3L, 100L));
   }
 
   @Test
@@ -242,6 +304,7 @@ class RestartedWriterTest {
   private final class Cluster {
     final long id;
     long offsetMs;
+    long maxHorizonMs = Long.MAX_VALUE;
     KeyState state = KeyState.EMPTY;
 
     Cluster(long id) {
@@ -249,7 +312,7 @@ class RestartedWriterTest {
     }
 
     WriteTime getTime() {
-      return new WriteTime(wallMs + offsetMs, wallMs + offsetMs - 3_000, wallMs);
+      return new WriteTime(wallMs + offsetMs, Math.min(maxHorizonMs, wallMs + offsetMs - 3_000), wallMs);
     }
 
     void advanceOutage() {

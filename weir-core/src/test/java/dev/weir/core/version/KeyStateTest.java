@@ -39,6 +39,21 @@ class KeyStateTest {
         .isEqualTo(second.merge(first).vector().getHash());
   }
 
+  /** Each state has its own history, as after a data loss, and they share dots. */
+  @Property(tries = 5_000)
+  void mergeOfRestoredStatesIsCommutativeAssociativeAndIdempotent(@ForAll long seed) {
+    var random = new Random(seed);
+    KeyState first = RandomStates.createRestoredState(random);
+    KeyState second = RandomStates.createRestoredState(random);
+    KeyState third = RandomStates.createRestoredState(random);
+    KeyState merged = first.merge(second).merge(third);
+
+    assertThat(first.merge(second)).isEqualTo(second.merge(first));
+    assertThat(first.merge(second.merge(third))).isEqualTo(merged);
+    assertThat(merged.merge(first)).isEqualTo(merged);
+    assertThat(KeyStateCodec.WITH_VALUES.fromBytes(KeyStateCodec.WITH_VALUES.toBytes(merged))).isEqualTo(merged);
+  }
+
   @Test
   void laterSequenceReplacesEarlierInEitherOrder() {
     KeyState earlier = createWriterWrite("truck", 5, "a", 100);

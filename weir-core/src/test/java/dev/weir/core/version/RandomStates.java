@@ -50,6 +50,20 @@ final class RandomStates {
     return states;
   }
 
+  /** Returns a writer's state with the cover bounds of a restore. */
+  static KeyState createRestoredState(Random random) {
+    KeyState state = KeyState.EMPTY;
+    long timeMs = 0;
+    for (int sequence = random.nextInt(3); sequence < 6; sequence += 1 + random.nextInt(6)) {
+      timeMs += 10_000L * (1 + random.nextInt(3));
+      var dot = new Dot(new Actor(true, new byte[1]), sequence, random.nextInt(2));
+      long expiresAtMs = random.nextInt(3) == 0 ? Version.NEVER_EXPIRES : timeMs + 10_000L * random.nextInt(4);
+      Version version = Version.ofValue(dot, timeMs, expiresAtMs, new byte[1]);
+      state = state.merge(KeyState.ofWrite(version, expiresAtMs, VersionVector.EMPTY));
+    }
+    return CoverBounds.limitWriters(state.retainVersions(it -> random.nextInt(4) > 0), it -> true);
+  }
+
   /** Returns a write that may repeat a dot with other times, and whose context no read gave. */
   static KeyState createArbitraryWrite(Random random) {
     VersionVector context = VersionVector.EMPTY;

@@ -1,0 +1,78 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * Sets the {@link Marker#coverBoundMs} of restored markers. A cluster that has lost a marker
+ * accepts a restart below it, which the marker's copy in a backup must not remove.
+ *
+ * <p>Invariant: a restored marker covers no write that was stamped more than {@link #MAX_RACE_MS}
+ * after its writer's last write in the backup. That depends on the backup alone, so it holds on
+ * every replica and in every order of restores.
+ */
+public final class CoverBounds {
+  /** Two requests whose stamps are this close may have raced, and are no restart. */
+  static final long MAX_RACE_MS = 2 * Version.MAX_CLOCK_SKEW_MS;
+
+  private CoverBounds() {}
+
+  /** Limits the writers that match {@code filter} and that no earlier restore has limited. */
+  public static KeyState limitWriters(KeyState backup, Predicate<Coverage> filter) {
+    Map<Actor, Long> limitsMs = new HashMap<>();
+    for (Coverage coverage : backup.vector().coverages) {
+      Actor actor = coverage.actor();
+      if (actor.isWriter() && !actor.origin().isForeign() && actor.origin().branch() >= 0 && filter.test(coverage)) {
+        limitsMs.put(actor, coverage.getLatestTimeMs());
+      }
+    }
+    List<Version> versions = new ArrayList<>(backup.versions());
+    versions.replaceAll(it -> limitsMs.containsKey(it.dot().actor()) ? raiseHorizon(it, backup) : it);
+    for (Version version : versions) {
+      limitsMs.computeIfPresent(version.dot().actor(), (actor, limitMs) -> Math.max(limitMs, version.horizonMs()));
+    }
+    List<Coverage> coverages = new ArrayList<>(backup.vector().coverages);
+    coverages.replaceAll(
+        coverage -> {
+          Long limitMs = limitsMs.get(coverage.actor());
+          return limitMs == null
+              ? coverage
+              : WriterCoverage.of(((WriterCoverage) coverage).markers.stream().map(it -> it.limitCoverBound(limitMs)).toList());
+        });
+    var vector = new VersionVector(coverages, backup.vector().floors);
+    return new KeyState(vector, versions).retainVersions(vector::hasEntry);
+  }
+
+  /** The horizon stalls while a member is down, which is usual around a data loss. */
+  private static Version raiseHorizon(Version version, KeyState backup) {
+    Marker marker = Objects.requireNonNull(backup.vector().findMarker(version.dot()));
+    long stampMs = Math.min(version.timestampMs(), marker.timestampMs());
+    long horizonMs = Math.min(stampMs - MAX_RACE_MS, marker.coverBoundMs());
+    return version.withStamp(version.timestampMs(), Math.max(version.horizonMs(), horizonMs));
+  }
+
+  /**
+   * One backup can hold a retry that is above the cover bound of its first attempt. Returns {@code
+   * imported}, changed so that a delete of that attempt, in either state, also removes the retry.
+   */
+  public static KeyState removeDeletedRetries(KeyState imported, KeyState current) {
+    return imported.merge(createRetryDeletes(imported, current)).merge(createRetryDeletes(current, imported));
+  }
+
+  private static KeyState createRetryDeletes(KeyState holder, KeyState other) {
+    List<Version> retries = holder.versions().stream().filter(it -> isDeletedRetry(it, other)).toList();
+    return StateParts.isolateVersions(holder, retries).retainVersions(it -> false);
+  }
+
+  private static boolean isDeletedRetry(Version version, KeyState state) {
+    Marker marker = state.vector().findMarker(version.dot());
+    return marker != null
+        && !state.hasVersion(version.dot())
+        && marker.coverBoundMs() < version.horizonMs()
+        && version.horizonMs() <= marker.boundMs();
+  }
+}
