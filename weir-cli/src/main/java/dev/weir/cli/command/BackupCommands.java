@@ -139,7 +139,7 @@ public final class BackupCommands {
       if (count > 0) {
         json.put(
             "message",
-            "%s; skipped %,d values as replaced by later writes. After a loss that raised no DATA_LOSS, repeat with --new-origin"
+            "%s; skipped or removed %,d values as replaced by later writes. After a loss that raised no DATA_LOSS, restore the last backup before it with --new-origin"
                 .formatted(json.path("message").asText(), count));
       }
       host.printMessage(json);

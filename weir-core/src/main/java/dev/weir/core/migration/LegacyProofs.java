@@ -9,6 +9,7 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Marker;
+import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
     observations.add(
         new Observation(
             originId,
-            isInBackup && originId == sourceId ? copiedAtMs : Long.MAX_VALUE,
+            Math.min(isInBackup && originId == sourceId ? copiedAtMs : Long.MAX_VALUE, getRecordedCopyTimeMs(version, state)),
             marker == null ? version.horizonMs() : marker.timestampMs(),
             /* isImport= */ false));
     for (Import entry : entries.imports()) {
@@ -90,6 +91,12 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
                     || isBelowSourceFloor(version, it, entries)
                     || isAbsentFromLaterImport(version, it, state, entries)
                     || wasDeletedInFormat1(version, it, state));
+  }
+
+  private static long getRecordedCopyTimeMs(Version version, KeyState state) {
+    return state.vector().findCoverage(version.dot().actor()) instanceof RangeCoverage ranges && ranges.copiedAtMs() > 0
+        ? ranges.copiedAtMs()
+        : Long.MAX_VALUE;
   }
 
   /** Without a floor, the holder's own marker or range says whether it has replaced its copy. */

@@ -42,16 +42,20 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
   }
 
   /**
-   * Counts the loaded live values of {@code backup} that a floor of {@code current} covers. They
-   * were replaced, unless their cluster lost them without detecting it (journal/bugs/BK-13.md).
+   * Counts the live values of either state that a floor of the other covers. They were replaced,
+   * unless their cluster lost them without detecting it (journal/bugs/BK-13.md). The parts of a key
+   * count each value once.
    */
   public int countPresumedReplacedValues(KeyState backup, KeyState current) {
     Floors floors = current.vector().getFloors();
-    return floors.isEmpty()
-        ? 0
-        : importBackup(backup, current)
-            .retainVersions(it -> it.value() != null && floors.covers(it))
-            .countLiveVersions(stateImport.time().wallMs());
+    if (floors.isEmpty() && backup.vector().getFloors().isEmpty()) {
+      return 0;
+    }
+    long nowMs = stateImport.time().wallMs();
+    KeyState imported = importBackup(backup, current);
+    KeyState skipped = imported.retainVersions(it -> it.value() != null && floors.covers(it));
+    KeyState removed = current.retainVersions(selectPart(imported, backup).vector().getFloors()::covers);
+    return skipped.countLiveVersions(nowMs) + removed.countLiveVersions(nowMs);
   }
 
   private KeyState importBackup(KeyState backup, KeyState current) {
@@ -84,7 +88,7 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
           if (coverage instanceof RangeCoverage ranges
               && ranges.actor().origin().isForeign()
               && current.vector().findCoverage(ranges.actor()) instanceof RangeCoverage known) {
-            RangeCoverage repeated = ranges.withLocalBound(known.localBoundMs());
+            RangeCoverage repeated = ranges.withImportTimes(known.localBoundMs(), known.copiedAtMs());
             return known.merge(repeated).equals(known) ? repeated : ranges;
           }
           return coverage;

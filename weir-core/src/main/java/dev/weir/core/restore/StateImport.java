@@ -36,9 +36,10 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
     for (Version version : renamed.versions()) {
       valueBoundsMs.merge(version.dot().actor(), computeValueBoundMs(version), Math::max);
     }
+    long copiedAtMs = getCopyTimeMs(state);
     List<Coverage> coverages =
         renamed.vector().getCoverages().stream()
-            .map(it -> localizeCoverage(it, renamed, valueBoundsMs, shiftMs))
+            .map(it -> localizeCoverage(it, renamed, valueBoundsMs, shiftMs, copiedAtMs))
             .toList();
     List<Floor> floors =
         renamed.vector().getFloors().entries().stream()
@@ -85,15 +86,15 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
   }
 
   private Coverage localizeCoverage(
-      Coverage coverage, KeyState state, Map<Actor, Long> valueBoundsMs, long shiftMs) {
+      Coverage coverage, KeyState state, Map<Actor, Long> valueBoundsMs, long shiftMs, long copiedAtMs) {
     if (!coverage.actor().origin().isForeign()) {
       return coverage;
     }
     if (coverage instanceof RangeCoverage ranges) {
-      return ranges.withLocalBound(
+      return ranges.withImportTimes(
           Math.max(
               shiftBound(ranges.localBoundMs(), shiftMs),
-              valueBoundsMs.getOrDefault(ranges.actor(), Bounds.NONE)));
+              valueBoundsMs.getOrDefault(ranges.actor(), Bounds.NONE)), ranges.copiedAtMs() == 0 ? copiedAtMs : ranges.copiedAtMs());
     }
     return WriterCoverage.of(
         ((WriterCoverage) coverage)

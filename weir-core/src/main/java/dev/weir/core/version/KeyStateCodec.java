@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  * coverage = flags (1 byte), id length, id, [origin], (marker count, marker... | ranges)
  * marker   = epoch, sequence, digest, timestamp, bound (0: permanent), [local bound], [expiry],
  *            [cover bound]
- * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound]
+ * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound, copy time]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
  *            payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
  *
- * <p>Only a foreign origin has local bounds and a wall time. A state without origins and expiry
+ * <p>Only a foreign origin has local bounds and wall times. A state without origins and expiry
  * times has the bytes of release 0.3.0.
  */
 public enum KeyStateCodec implements Codec<KeyState> {
@@ -311,6 +311,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     writeOptionalTime(output, ranges.boundMs());
     if (origin.isForeign()) {
       writeOptionalTime(output, ranges.localBoundMs());
+      Wire.writeVarLong(output, ranges.copiedAtMs());
     }
   }
 
@@ -411,8 +412,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
       // Release 0.2.0 stored the negative time of a forged restore page.
       long latestTimeMs = Wire.readVarLong(input);
       long boundMs = readOptionalTime(input);
-      return new RangeCoverage(
-          actor, limits, latestTimeMs, boundMs, readLocalBound(actor, boundMs, input));
+      long localBoundMs = readLocalBound(actor, boundMs, input);
+      long copiedAtMs = actor.origin().isForeign() ? readNonNegative(input) : 0;
+      return new RangeCoverage(actor, limits, latestTimeMs, boundMs, localBoundMs, copiedAtMs);
     }
     int markerCount = Wire.readCount(input);
     requireValid(markerCount > 0, "no marker");

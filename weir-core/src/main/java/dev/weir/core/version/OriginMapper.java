@@ -45,7 +45,7 @@ public final class OriginMapper {
           ranges.limits(),
           ranges.latestTimeMs(),
           ranges.boundMs(),
-          origin.isForeign() ? ranges.localBoundMs() : ranges.boundMs());
+          origin.isForeign() ? ranges.localBoundMs() : ranges.boundMs(), origin.isForeign() ? ranges.copiedAtMs() : 0);
     }
     return WriterCoverage.of(
         ((WriterCoverage) coverage).markers.stream().map(it -> moveMarker(it, origin)).toList());

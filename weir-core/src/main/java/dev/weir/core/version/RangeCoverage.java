@@ -10,16 +10,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limits inclusive first and last counters of sorted ranges that do not touch; not empty
  * @param localBoundMs as {@link Marker#localBoundMs}
+ * @param copiedAtMs for a foreign origin, a wall time by which that cluster had all these dots;
+ *     otherwise 0
  */
 public record RangeCoverage(
-    Actor actor, long[] limits, long latestTimeMs, long boundMs, long localBoundMs)
+    Actor actor, long[] limits, long latestTimeMs, long boundMs, long localBoundMs, long copiedAtMs)
     implements Coverage {
   /** No generated actor counts this far. Release 0.3.0 stored its pins and origin dots above it. */
   public static final long MAX_WRITE_COUNT = 1L << 62;
 
   /** For an origin that is not foreign. */
   public RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs) {
-    this(actor, limits, latestTimeMs, boundMs, boundMs);
+    this(actor, limits, latestTimeMs, boundMs, boundMs, /* copiedAtMs= */ 0);
   }
 
   @Override
@@ -58,7 +60,7 @@ public record RangeCoverage(
         Arrays.copyOf(union, length),
         Math.max(latestTimeMs, other.latestTimeMs),
         Math.max(boundMs, other.boundMs),
-        Math.max(localBoundMs, other.localBoundMs));
+        Math.max(localBoundMs, other.localBoundMs), Math.max(copiedAtMs, other.copiedAtMs));
   }
 
   @Override
@@ -70,8 +72,8 @@ public record RangeCoverage(
     return limits[limits.length - 1];
   }
 
-  public RangeCoverage withLocalBound(long newLocalBoundMs) {
-    return new RangeCoverage(actor, limits, latestTimeMs, boundMs, newLocalBoundMs);
+  public RangeCoverage withImportTimes(long newLocalBoundMs, long newCopiedAtMs) {
+    return new RangeCoverage(actor, limits, latestTimeMs, boundMs, newLocalBoundMs, newCopiedAtMs);
   }
 
   /**
@@ -112,7 +114,7 @@ public record RangeCoverage(
   private @Nullable RangeCoverage withLimits(LongArrayList newLimits) {
     return newLimits.isEmpty()
         ? null
-        : new RangeCoverage(actor, newLimits.toLongArray(), latestTimeMs, boundMs, localBoundMs);
+        : new RangeCoverage(actor, newLimits.toLongArray(), latestTimeMs, boundMs, localBoundMs, copiedAtMs);
   }
 
   /** Removes {@code sortedCounters}, which are all covered. Returns null if no counter remains. */
@@ -163,7 +165,7 @@ public record RangeCoverage(
     return Key.HASHER
         .hashStream()
         .putLongArray(limits)
-        .putLong(latestTimeMs)
+        .putLong(latestTimeMs + Long.reverse(copiedAtMs))
         .putLong(boundMs + Bounds.hashLocalBound(boundMs, localBoundMs))
         .getAsLong();
   }
@@ -174,6 +176,7 @@ public record RangeCoverage(
         && latestTimeMs == coverage.latestTimeMs
         && boundMs == coverage.boundMs
         && localBoundMs == coverage.localBoundMs
+        && copiedAtMs == coverage.copiedAtMs
         && actor.equals(coverage.actor)
         && Arrays.equals(limits, coverage.limits);
   }

@@ -71,7 +71,7 @@ public final class VersionVector {
             new long[] {dot.sequence(), dot.sequence()},
             ranges.latestTimeMs(),
             ranges.boundMs(),
-            ranges.localBoundMs())
+            ranges.localBoundMs(), ranges.copiedAtMs())
         : WriterCoverage.of(Objects.requireNonNull(findMarker(dot)));
   }
 

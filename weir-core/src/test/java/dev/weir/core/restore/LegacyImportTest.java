@@ -17,7 +17,6 @@ import dev.weir.core.version.WriteTime;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each encoded state is what release 0.3.0 stored in the standby for a backup of the primary. */
 class LegacyImportTest {
@@ -101,9 +100,24 @@ class LegacyImportTest {
   }
 
   @Test
-  @ExpectedToFail("BK-13: a restored version does not record the time of its backup")
   void thirdClusterAppliesLaterImportEntryAtOnce() {
     assertThat(readDots(restoreBothToThirdCluster())).containsExactly(SUCCESSOR_DOT);
+  }
+
+  @Test
+  void thirdClusterKeepsValueThatWasHintedDuringTheBackupOfTheImportEntry() {
+    KeyState state = restoreState(VALUE, PRIMARY_ID, START_MS + 1_000, KeyState.EMPTY, 3);
+    KeyState standby = IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1));
+
+    assertThat(readDots(restoreState(standby, STANDBY_ID, NOW_MS, state, 3))).containsExactly(DOT, SUCCESSOR_DOT);
+  }
+
+  @Test
+  void copyTimePassesThroughAnotherCluster() {
+    KeyState third = restoreState(VALUE, PRIMARY_ID, START_MS, KeyState.EMPTY, 3);
+    KeyState standby = IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1));
+
+    assertThat(readDots(restoreState(third, 3, NOW_MS, standby, STANDBY_ID))).containsExactly(SUCCESSOR_DOT);
   }
 
   @Test

@@ -21,6 +21,7 @@ import dev.weir.core.version.Floors;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.LossPeriod;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.ReadContext;
@@ -323,6 +324,34 @@ class RestoreRuleTest {
     assertThat(
             listLiveDots(restoreBackup(PRIMARY, NOW_MS, createWriteWithFloors(), BEHIND, standby)))
         .contains(lost.dot());
+  }
+
+  @Test
+  void standbyReportsValueThatOnlyAFloorRemovesAndCanRestoreIt() {
+    KeyState earlier = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
+    KeyState later = rewriteThroughFourNodes(KeyState.EMPTY);
+    assertThat(KeyStateCodec.WITH_VALUES.toBytes(rewriteThroughFourNodes(earlier)))
+        .as("a key that replaced the value has the bytes of one that lost it")
+        .isEqualTo(KeyStateCodec.WITH_VALUES.toBytes(later));
+    KeyState standby = restoreBackup(PRIMARY, START_MS, earlier, BEHIND, KeyState.EMPTY);
+
+    KeyState restored = restoreBackup(PRIMARY, NOW_MS, later, BEHIND, standby);
+
+    assertThat(listLiveDots(restored)).isEqualTo(listLiveDots(later));
+    assertThat(createRule().countPresumedReplacedValues(later, standby)).isOne();
+    assertThat(createRule().countPresumedReplacedValues(later, restored)).isZero();
+    source = new BackupSource(PRIMARY.id(), START_MS, false).withNewOrigin();
+    assertThat(listLiveDots(restoreState(restored, earlier))).containsAll(listLiveDots(earlier));
+  }
+
+  private static KeyState rewriteThroughFourNodes(KeyState initial) {
+    KeyState state = initial;
+    for (byte node = 2; node <= 5; node++) {
+      long timeMs = START_MS + 60_000L * node;
+      Version value = createValue(new Actor(false, new byte[] {node}), 0, timeMs, NEVER);
+      state = state.merge(KeyState.ofWrite(value, ReadContext.createContext(state, timeMs, ReadTime.ofWallTime(timeMs))));
+    }
+    return state;
   }
 
   @Test

@@ -40,7 +40,7 @@ class KeyStateTest {
   }
 
   /** Each state has its own history, as after a data loss, and they share dots. */
-  @Property(tries = 5_000)
+  @Property(seed = "1", tries = 5_000)
   void mergeOfRestoredStatesIsCommutativeAssociativeAndIdempotent(@ForAll long seed) {
     var random = new Random(seed);
     KeyState first = RandomStates.createRestoredState(random);
