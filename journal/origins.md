@@ -18,7 +18,7 @@ An abstract model on the classes of 0.3.0 compared four policies. It has three c
 
 ## Design
 
-Invariant: a bound, horizon or floor is compared only within the history that issued it, and is never rewritten.
+Invariant: a bound, horizon or floor is compared only within the history that issued it, and is never converted to another clock.
 
 - An actor has a `ClusterOrigin`, so one writer id in two clusters is two actors, and `KeyState.merge` is unchanged. A state calls its own cluster 0, so stored rows stay valid.
 - `StateImport` renames origins and needs no other state. It sets the timestamp for repair, and a *local bound* for collection.
@@ -27,7 +27,7 @@ Invariant: a bound, horizon or floor is compared only within the history that is
 - Generated actors carry the ring's loss epoch, and a context raises only that epoch's floor. A watermark resumes after a loss once every member has a later epoch.
 - `weir restore` holds a lease that stops the watermarks, so that an expired successor is still known when its predecessor arrives.
 
-A replica still reads its own row, for five things that no other replica must agree on: the repair tombstone, the local bound of a repeated range, `LegacyProofs`, `RollbackRule` and `LostSequenceRule`.
+A replica still reads its own row, for six things that no other replica must agree on: the repair tombstone, a deleted retry, the local bound of a repeated range, `LegacyProofs`, `RollbackRule` and `LostSequenceRule`.
 
 ## Branches
 
@@ -35,7 +35,7 @@ One cluster can hold two runs of a writer's sequence: it lost the first ([BK-29]
 An origin therefore has a *branch* number. Invariant: a branch only spares versions, and a marker still replaces the lower sequences that were stamped before it. Branches share a stamp clock.
 
 - A restore puts each marker of the cluster itself that the replica lacks into a negative branch. It does so with or without a restart, since this replica may have missed one.
-- Another cluster's writer changes branch only if it conflicts with the row. A replica that lacks one of the two backups can therefore drop the restart, until its backup is restored again.
+- Superseded by [cover bounds](#cover-bounds): another cluster's writer changed branch if it conflicted with the row, so a replica that lacked one of the two backups dropped the restart.
 - A replica stores a client's write in a positive branch if another origin restarted after every higher marker had expired. That depends on the row alone, so a log replay repeats it.
 - A hint keeps branch 0, where the ended marker covers it. Its remaining marker would count as a delete, so `WriterBranches.isUnroutedCopy` excludes it.
 
@@ -50,6 +50,28 @@ These options were rejected by reasoning.
 
 `RestartedWriterTest` restores in both directions after each write. The third exchange changes no state, and no key exceeds six markers.
 A cluster's own write that returns to a replica which missed it is stored twice until it is replaced, so a continuous link should not send writes back to their origin.
+
+## Cover bounds
+
+A marker's bound said both how long it is remembered and which horizons it covers. A marker in a backup cannot know what its cluster accepted later, so a restore lowers the second to the writer's last stamp in that backup.
+Invariant: a restored marker covers no write that was stamped over 4 s after that. It depends on the backup alone, and on no wall clock. The search for a branch without a conflict is deleted.
+
+- Markers are pruned by the total order of cover bound, then bound. A marker that no restore has touched has both equal, and the same bytes and hash as before.
+- The horizon stalls while a member is down, so a restored version's horizon is raised to 4 s below its stamp.
+- A permanent marker keeps the stamp of its first attempt, and an earlier backup can hold only the retry. A replica that has both removes the retry. One that lacks either removes less, until a restore is repeated.
+
+These options were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| A branch from a quorum's state | It needs a second round. Two concurrent restores, or one that failed after one replica, still select the same branch. |
+| The loss epoch as the branch, in the backup | An undetected loss has no epoch, and existing backups have none. |
+| A branch for each backup | Each restore would store each changed writer again, and need a rule that drops the old branches. |
+| Pruning only if both bounds are higher | That order is partial, so merging two markers of one dot is not associative. |
+| The backup's start as the cover bound | A fast clock on the backup's host, or a rollback of all disks, would free a restart. Every later backup would rewrite every key. |
+
+`RestartedWriterTest.replicasKeepEachSequenceThatNoLaterWriteExceeds` gives three replicas random subsets of the backups of eight losses, in 1,200 histories. `KeyStateTest` checks the merge laws on 5,000 triples of restored states.
+A marker takes 8 more bytes of heap. The write path's time was not measured again.
 
 ## Options
 
@@ -71,7 +93,7 @@ The plan assumed that only permanent markers of format 1 needed to end at a rest
 
 A variant of `RestoreModelTest` ran the first 30 writes and their restores on the classes of 0.3.0, and the rest on the new ones, for 500 seeds of each of five properties. It is not in the repository.
 It lacked a writer's value in 11 histories. In the five that were traced, 0.3.0 had raised a bound, which then served as an expiry time. With `MarkerExpiry`, the three affected properties lack none.
-One history revives a value ([BK-13](bugs/BK-13.md)). `LegacyImportTest` keeps states that 0.3.0 encoded.
+One history revived a value, which the copy time of a range now prevents ([BK-13](bugs/BK-13.md)). `LegacyImportTest` keeps states that 0.3.0 encoded.
 
 ## Results
 

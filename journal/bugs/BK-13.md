@@ -6,15 +6,26 @@ Status: partly fixed
 The two proofs below still hold. After an undetected loss, `weir restore --new-origin` brings the value back. After a restore by 0.2.0, Weir keeps it: `RestoreRuleTest.valueThatWasRestoredWithoutImportEntryCountsAsUnseen`.
 The first proof also covers a key whose pins overflowed under 0.3.0, where Weir now restores the value.
 
-**Open.** Release 0.3.0 restored a delete into a standby, whose floor then dropped its range. A third cluster restores an earlier backup of the primary, and then the standby's. The deleted value stays until the first restore is repeated.
-The standby's import entry proves the delete only against the start of the earlier backup, which a version does not record. Its write time would remove a `HINTED` write that the later backup lacked.
-`LegacyImportTest.thirdClusterAppliesLaterImportEntryAtOnce` is the expected failure. Release 0.3.0 kept that time, so this is new.
-
-Left to try: record the backup's time in each restored key. Release 0.3.0 did not destroy that information.
+**A third cluster.** Release 0.3.0 restored a delete into a standby, whose floor then dropped its range. A third cluster restores an earlier backup of the primary, and then the standby's. The deleted value stayed until the first restore was repeated.
+The standby's import entry proves the delete only against the start of the earlier backup, which no key recorded. The version's write time would remove a `HINTED` write that the later backup lacked.
+Each foreign range now has that time, `RangeCoverage.copiedAtMs`, in 6 bytes. The merge takes the later one, which removes less.
+`LegacyImportTest.thirdClusterAppliesLaterImportEntryAtOnce` failed before. A marker has no such time, because 0.3.0 raises no writer floor.
 
 **An undetected loss** needs the loss of two disks, and leaves the same key as a replacement ([proof](#why-no-fix-is-possible)). A restore skips the value, which stays in the backup, and reports the count and the remedy.
 That is a limit: `RestoreRuleTest.valueBelowFloorOfItsOwnClusterIsReportedAndStaysRestorable`.
 It is open in a standby, which frees its copy when it restores a later backup. `RestoreRuleTest.standbyKeepsValueAfterUndetectedLossOfPrimary` is the expected failure.
+
+The restore now counts that value too, and the earlier backup brings it back with `--new-origin`.
+`standbyReportsValueThatOnlyAFloorRemovesAndCanRestoreIt` builds both histories from real contexts. Their backups have the same bytes, so the standby must treat the fault-free one alike:
+
+| Alternative | Effect in the fault-free history |
+|---|---|
+| Show the value | A replaced or deleted value returns. |
+| Hide it, and keep it | No later evidence can free it, because the primary has dropped the range. A key with one value keeps one more for each restore, without bound, and a delete never frees its space. |
+| Keep it for a time, or keep the last few | The loss is only delayed, and a timeout then removes the value. |
+| Refuse the restore | Each later backup is refused once any key has been written with contexts through three nodes. |
+| Exact ranges instead of floors | A key can get a new actor with each write, so its metadata reaches the limit and writes are refused. |
+| A count or hash of the dropped dots | The standby lacks the dots that came and went between two backups, so it sees a mismatch without a loss. |
 
 Keeping such values by default was rejected. Of the 300 histories of `RestoreModelTest.restoreIntoItsOwnClusterChangesNoValue`, which have no fault, 266 restore a replaced value below a floor. Each would revive it.
 A floor with a lower limit would recognize a key that was lost whole, but no rollback, and was not built.

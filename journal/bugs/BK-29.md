@@ -1,6 +1,6 @@
 # BK-29: A restore drops a sequence that restarted in another cluster
 
-Status: partly fixed
+Status: fixed
 
 **In 0.4.0.** [Origins](../origins.md) replace the rules below. Both expected failures pass, and `OriginModelTest` has the restarting writer.
 
@@ -11,8 +11,8 @@ Weir hides it and frees nothing: `RestoreRuleTest.slowWallClockHidesRestartWitho
 They must: the first request of a restarted writer and a delayed request of the old sequence can have the same bytes and arrival time, and need opposite results. The case also needs the loss of two disks.
 `RestoreRuleTest.lostSequenceFreesNoRestartThatFollowedItsBackup` failed before. `RestartedWriterTest` adds stale replicas, standbys and mutual restores.
 
-**Open.** In another cluster, a replica that lacks the restart keeps the lost marker in branch 0, and repair then removes the restart.
-`RestartedWriterTest.standbyReplicaThatMissedTheLaterBackupRemovesNoRestart` is the expected failure. Left to try: select the branch once, from a quorum's state.
+**A stale replica** of another cluster kept the lost marker in branch 0, and repair then removed the restart. A restored marker now has a [cover bound](../origins.md#cover-bounds), which needs no replica's state.
+`RestartedWriterTest.standbyReplicaThatMissedTheLaterBackupRemovesNoRestart` failed before.
 
 ## Up to 0.3.0
 

@@ -70,7 +70,9 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
     observations.add(
         new Observation(
             originId,
-            Math.min(isInBackup && originId == sourceId ? copiedAtMs : Long.MAX_VALUE, getRecordedCopyTimeMs(version, state)),
+            Math.min(
+                isInBackup && originId == sourceId ? copiedAtMs : Long.MAX_VALUE,
+                getRecordedCopyTimeMs(version, state)),
             marker == null ? version.horizonMs() : marker.timestampMs(),
             /* isImport= */ false));
     for (Import entry : entries.imports()) {
@@ -94,7 +96,8 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
   }
 
   private static long getRecordedCopyTimeMs(Version version, KeyState state) {
-    return state.vector().findCoverage(version.dot().actor()) instanceof RangeCoverage ranges && ranges.copiedAtMs() > 0
+    return state.vector().findCoverage(version.dot().actor()) instanceof RangeCoverage ranges
+            && ranges.copiedAtMs() > 0
         ? ranges.copiedAtMs()
         : Long.MAX_VALUE;
   }

@@ -21,12 +21,15 @@ final class LostSequenceRule {
     if (imported.vector().getCoverages().stream().noneMatch(it -> mayBeLost(it, current))) {
       return imported;
     }
-    return OriginMapper.moveActors(imported, it -> mayBeLost(it, current) ? LOST : it.actor().origin())
+    return OriginMapper.moveActors(
+            imported, it -> mayBeLost(it, current) ? LOST : it.actor().origin())
         .applyFloors(imported.vector().getFloors());
   }
 
   private static boolean mayBeLost(Coverage coverage, KeyState current) {
-    if (!coverage.actor().isWriter() || !coverage.actor().origin().isLocal() || LegacyProofs.isLegacyEntry(coverage)) {
+    if (!coverage.actor().isWriter()
+        || !coverage.actor().origin().isLocal()
+        || LegacyProofs.isLegacyEntry(coverage)) {
       return false;
     }
     Coverage known = current.vector().findCoverage(coverage.actor());

@@ -54,7 +54,8 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
     long nowMs = stateImport.time().wallMs();
     KeyState imported = importBackup(backup, current);
     KeyState skipped = imported.retainVersions(it -> it.value() != null && floors.covers(it));
-    KeyState removed = current.retainVersions(selectPart(imported, backup).vector().getFloors()::covers);
+    KeyState removed =
+        current.retainVersions(selectPart(imported, backup).vector().getFloors()::covers);
     return skipped.countLiveVersions(nowMs) + removed.countLiveVersions(nowMs);
   }
 
@@ -88,7 +89,8 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
           if (coverage instanceof RangeCoverage ranges
               && ranges.actor().origin().isForeign()
               && current.vector().findCoverage(ranges.actor()) instanceof RangeCoverage known) {
-            RangeCoverage repeated = ranges.withImportTimes(known.localBoundMs(), known.copiedAtMs());
+            RangeCoverage repeated =
+                ranges.withImportTimes(known.localBoundMs(), known.copiedAtMs());
             return known.merge(repeated).equals(known) ? repeated : ranges;
           }
           return coverage;

@@ -86,7 +86,11 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
   }
 
   private Coverage localizeCoverage(
-      Coverage coverage, KeyState state, Map<Actor, Long> valueBoundsMs, long shiftMs, long copiedAtMs) {
+      Coverage coverage,
+      KeyState state,
+      Map<Actor, Long> valueBoundsMs,
+      long shiftMs,
+      long copiedAtMs) {
     if (!coverage.actor().origin().isForeign()) {
       return coverage;
     }
@@ -94,7 +98,8 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
       return ranges.withImportTimes(
           Math.max(
               shiftBound(ranges.localBoundMs(), shiftMs),
-              valueBoundsMs.getOrDefault(ranges.actor(), Bounds.NONE)), ranges.copiedAtMs() == 0 ? copiedAtMs : ranges.copiedAtMs());
+              valueBoundsMs.getOrDefault(ranges.actor(), Bounds.NONE)),
+          ranges.copiedAtMs() == 0 ? copiedAtMs : ranges.copiedAtMs());
     }
     return WriterCoverage.of(
         ((WriterCoverage) coverage)

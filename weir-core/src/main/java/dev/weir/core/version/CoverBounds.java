@@ -26,14 +26,19 @@ public final class CoverBounds {
     Map<Actor, Long> limitsMs = new HashMap<>();
     for (Coverage coverage : backup.vector().coverages) {
       Actor actor = coverage.actor();
-      if (actor.isWriter() && !actor.origin().isForeign() && actor.origin().branch() >= 0 && filter.test(coverage)) {
+      if (actor.isWriter()
+          && !actor.origin().isForeign()
+          && actor.origin().branch() >= 0
+          && filter.test(coverage)) {
         limitsMs.put(actor, coverage.getLatestTimeMs());
       }
     }
     List<Version> versions = new ArrayList<>(backup.versions());
-    versions.replaceAll(it -> limitsMs.containsKey(it.dot().actor()) ? raiseHorizon(it, backup) : it);
+    versions.replaceAll(
+        it -> limitsMs.containsKey(it.dot().actor()) ? raiseHorizon(it, backup) : it);
     for (Version version : versions) {
-      limitsMs.computeIfPresent(version.dot().actor(), (actor, limitMs) -> Math.max(limitMs, version.horizonMs()));
+      limitsMs.computeIfPresent(
+          version.dot().actor(), (actor, limitMs) -> Math.max(limitMs, version.horizonMs()));
     }
     List<Coverage> coverages = new ArrayList<>(backup.vector().coverages);
     coverages.replaceAll(
@@ -41,7 +46,9 @@ public final class CoverBounds {
           Long limitMs = limitsMs.get(coverage.actor());
           return limitMs == null
               ? coverage
-              : WriterCoverage.of(((WriterCoverage) coverage).markers.stream().map(it -> it.limitCoverBound(limitMs)).toList());
+              : WriterCoverage.of(
+                  ((WriterCoverage) coverage)
+                      .markers.stream().map(it -> it.limitCoverBound(limitMs)).toList());
         });
     var vector = new VersionVector(coverages, backup.vector().floors);
     return new KeyState(vector, versions).retainVersions(vector::hasEntry);
@@ -60,11 +67,14 @@ public final class CoverBounds {
    * imported}, changed so that a delete of that attempt, in either state, also removes the retry.
    */
   public static KeyState removeDeletedRetries(KeyState imported, KeyState current) {
-    return imported.merge(createRetryDeletes(imported, current)).merge(createRetryDeletes(current, imported));
+    return imported
+        .merge(createRetryDeletes(imported, current))
+        .merge(createRetryDeletes(current, imported));
   }
 
   private static KeyState createRetryDeletes(KeyState holder, KeyState other) {
-    List<Version> retries = holder.versions().stream().filter(it -> isDeletedRetry(it, other)).toList();
+    List<Version> retries =
+        holder.versions().stream().filter(it -> isDeletedRetry(it, other)).toList();
     return StateParts.isolateVersions(holder, retries).retainVersions(it -> false);
   }
 

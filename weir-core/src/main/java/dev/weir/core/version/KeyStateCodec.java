@@ -98,7 +98,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
             && vector.coverages.get(0) instanceof WriterCoverage writer
             && writer.markers.size() == 1
             && writer.actor().origin().isLocal()
- && !writer.markers.get(0).hasLimitedCoverBound()
+            && !writer.markers.get(0).hasLimitedCoverBound()
             && writer.markers.get(0).expiresAtMs() != Marker.NO_EXPIRY_TIME
             && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs()
         ? writer.markers.get(0)
@@ -401,7 +401,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
     int flags = input.readUnsignedByte();
-    requireValid((flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | COVER_BOUND_FLAG)) == 0, "flags");
+    requireValid(
+        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | COVER_BOUND_FLAG)) == 0, "flags");
     var actor =
         new Actor(
             (flags & WRITER_FLAG) != 0,

@@ -2,15 +2,22 @@ package dev.weir.core.version;
 
 /**
  * What a key remembers of one write of a writer. Within its origin, it covers that dot and the
- * writer's earlier positions, but only for versions whose horizon has not passed {@code coverBoundMs}.
- * {@link CrossOriginRule} has its effect on other origins.
+ * writer's earlier positions, but only for versions whose horizon has not passed {@code
+ * coverBoundMs}. {@link CrossOriginRule} has its effect on other origins.
  *
  * @param localBoundMs the bound on this cluster's stamp clock, by which it is collected. It equals
  *     {@code boundMs} unless the origin is foreign.
  * @param expiresAtMs the wall time at which its value expires, or {@link #NO_EXPIRY_TIME}
- * @param coverBoundMs equals {@code boundMs} unless a restore has lowered it: see {@link CoverBounds}
+ * @param coverBoundMs equals {@code boundMs} unless a restore has lowered it: see {@link
+ *     CoverBounds}
  */
-public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs, long expiresAtMs, long coverBoundMs) {
+public record Marker(
+    Dot dot,
+    long timestampMs,
+    long boundMs,
+    long localBoundMs,
+    long expiresAtMs,
+    long coverBoundMs) {
   /** The write has no TTL, or its coordinator's release did not record the time. */
   public static final long NO_EXPIRY_TIME = 0;
 
@@ -31,7 +38,8 @@ public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs,
   }
 
   Marker limitCoverBound(long maxMs) {
-    return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, Math.min(coverBoundMs, maxMs));
+    return new Marker(
+        dot, timestampMs, boundMs, localBoundMs, expiresAtMs, Math.min(coverBoundMs, maxMs));
   }
 
   boolean hasLimitedCoverBound() {
@@ -40,7 +48,9 @@ public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs,
 
   /** This is a total order, which keeps the pruning of markers associative. */
   boolean outlasts(Marker other) {
-    return coverBoundMs == other.coverBoundMs ? boundMs > other.boundMs : coverBoundMs > other.coverBoundMs;
+    return coverBoundMs == other.coverBoundMs
+        ? boundMs > other.boundMs
+        : coverBoundMs > other.coverBoundMs;
   }
 
   /** Merges the markers of a write and its retry. */
@@ -58,12 +68,15 @@ public record Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs,
             timestampMs,
             boundMs,
             Math.min(localBoundMs, other.localBoundMs),
-            Math.max(expiresAtMs, other.expiresAtMs), coverBoundMs);
+            Math.max(expiresAtMs, other.expiresAtMs),
+            coverBoundMs);
   }
 
   /** Omits {@code expiresAtMs}, which replicas can differ in for a write during the upgrade. */
   long getHash() {
     return Key.HASHER.hashLongLongLongToLong(
-        dot.getHash() + (boundMs - coverBoundMs), timestampMs, boundMs + Bounds.hashLocalBound(boundMs, localBoundMs));
+        dot.getHash() + (boundMs - coverBoundMs),
+        timestampMs,
+        boundMs + Bounds.hashLocalBound(boundMs, localBoundMs));
   }
 }

@@ -45,7 +45,8 @@ public final class OriginMapper {
           ranges.limits(),
           ranges.latestTimeMs(),
           ranges.boundMs(),
-          origin.isForeign() ? ranges.localBoundMs() : ranges.boundMs(), origin.isForeign() ? ranges.copiedAtMs() : 0);
+          origin.isForeign() ? ranges.localBoundMs() : ranges.boundMs(),
+          origin.isForeign() ? ranges.copiedAtMs() : 0);
     }
     return WriterCoverage.of(
         ((WriterCoverage) coverage).markers.stream().map(it -> moveMarker(it, origin)).toList());
@@ -57,6 +58,7 @@ public final class OriginMapper {
         marker.timestampMs(),
         marker.boundMs(),
         origin.isForeign() ? marker.localBoundMs() : marker.boundMs(),
-        marker.expiresAtMs(), marker.coverBoundMs());
+        marker.expiresAtMs(),
+        marker.coverBoundMs());
   }
 }

@@ -60,7 +60,8 @@ public record RangeCoverage(
         Arrays.copyOf(union, length),
         Math.max(latestTimeMs, other.latestTimeMs),
         Math.max(boundMs, other.boundMs),
-        Math.max(localBoundMs, other.localBoundMs), Math.max(copiedAtMs, other.copiedAtMs));
+        Math.max(localBoundMs, other.localBoundMs),
+        Math.max(copiedAtMs, other.copiedAtMs));
   }
 
   @Override
@@ -114,7 +115,8 @@ public record RangeCoverage(
   private @Nullable RangeCoverage withLimits(LongArrayList newLimits) {
     return newLimits.isEmpty()
         ? null
-        : new RangeCoverage(actor, newLimits.toLongArray(), latestTimeMs, boundMs, localBoundMs, copiedAtMs);
+        : new RangeCoverage(
+            actor, newLimits.toLongArray(), latestTimeMs, boundMs, localBoundMs, copiedAtMs);
   }
 
   /** Removes {@code sortedCounters}, which are all covered. Returns null if no counter remains. */

@@ -71,7 +71,8 @@ public final class VersionVector {
             new long[] {dot.sequence(), dot.sequence()},
             ranges.latestTimeMs(),
             ranges.boundMs(),
-            ranges.localBoundMs(), ranges.copiedAtMs())
+            ranges.localBoundMs(),
+            ranges.copiedAtMs())
         : WriterCoverage.of(Objects.requireNonNull(findMarker(dot)));
   }
 

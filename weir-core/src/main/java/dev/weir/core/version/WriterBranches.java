@@ -116,7 +116,9 @@ public final class WriterBranches {
             && marker.coverBoundMs() < horizonMs
             && origin.withBranch(otherOrigin.branch()).equals(otherOrigin);
     boolean followsInOtherBranch =
-        !origin.equals(otherOrigin) && mayPrecede(marker.dot(), dot) && marker.timestampMs() < timestampMs;
+        !origin.equals(otherOrigin)
+            && mayPrecede(marker.dot(), dot)
+            && marker.timestampMs() < timestampMs;
     return marker.dot().comparePosition(dot) > 0 && (followsCoverBound || followsInOtherBranch);
   }
 
@@ -130,7 +132,10 @@ public final class WriterBranches {
     if (state.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer) {
       markers.addAll(writer.markers);
     }
-    markers.removeIf(it -> !isRestart(marker, it.dot(), it.timestampMs(), it.timestampMs() - CoverBounds.MAX_RACE_MS));
+    markers.removeIf(
+        it ->
+            !isRestart(
+                marker, it.dot(), it.timestampMs(), it.timestampMs() - CoverBounds.MAX_RACE_MS));
     return markers;
   }
 

@@ -109,7 +109,8 @@ class LegacyImportTest {
     KeyState state = restoreState(VALUE, PRIMARY_ID, START_MS + 1_000, KeyState.EMPTY, 3);
     KeyState standby = IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1));
 
-    assertThat(readDots(restoreState(standby, STANDBY_ID, NOW_MS, state, 3))).containsExactly(DOT, SUCCESSOR_DOT);
+    assertThat(readDots(restoreState(standby, STANDBY_ID, NOW_MS, state, 3)))
+        .containsExactly(DOT, SUCCESSOR_DOT);
   }
 
   @Test
@@ -117,7 +118,8 @@ class LegacyImportTest {
     KeyState third = restoreState(VALUE, PRIMARY_ID, START_MS, KeyState.EMPTY, 3);
     KeyState standby = IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1));
 
-    assertThat(readDots(restoreState(third, 3, NOW_MS, standby, STANDBY_ID))).containsExactly(SUCCESSOR_DOT);
+    assertThat(readDots(restoreState(third, 3, NOW_MS, standby, STANDBY_ID)))
+        .containsExactly(SUCCESSOR_DOT);
   }
 
   @Test

@@ -312,7 +312,8 @@ class RestartedWriterTest {
     }
 
     WriteTime getTime() {
-      return new WriteTime(wallMs + offsetMs, Math.min(maxHorizonMs, wallMs + offsetMs - 3_000), wallMs);
+      return new WriteTime(
+          wallMs + offsetMs, Math.min(maxHorizonMs, wallMs + offsetMs - 3_000), wallMs);
     }
 
     void advanceOutage() {

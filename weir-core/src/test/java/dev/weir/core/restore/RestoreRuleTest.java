@@ -349,7 +349,10 @@ class RestoreRuleTest {
     for (byte node = 2; node <= 5; node++) {
       long timeMs = START_MS + 60_000L * node;
       Version value = createValue(new Actor(false, new byte[] {node}), 0, timeMs, NEVER);
-      state = state.merge(KeyState.ofWrite(value, ReadContext.createContext(state, timeMs, ReadTime.ofWallTime(timeMs))));
+      state =
+          state.merge(
+              KeyState.ofWrite(
+                  value, ReadContext.createContext(state, timeMs, ReadTime.ofWallTime(timeMs))));
     }
     return state;
   }

@@ -51,7 +51,8 @@ class KeyStateTest {
     assertThat(first.merge(second)).isEqualTo(second.merge(first));
     assertThat(first.merge(second.merge(third))).isEqualTo(merged);
     assertThat(merged.merge(first)).isEqualTo(merged);
-    assertThat(KeyStateCodec.WITH_VALUES.fromBytes(KeyStateCodec.WITH_VALUES.toBytes(merged))).isEqualTo(merged);
+    assertThat(KeyStateCodec.WITH_VALUES.fromBytes(KeyStateCodec.WITH_VALUES.toBytes(merged)))
+        .isEqualTo(merged);
   }
 
   @Test

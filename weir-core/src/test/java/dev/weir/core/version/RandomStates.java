@@ -57,7 +57,8 @@ final class RandomStates {
     for (int sequence = random.nextInt(3); sequence < 6; sequence += 1 + random.nextInt(6)) {
       timeMs += 10_000L * (1 + random.nextInt(3));
       var dot = new Dot(new Actor(true, new byte[1]), sequence, random.nextInt(2));
-      long expiresAtMs = random.nextInt(3) == 0 ? Version.NEVER_EXPIRES : timeMs + 10_000L * random.nextInt(4);
+      long expiresAtMs =
+          random.nextInt(3) == 0 ? Version.NEVER_EXPIRES : timeMs + 10_000L * random.nextInt(4);
       Version version = Version.ofValue(dot, timeMs, expiresAtMs, new byte[1]);
       state = state.merge(KeyState.ofWrite(version, expiresAtMs, VersionVector.EMPTY));
     }
