@@ -33,8 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class WeirStore implements Store {
   private static final Logger LOG = LoggerFactory.getLogger(WeirStore.class);
 
-  private final ErrorSampler errorSampler =
-      new ErrorSampler(message -> LOG.warn("first error of its kind: {}", message));
+  private final ErrorSampler errorSampler;
   private final WeirClient loadClient;
   private final WeirClient inspectionClient;
   private final WeirClientBuilder feedClientBuilder;
@@ -51,7 +50,9 @@ public final class WeirStore implements Store {
   /** Null if the caller does not know which nodes are paused or unreachable. */
   private final @Nullable Outages outages;
 
-  private WeirStore(WeirClientBuilder builder, @Nullable Outages outages) {
+  private WeirStore(
+      WeirClientBuilder builder, @Nullable Outages outages, Consumer<String> errorLog) {
+    errorSampler = new ErrorSampler(errorLog);
     this.outages = outages;
     feedClientBuilder = builder;
     loadClient = builder.overdueListener(this::recordOverdueRequest).build();
@@ -76,7 +77,12 @@ public final class WeirStore implements Store {
 
   /** Connects with the settings of {@code builder}, which it then modifies. */
   public static WeirStore connect(WeirClientBuilder builder) {
-    return new WeirStore(builder, null);
+    return new WeirStore(builder, null, WeirStore::logError);
+  }
+
+  /** As {@link #connect(WeirClientBuilder)}, for a caller that expects failed requests. */
+  public static WeirStore connectWithoutErrorLog(WeirClientBuilder builder) {
+    return new WeirStore(builder, null, message -> {});
   }
 
   /**
@@ -84,7 +90,11 @@ public final class WeirStore implements Store {
    * outages} counts as running, so one that hangs fails promise 5.
    */
   public static WeirStore connectWithKnownOutages(String hosts, Outages outages) {
-    return new WeirStore(WeirClient.builder().seeds(hosts), outages);
+    return new WeirStore(WeirClient.builder().seeds(hosts), outages, WeirStore::logError);
+  }
+
+  private static void logError(String message) {
+    LOG.warn("first error of its kind: {}", message);
   }
 
   private void recordOverdueRequest(InetSocketAddress node, boolean wasResponsive) {

@@ -30,9 +30,12 @@ class TrainIT {
             """
             mkdir "$0/weir"
             tar -xzf target/weir-*.tar.gz -C "$0/weir" --strip-components=1
-            "$0/weir/bin/weir" train --dir "$0"
-            """);
+            "$0/weir/bin/weir" train --dir "$0" --base-port 65530 2>&1 || true
+            "$0/weir/bin/weir" train --dir "$0" --base-port %d 2>&1
+            """
+                .formatted(Ports.findBasePort(5)));
     assumeFalse(output.contains("needs JDK 25"));
+    assertThat(output).contains("--base-port 65530 with 4 nodes").doesNotContain("WARN");
     assertThat(runScript("cd \"$0\"; ls")).as("no temporary files").isEqualTo("weir\n");
     runScript("cd \"$0\"; cp -a weir copy; rm -r weir; mv copy weir");
     assertThat(runScript("\"$0/weir/bin/weir\" train")).endsWith(" is current\n");

@@ -135,7 +135,7 @@ public final class DemoCommand implements Callable<Integer> {
     Optional<AotCache> missingCache =
         AotCache.findForLauncher().filter(cache -> !cache.exists() && cache.isWritable());
     if (missingCache.isPresent() && !options.small()) {
-      missingCache.get().create(temporaryDirectory, progress);
+      missingCache.get().create(temporaryDirectory, basePort, progress);
     }
 
     if (hostLoad.isBusy()) {

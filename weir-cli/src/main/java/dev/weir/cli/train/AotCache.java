@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The server's ahead-of-time cache (JEP 483 and 515): its linked classes, and the method profiles
@@ -36,8 +37,13 @@ public record AotCache(Path file) {
     return Files.isWritable(getDirectory());
   }
 
-  /** Runs the training on a cluster in a temporary directory, and replaces outdated caches. */
-  public void create(TemporaryDirectoryOption temporaryDirectory, PrintWriter out)
+  /**
+   * Runs the training on a cluster in a temporary directory, and replaces outdated caches.
+   *
+   * @param basePort null for any free range
+   */
+  public void create(
+      TemporaryDirectoryOption temporaryDirectory, @Nullable Integer basePort, PrintWriter out)
       throws IOException {
     if (!isWritable()) {
       throw new CommandException("cannot write to " + getDirectory() + "; run as its owner");
@@ -52,7 +58,7 @@ public record AotCache(Path file) {
               LocalCluster.deleteRecursively(directory);
             });
     Runtime.getRuntime().addShutdownHook(cleanUp);
-    installFile(training.recordCache());
+    installFile(training.recordCache(basePort));
     training.destroyCluster();
     out.println("Wrote " + file);
   }

@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code weir train}. */
@@ -21,6 +23,9 @@ public final class TrainCommand implements Callable<Integer> {
 
   @Mixin TemporaryDirectoryOption temporaryDirectory = new TemporaryDirectoryOption();
 
+  @Option(names = "--base-port", paramLabel = "PORT", description = "Default: any free range.")
+  @Nullable Integer basePort;
+
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
@@ -33,7 +38,7 @@ public final class TrainCommand implements Callable<Integer> {
     } else if (cache.get().exists()) {
       out.println(cache.get().file() + " is current");
     } else {
-      cache.get().create(temporaryDirectory, out);
+      cache.get().create(temporaryDirectory, basePort, out);
     }
     return 0;
   }

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one recording node through every role that a fault can give it, under load. The other nodes
@@ -72,15 +73,17 @@ final class TrainingRun {
   }
 
   /** Returns the cache file, in this run's directory. */
-  Path recordCache() {
-    int basePort = Ports.findBasePort(NODE_COUNT + 1);
+  Path recordCache(@Nullable Integer requestedBasePort) {
+    int basePort =
+        requestedBasePort == null ? Ports.findBasePort(NODE_COUNT + 1) : requestedBasePort;
     cluster.start(new ClusterOptions(NODE_COUNT, basePort, PARTITION_COUNT, SETTINGS, 0, 0, true));
     LocalNode spare = cluster.startSpareNode();
     String seed = cluster.getNode("n3").getAddress().toString();
     // Half of the load is coordinated, as that of a stock client is.
-    try (Store store = WeirStore.connect(seed, null);
+    try (Store store = WeirStore.connectWithoutErrorLog(WeirClient.builder().seeds(seed));
         Store coordinatedStore =
-            WeirStore.connect(WeirClient.builder().seeds(seed).directRequests(false));
+            WeirStore.connectWithoutErrorLog(
+                WeirClient.builder().seeds(seed).directRequests(false));
         BenchRun load = BenchRun.start(config, store, "training", progress -> {});
         BenchRun coordinatedLoad =
             BenchRun.start(
