@@ -270,8 +270,12 @@ public final class SimulatedCluster {
     if (view == null) {
       return;
     }
+    ClusterView previous = checkedViews.put(host, view);
+    if (view.equals(previous)) {
+      return;
+    }
     ownershipChecker
-        .checkView(view, checkedViews.put(host, view))
+        .checkView(view, previous)
         .ifPresent(violation -> simulator.fail(violation, null));
     if (latestView == null || view.getEpoch() > latestView.getEpoch()) {
       latestView = view;

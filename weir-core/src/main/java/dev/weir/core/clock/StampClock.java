@@ -262,9 +262,11 @@ public final class StampClock {
     return hiddenPauses.isCheckPending();
   }
 
-  /** Returns whether {@code member} has not been sampled since an unexplained jump. */
-  public boolean awaitsSampleAfterJump(NodeId member) {
-    return hiddenPauses.awaitsAnswer(member);
+  /** Returns those {@code members} that have not been sampled since an unexplained jump. */
+  public List<NodeId> listUnsampledAfterJump(List<NodeId> members) {
+    return hiddenPauses.hasReport()
+        ? members.stream().filter(hiddenPauses::awaitsAnswer).toList()
+        : List.of();
   }
 
   /** Ends a pending check whose timeout has passed, and publishes its lag. */

@@ -11,13 +11,17 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Spreads cool-downs along the {@link Overlay}, to the members that are no replication peers of the
- * cooled node. They use them only to steer clients. A healthy cluster sends nothing.
+ * cooled node. They use them only to steer clients. A healthy cluster sends nothing, and a node
+ * forwards each report once.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -26,6 +30,9 @@ final class CoolDownGossip {
 
   /** Twice the diameter of the overlay of 1,000 nodes. */
   private static final int MAX_AGE_ROUNDS = 20;
+
+  /** An unchanged report is renewed at this age, so that it arrives before the last one expires. */
+  private static final int RENEWAL_AGE_ROUNDS = 8;
 
   /** A node that is cut off from its peers cools them all, so one report proves nothing. */
   private static final int MIN_REPORT_COUNT = 2;
@@ -51,6 +58,7 @@ final class CoolDownGossip {
 
   private final NodeContext context;
   private final Map<NodeId, Report> reports = new LinkedHashMap<>();
+  private final Set<NodeId> unsentReporters = new LinkedHashSet<>();
   private final Map<NodeId, Integer> reportCounts = new HashMap<>();
 
   CoolDownGossip(NodeContext context) {
@@ -62,8 +70,11 @@ final class CoolDownGossip {
   }
 
   private void addReport(Report report) {
-    reports.merge(
-        report.reporter, report, (old, added) -> added.ageRounds < old.ageRounds ? added : old);
+    Report old = reports.get(report.reporter);
+    if (old == null || report.ageRounds < old.ageRounds) {
+      reports.put(report.reporter, report);
+      unsentReporters.add(report.reporter);
+    }
   }
 
   /** Call every {@link #ROUND_MS}. */
@@ -77,8 +88,11 @@ final class CoolDownGossip {
                         && view.getPeers(node).size() < view.getMembers().size() - 1)
             .toList();
     Report previous = reports.get(selfId);
-    if (!cooledNodes.isEmpty() || (previous != null && !previous.cooledNodes.isEmpty())) {
-      reports.put(selfId, new Report(selfId, 0, cooledNodes));
+    if (!cooledNodes.equals(previous == null ? List.of() : previous.cooledNodes)
+        || (previous != null
+            && !cooledNodes.isEmpty()
+            && previous.ageRounds >= RENEWAL_AGE_ROUNDS)) {
+      addReport(new Report(selfId, 0, cooledNodes));
     }
     reports.values().removeIf(report -> report.ageRounds >= MAX_AGE_ROUNDS);
     reports.replaceAll((id, report) -> new Report(id, report.ageRounds + 1, report.cooledNodes));
@@ -88,10 +102,12 @@ final class CoolDownGossip {
         .forEach(
             report ->
                 report.cooledNodes.forEach(node -> reportCounts.merge(node, 1, Integer::sum)));
-    if (reports.isEmpty()) {
+    List<Report> message =
+        unsentReporters.stream().map(reports::get).filter(Objects::nonNull).toList();
+    unsentReporters.clear();
+    if (message.isEmpty()) {
       return;
     }
-    List<Report> message = List.copyOf(reports.values());
     for (NodeId neighbour : Overlay.listNeighbours(view.getMemberList(), selfId)) {
       context.messenger().send(neighbour, REPORTS, message);
     }

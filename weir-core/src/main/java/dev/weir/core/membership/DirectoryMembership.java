@@ -24,6 +24,7 @@ final class DirectoryMembership {
   private final NodeContext context;
   private final BlobWriter<Saved> blob;
   private @Nullable Saved saved;
+  private @Nullable ClusterView savedView;
 
   DirectoryMembership(NodeContext context, Topology topology) {
     this.context = context;
@@ -61,7 +62,22 @@ final class DirectoryMembership {
     return saved == null ? List.of() : saved.peers();
   }
 
+  private boolean hasSameMembership(ClusterView left, ClusterView right) {
+    NodeId selfId = context.selfId();
+    return left.getMemberList().equals(right.getMemberList())
+        && left.spansThreeHosts() == right.spansThreeHosts()
+        && left.getPeers(selfId).equals(right.getPeers(selfId))
+        && left.getControl().getReplacementCount(selfId)
+            == right.getControl().getReplacementCount(selfId);
+  }
+
+  /** Listing the partners visits every member, so most views skip it. */
   private void saveMembership(ClusterView view) {
+    ClusterView previous = savedView;
+    savedView = view;
+    if (previous != null && hasSameMembership(previous, view)) {
+      return;
+    }
     var current =
         new Saved(
             view.getControl().getReplacementCount(context.selfId()),

@@ -10,6 +10,7 @@ import dev.weir.core.ring.Placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,13 @@ final class PresentHosts {
   }
 
   private @Nullable HostMap computeHosts(ClusterView view) {
+    if (processes.keySet().stream()
+        .map(view::getMember)
+        .filter(Objects::nonNull)
+        .map(Member::descriptor)
+        .allMatch(it -> applyPresentIdentity(it).equals(it))) {
+      return view.spansThreeHosts() ? view.getMemberList().getHosts() : null;
+    }
     var presentHosts =
         new HostMap(
             view.getMembers().stream()

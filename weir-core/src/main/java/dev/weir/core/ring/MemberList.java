@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The members in ring order and the banned ids. Immutable, and shared by successive views. */
 public final class MemberList {
   private final List<Member> members;
-  private final Map<NodeId, Integer> indexesById = new HashMap<>();
+  private final Map<NodeId, Integer> indexesById;
   private final List<NodeId> bannedIds;
   private final Set<NodeId> bannedSet;
   private final List<NodeId> sortedUnbannedIds;
@@ -24,10 +24,31 @@ public final class MemberList {
     this.members = List.copyOf(members);
     this.bannedIds = List.copyOf(bannedIds);
     this.bannedSet = Set.copyOf(bannedIds);
+    this.indexesById = new HashMap<>();
     members.forEach(member -> indexesById.put(member.id(), indexesById.size()));
     this.sortedUnbannedIds =
         members.stream().map(Member::id).filter(id -> !bannedSet.contains(id)).sorted().toList();
     this.hosts = new HostMap(members.stream().map(Member::descriptor).toList());
+    this.spansThreeHosts = spansThreeHosts(getMembers(MemberState.ACTIVE));
+  }
+
+  /** Replaces the members of {@code base} that have the ids of {@code changed}. */
+  MemberList(MemberList base, List<Member> changed) {
+    List<Member> updated = new ArrayList<>(base.members);
+    boolean hasNewDescriptor = false;
+    for (Member member : changed) {
+      hasNewDescriptor |=
+          !updated.set(base.getIndex(member.id()), member).descriptor().equals(member.descriptor());
+    }
+    this.members = List.copyOf(updated);
+    this.indexesById = base.indexesById;
+    this.bannedIds = base.bannedIds;
+    this.bannedSet = base.bannedSet;
+    this.sortedUnbannedIds = base.sortedUnbannedIds;
+    this.hosts =
+        hasNewDescriptor
+            ? new HostMap(members.stream().map(Member::descriptor).toList())
+            : base.hosts;
     this.spansThreeHosts = spansThreeHosts(getMembers(MemberState.ACTIVE));
   }
 
@@ -99,6 +120,11 @@ public final class MemberList {
   }
 
   boolean spansThreeHosts(List<Member> members) {
-    return hosts.countHosts(members) >= Placement.REPLICA_COUNT;
+    return members.stream()
+            .map(it -> hosts.getHostId(it.descriptor()))
+            .distinct()
+            .limit(Placement.REPLICA_COUNT)
+            .count()
+        == Placement.REPLICA_COUNT;
   }
 }

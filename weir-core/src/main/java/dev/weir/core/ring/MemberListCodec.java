@@ -6,7 +6,6 @@ import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +47,7 @@ record MemberListCodec(boolean isUpgraded) {
     if (base == null) {
       throw new IllegalArgumentException("a snapshot has its members in form=" + form);
     }
-    if (form == Form.UNCHANGED) {
-      return base;
-    }
-    List<Member> members = new ArrayList<>(base.getMembers());
-    createListCodec().decode(input).forEach(it -> members.set(base.getIndex(it.id()), it));
-    return new MemberList(members, base.getBannedIds());
+    return form == Form.UNCHANGED ? base : new MemberList(base, createListCodec().decode(input));
   }
 
   private static boolean hasSameIds(MemberList base, MemberList next) {

@@ -3,6 +3,8 @@ package dev.weir.core.ring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.net.HostIdentity;
+import dev.weir.core.net.NodeDescriptor;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -73,5 +75,20 @@ class ViewCodecTest {
         .contains(base.getPlacement(7).fallbacks().get(0));
     assertThat(aborted.getPlacement(7).replicas()).isEqualTo(base.getPlacement(7).replicas());
     assertThat(List.of(committed, aborted)).allMatch(editor -> editor.getPlacement(7).epoch() == 2);
+  }
+
+  @Test
+  void deltaOfARebootHasOnlyThatMember() {
+    ClusterView base = new TestRing(120, 3, 1, 256).getView();
+    NodeDescriptor rebooted =
+        base.getMembers().get(7).descriptor().withHostIdentity(new HostIdentity("", "boot"));
+    var editor = new ViewEditor(base);
+    editor.setMemberList(base.getMemberList().withMember(new Member(rebooted, MemberState.ACTIVE)));
+
+    byte[] delta = ViewCodec.encodeDelta(base, editor.buildView());
+
+    assertThat(delta).hasSizeLessThan(300);
+    assertThat(ViewCodec.applyUpdate(base, delta).getMembers())
+        .isEqualTo(editor.getMemberList().getMembers());
   }
 }

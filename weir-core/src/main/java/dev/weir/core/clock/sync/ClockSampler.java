@@ -258,8 +258,7 @@ public final class ClockSampler {
   private void sampleMembersAfterJump() {
     ClusterView view = topology.getView();
     if (view != null) {
-      view.getFences().requiredNodes().stream()
-          .filter(context.stamps()::awaitsSampleAfterJump)
+      context.stamps().listUnsampledAfterJump(view.getFences().requiredNodes()).stream()
           .filter(pendingSources::add)
           .toList()
           .forEach(this::sampleSource);

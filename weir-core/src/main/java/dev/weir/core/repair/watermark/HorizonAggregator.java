@@ -56,6 +56,7 @@ final class HorizonAggregator {
   private final StampClock stamps;
   private final Handoff handoff;
   private final Map<NodeId, Report> childReports = new HashMap<>();
+  private @Nullable HorizonTree cachedTree;
   private @Nullable Floors clusterFloors;
   private Delivery delivery = new Delivery(0, 0);
   private boolean isAwaitingDelivery;
@@ -103,7 +104,7 @@ final class HorizonAggregator {
       return;
     }
     // The horizon would end the report of a hidden pause before it is compared with a second one.
-    if (view.getFences().requiredNodes().stream().anyMatch(stamps::awaitsSampleAfterJump)) {
+    if (!stamps.listUnsampledAfterJump(view.getFences().requiredNodes()).isEmpty()) {
       return;
     }
     isReporting = true;
@@ -167,7 +168,9 @@ final class HorizonAggregator {
   }
 
   private CompletableFuture<Void> reportSubtree(ClusterView view, Floors local) {
-    var tree = new HorizonTree(view);
+    HorizonTree tree =
+        cachedTree != null && cachedTree.matchesView(view) ? cachedTree : new HorizonTree(view);
+    cachedTree = tree;
     NodeId selfId = context.node().selfId();
     if (!tree.containsNode(selfId)) {
       return CompletableFuture.completedFuture(null);

@@ -38,6 +38,11 @@ final class HorizonTree {
     membershipHash = stream.getAsLong();
   }
 
+  boolean matchesView(ClusterView view) {
+    return members.equals(view.getMemberList().getSortedUnbannedIds())
+        && fencedNodes.equals(view.getFences().fencedNodes());
+  }
+
   boolean containsNode(NodeId node) {
     return getIndex(node) >= 0 && !fencedNodes.contains(node);
   }
