@@ -111,7 +111,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-26](BK-26.md) | A restore revives the lower sequence of a writer that moved between clusters | fixed, with a documented limit |
 | [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | fixed, with a documented limit |
 | [BK-28](BK-28.md) | A restore fails on an expired version whose marker a higher sequence outlasts | fixed |
-| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | partly fixed |
+| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | fixed |
 | [BK-30](BK-30.md) | `repair verify` fails after the upgrade from 0.1.0 | fixed |
 | [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | fixed |
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
