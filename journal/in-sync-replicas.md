@@ -64,6 +64,21 @@ in [re-replication.md](re-replication.md). One search of 4 nodes, 3 epochs and a
 200 seeds of the simulator's profile `EXCLUSIONS` passed, with 114 claims. With exclusions that count as complete at once, the oracle failed 4 of those seeds for a stale quorum read.
 `InSyncReplicasTest` failed under each of four mutations of the code: no claim, one report, a vote of the excluded replica, and an ignored claim of a clone.
 
+## Measurements
+
+`benchmarks/run rolling-reboot --nodes 5 --workload latest --recovery-seconds 20` ran on 2 cores per node, with 19 to 23% steal time. Each row is one run of 4 reboots. No run lost a write or gave a wrong answer.
+
+| Writes/s | Stop | Exclusion complete, s | Start to listening, s | Start to last failed read, s | Writes accepted |
+|---|---|---|---|---|---|
+| 5,000 | `--power-loss` | 9.5 | 6 to 7 | 13 to 14 | 99.8% |
+| 16,667 | `--power-loss` | 11 | 7 to 11 | Over 20 | 97.2% |
+| 16,667 | Clean | 11 | 5 to 10 | Over 20 | 97.2% |
+
+The fleet's rate misses the target of 15 s, and its reboots therefore overlapped. The store opens no sooner after a clean stop. The wait for writes in flight adds 5 s, and the
+missed writes come from sources that every quorum needs. Neither the start nor the failed writes were profiled.
+
+A run with `--small` on an overloaded host accepted only 58% of the writes before its first reboot. It ended with unreadable keys, most likely because their exclusions were incomplete at that reboot.
+
 ## Wrong guesses
 
 - **A readmission needs a sync.** A has kept whatever it acknowledged, or else is not caught up. A read of A and B finds every `OK` write as before.

@@ -11,19 +11,30 @@ RING_INTERVAL_SECONDS = 0.5
 STOP_TIMEOUT_SECONDS = 60
 
 
-def get_recovery_seconds(fixture, phase_name, start_time, is_degraded):
-    """Returns the time to the end of the phase's last second in which is_degraded(row); infinite if that ends it."""
-    rows = [row for row in fixture.report.timeline if row["phase"] == phase_name]
-    seconds = max((index + 1 for index, row in enumerate(rows) if is_degraded(row)), default=0)
-    return math.inf if seconds == len(rows) else max(0, fixture.load.get_start_time(phase_name) + seconds - start_time)
+def list_recovered_rows(report, phase_name):
+    """Returns the timeline's rows of the phase that follow its last second with a failed read."""
+    rows = [row for row in report.timeline if row["phase"] == phase_name]
+    return list(takewhile(lambda row: row["reads_accepted"] == row["reads_offered"], reversed(rows)))
 
 
-def has_failed_read(row):
-    return row["reads_accepted"] != row["reads_offered"]
+def get_percent(rows, part_column, total_column):
+    total_count = sum(int(row[total_column]) for row in rows)
+    return 100 * sum(int(row[part_column]) for row in rows) / total_count if total_count else math.nan
 
 
-def has_hinted_write(row):
-    return int(row["writes_hinted"]) > 0
+def add_recovery_figures(fixture, start_times):
+    """start_times has the time at which each node was started, by name."""
+    rows = [row for row in fixture.report.timeline if row["phase"] != "warmup"]
+    for kind in ("reads", "writes"):
+        fixture.figures[f"{kind}_accepted_percent"] = get_percent(rows, f"{kind}_accepted", f"{kind}_offered")
+    recovered_rows, figures = [], {}
+    for name, start_time in start_times.items():
+        rows = list_recovered_rows(fixture.report, f"start_{name}")
+        recovered_rows += rows
+        resume_time = fixture.load.get_end_time(f"start_{name}") - len(rows) if rows else math.inf
+        figures[f"{name}_reads_resumed_s"] = max(0, resume_time - start_time)
+    fixture.figures["resumed_hinted_percent"] = get_percent(recovered_rows, "writes_hinted", "writes_accepted")
+    fixture.figures |= {**figures, "max_reads_resumed_s": max(figures.values())}
 
 
 def measure_exclusion_seconds(fixture, node):
@@ -61,22 +72,11 @@ def measure_rolling_reboot(fixture):
             node.process.wait(STOP_TIMEOUT_SECONDS)
         node.kill()
         load.wait_for_start(f"start_{node.name}")
-        start_times[node] = time.time()
+        start_times[node.name] = time.time()
         cluster.reboot_node(node)
         while not node.is_listening() and time.time() < load.get_end_time(f"start_{node.name}"):
             time.sleep(POLL_INTERVAL_SECONDS)
-        fixture.figures[f"{node.name}_listening_s"] = time.time() - start_times[node]
+        fixture.figures[f"{node.name}_listening_s"] = time.time() - start_times[node.name]
     fixture.finish_load()
     fixture.add_phase_figures("down")
-    for name, kind in (("reads_accepted_percent", "reads"), ("writes_accepted_percent", "writes")):
-        rows = [row for row in fixture.report.timeline if row["phase"] != "warmup"]
-        accepted_count, offered_count = (
-            sum(int(row[f"{kind}_{each}"]) for row in rows) for each in ("accepted", "offered")
-        )
-        fixture.figures[name] = 100 * accepted_count / offered_count
-    for name, is_degraded in (("last_hinted_write_s", has_hinted_write), ("reads_resumed_s", has_failed_read)):
-        figures = {
-            f"{node.name}_{name}": get_recovery_seconds(fixture, f"start_{node.name}", start_times[node], is_degraded)
-            for node in rebooted_nodes
-        }
-        fixture.figures |= {**figures, f"max_{name}": max(figures.values())}
+    add_recovery_figures(fixture, start_times)
