@@ -13,6 +13,7 @@ import dev.weir.cli.command.HotKeysCommand;
 import dev.weir.cli.command.NodeCommand;
 import dev.weir.cli.command.RangeCommand;
 import dev.weir.cli.command.RepairCommand;
+import dev.weir.cli.command.ReplicationCommand;
 import dev.weir.cli.command.ScanCommands;
 import dev.weir.cli.command.ServerCommand;
 import dev.weir.cli.command.StatusCommands;
@@ -65,6 +66,7 @@ public final class Main {
           TransferCommand.class,
           BackupCommands.Backup.class,
           BackupCommands.Restore.class,
+          ReplicationCommand.class,
           FaultCommand.class,
           BenchCommand.class);
 

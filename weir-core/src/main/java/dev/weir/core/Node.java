@@ -162,7 +162,9 @@ public final class Node {
     lossEpochs.start();
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
-    new ChangeSource(context, topology, replica).start(repair.getCatchUp()::isCaughtUp);
+    new ChangeSource(
+            context, topology, replica, repair.getCatchUp().getLossRecords()::listLossPeriods)
+        .start(repair.getCatchUp()::isCaughtUp);
     new ExpiryClock(context).start();
   }
 

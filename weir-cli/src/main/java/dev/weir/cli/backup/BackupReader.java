@@ -2,6 +2,8 @@ package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.store.ScanFilter;
+import dev.weir.core.version.KeyState;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** The files that cover a range of slots in a backup directory; checks and restores them. */
 public final class BackupReader {
@@ -35,9 +38,10 @@ public final class BackupReader {
             "%s and %s come from different clusters"
                 .formatted(shards.get(0).directory(), shard.directory()));
       }
+      List<Shard> chain = shard.readChain();
       for (int partitionIndex : shard.listPartitions()) {
         if (selectedPartitions.contains(partitionIndex)) {
-          files.add(shard.getFile(partitionIndex));
+          chain.forEach(member -> files.add(member.getFile(partitionIndex)));
           missingPartitions.remove(partitionIndex);
         }
       }
@@ -74,17 +78,36 @@ public final class BackupReader {
                         ? new RestorePage(body.page(), body.source().withNewOrigin())
                         : body));
     try {
-      ParallelPass.Totals totals =
+      int partitionCount = cluster.getPartitionCount();
+      Predicate<KeyState> isExpiring = BackupReader::hasOnlyExpiringValues;
+      ParallelPass.Totals persistent =
           pass.run(
-              "restored",
+              "restored the keys without a TTL in",
               files,
               (file, counter) ->
-                  new FileRestore(file, cluster.getPartitionCount(), sender).restorePages(counter));
+                  new FileRestore(file, partitionCount, sender)
+                      .restorePages(isExpiring.negate(), counter));
+      ParallelPass.Totals expiring =
+          pass.run(
+              "restored the other keys in",
+              files,
+              (file, counter) ->
+                  new FileRestore(file, partitionCount, sender).restorePages(isExpiring, counter));
+      var totals =
+          new ParallelPass.Totals(
+              persistent.partitionCount(),
+              persistent.keyCount() + expiring.keyCount(),
+              persistent.byteCount() + expiring.byteCount());
       return new RestoreResult(new BackupResult(startedAt, totals), presumedReplacedCount.sum());
     } catch (CommandException e) {
       throw new CommandException(
           "the restore is incomplete: " + e.getMessage() + "; it is safe to repeat the command", e);
     }
+  }
+
+  private static boolean hasOnlyExpiringValues(KeyState state) {
+    return state.hasExpiringVersion()
+        && state.versions().stream().noneMatch(ScanFilter::isPersistentValue);
   }
 
   private static List<Shard> readShards(Path backupDirectory, SlotRange slots) {

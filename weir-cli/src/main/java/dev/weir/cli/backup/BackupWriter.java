@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.PartitionFileWriter;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
@@ -15,16 +16,20 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link Shard}, or continues an incomplete one. */
 public record BackupWriter(PageClient cluster, ParallelPass pass) {
   private static final String LOCK_NAME = "lock";
 
-  public BackupResult writeBackup(Path backupDirectory, SlotRange slots, boolean resumes) {
+  /** With {@code previousDirectory}, it writes only the changes since that backup. */
+  public BackupResult writeBackup(
+      Path backupDirectory, SlotRange slots, boolean resumes, @Nullable Path previousDirectory) {
     // Refuses a bad range before anything is created.
     slots.listPartitions(cluster.getPartitionCount());
     Path directory = BackupManifest.getDirectory(backupDirectory, slots);
     try {
+      Shard previous = previousDirectory == null ? null : readPrevious(previousDirectory, slots);
       if (!Files.isDirectory(directory)) {
         DurableFiles.createDirectories(backupDirectory);
         // The files hold every value in the clear.
@@ -37,15 +42,46 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
         if (lock.tryLock() == null) {
           throw new CommandException("another `weir backup` is writing " + directory);
         }
-        return writeShard(openShard(directory, slots, resumes));
+        return writeShard(openShard(directory, slots, resumes, previous), previous);
       }
     } catch (IOException e) {
       throw new CommandException("cannot write " + directory + ": " + e, e);
     }
   }
 
+  private Shard readPrevious(Path previousDirectory, SlotRange slots) throws IOException {
+    Path directory = BackupManifest.getDirectory(previousDirectory, slots);
+    if (!Files.exists(directory.resolve(BackupManifest.FILE_NAME))) {
+      throw new CommandException(
+          "--since needs a complete backup of the same --slots, but %s is missing"
+              .formatted(directory.resolve(BackupManifest.FILE_NAME)));
+    }
+    Shard previous = Shard.read(directory, BackupManifest.FILE_NAME);
+    if (!previous.manifest().clusterId().equals(cluster.getClusterId())) {
+      throw new CommandException("--since names a backup of another cluster: " + directory);
+    }
+    for (Shard shard : previous.readChain()) {
+      for (int partitionIndex : shard.listPartitions()) {
+        Path file = shard.getFile(partitionIndex).path();
+        if (!Files.exists(file)) {
+          throw new CommandException("the chain is incomplete: " + file + " is missing");
+        }
+      }
+    }
+    previous.listPartitions().forEach(index -> previous.getFile(index).readCursor());
+    return previous;
+  }
+
   /** A directory is never reused by default, so that an old backup cannot pass for a new one. */
-  private Shard openShard(Path directory, SlotRange slots, boolean resumes) throws IOException {
+  private Shard openShard(
+      Path directory, SlotRange slots, boolean resumes, @Nullable Shard previous)
+      throws IOException {
+    BackupManifest.Previous link =
+        previous == null
+            ? BackupManifest.Previous.NONE
+            : new BackupManifest.Previous(
+                directory.toRealPath().relativize(previous.directory().toRealPath()).toString(),
+                previous.manifest().startedAt());
     if (Files.exists(directory.resolve(BackupManifest.FILE_NAME))) {
       throw new CommandException(
           "%s already holds the backup of %s; use a new --dir"
@@ -59,11 +95,16 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
               cluster.getClusterId(),
               cluster.getPartitionCount(),
               slots,
-              cluster.getStampOffsetMs()));
+              cluster.getStampOffsetMs(),
+              link));
     }
     Shard shard = Shard.read(directory, Shard.INCOMPLETE_NAME);
     if (!shard.manifest().clusterId().equals(cluster.getClusterId())) {
       throw new CommandException(directory + " holds an incomplete backup of another cluster");
+    }
+    if (!shard.manifest().previous().equals(link)) {
+      throw new CommandException(
+          directory + " holds an incomplete backup with another --since; use a new --dir");
     }
     if (!resumes) {
       throw new CommandException(
@@ -73,11 +114,18 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     return shard;
   }
 
-  private BackupResult writeShard(Shard shard) throws IOException {
+  private BackupResult writeShard(Shard shard, @Nullable Shard previous) throws IOException {
     List<PartitionFile> files = shard.listPartitions().stream().map(shard::getFile).toList();
     ParallelPass.Totals totals;
     try {
-      totals = pass.run("backed up", files, this::writeUnlessIntact);
+      totals =
+          pass.run(
+              "backed up", files, (file, counter) -> writeUnlessIntact(file, previous, counter));
+    } catch (CursorExpiredException e) {
+      throw new CommandException(
+          e.getMessage()
+              + "; take a full backup in a new --dir, or raise changes.retention_ms for later ones",
+          e);
     } catch (CommandException e) {
       throw new CommandException(
           "the backup is incomplete: " + e.getMessage() + "; repeat the command with --resume", e);
@@ -86,18 +134,31 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     return new BackupResult(shard.getStartTime(), totals);
   }
 
-  private void writeUnlessIntact(PartitionFile file, Consumer<BackupPage> counter) {
+  private void writeUnlessIntact(
+      PartitionFile file, @Nullable Shard previous, Consumer<BackupPage> counter) {
     if (Files.exists(file.path()) && isIntact(file)) {
       file.readPages(counter);
       return;
     }
-    var source = new PartitionSource(cluster, file.partitionIndex());
+    PartitionFileWriter.PageSource source = openSource(file, previous);
     file.writePages(
         afterKey -> {
           BackupPage page = source.readPage(afterKey);
           counter.accept(page);
           return page;
         });
+  }
+
+  private PartitionFileWriter.PageSource openSource(PartitionFile file, @Nullable Shard previous) {
+    int partitionIndex = file.partitionIndex();
+    if (previous != null) {
+      return new IncrementSource(cluster, file, previous.getFile(partitionIndex).readCursor());
+    }
+    if (cluster.hasChangeFeed()) {
+      SlotRange slots = SlotRange.ofPartition(partitionIndex, cluster.getPartitionCount());
+      file.writeCursor(cluster.readChanges(slots, PageClient.NOW_CURSOR, 0).cursor());
+    }
+    return new PartitionSource(cluster, partitionIndex);
   }
 
   private boolean isIntact(PartitionFile file) {

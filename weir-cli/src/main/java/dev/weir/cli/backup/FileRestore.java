@@ -2,144 +2,92 @@ package dev.weir.cli.backup;
 
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
-import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.KeyTransfer;
-import dev.weir.core.version.StateParts;
-import dev.weir.server.backup.SlotRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns one file into restore requests.
- *
- * <p>Invariant: every request has the whole metadata of its keys. A large key takes one request for
- * each part of its values, and then one without values.
- */
+/** Turns one file into restore requests. Consecutive entries of one key are its parts. */
 final class FileRestore {
-  /** One append batch of a node's store. */
-  private static final long MAX_REQUEST_BYTES = 256 << 10;
-
-  /** Keeps requests large when one file feeds many partitions. */
-  private static final long MAX_BUFFERED_BYTES = 4 << 20;
-
   private final PartitionFile file;
-  private final int partitionCount;
   private final BiConsumer<Integer, RestorePage> sender;
-  private final Map<Integer, List<KeyEntry>> bufferedEntries = new TreeMap<>();
-  private long bufferedBytes;
+  private final RestoreRequests requests;
 
-  /** The metadata of the keys that the file has in parts; null until a page may be one. */
-  private @Nullable Map<Key, KeyState> splitKeys;
+  /** By the index of a part in the file, its key's metadata; null until a page may be a part. */
+  private @Nullable Map<Long, KeyState> partMetadata;
 
-  /** The metadata of the large key whose last request is outstanding. */
-  private @Nullable KeyEntry largeKey;
+  private long entryIndex;
 
   /** {@code sender} gets each request with the index of its partition in the target. */
   FileRestore(PartitionFile file, int partitionCount, BiConsumer<Integer, RestorePage> sender) {
     this.file = file;
-    this.partitionCount = partitionCount;
     this.sender = sender;
+    requests = new RestoreRequests(partitionCount, sender);
   }
 
-  void restorePages(Consumer<BackupPage> counter) {
+  /** Restores and counts the keys whose whole state {@code isSelected} accepts. */
+  void restorePages(Predicate<KeyState> isSelected, Consumer<BackupPage> counter) {
     file.readPagesWithSource(
         body -> {
           BackupPage page = body.page();
-          if (splitKeys == null && page.entries().size() == 1 && page.lastKey() != null) {
-            splitKeys = readSplitKeys();
+          if (partMetadata == null && page.entries().size() == 1 && page.lastKey() != null) {
+            partMetadata = readPartMetadata();
           }
-          page.entries().forEach(entry -> restoreEntry(entry, body.source()));
-          if (page.lastKey() == null) {
-            finishLargeKey(body.source());
-          }
-          if (page.lastKey() == null || bufferedBytes >= MAX_BUFFERED_BYTES) {
-            flushEntries(body.source());
-          }
-          counter.accept(page);
-        });
-  }
-
-  private Map<Key, KeyState> readSplitKeys() {
-    Map<Key, KeyState> states = new HashMap<>();
-    var latest = new AtomicReference<KeyEntry>();
-    file.readPages(
-        page -> {
+          List<KeyEntry> selected = new ArrayList<>();
           for (KeyEntry entry : page.entries()) {
-            KeyEntry previous = latest.getAndSet(entry);
-            if (previous != null && previous.key().equals(entry.key())) {
-              states.putIfAbsent(entry.key(), previous.state().toMetadata());
-              states.merge(entry.key(), entry.state().toMetadata(), KeyState::merge);
+            KeyState metadata = partMetadata == null ? null : partMetadata.get(entryIndex);
+            entryIndex++;
+            if (isSelected.test(metadata == null ? entry.state() : metadata)) {
+              requests.addEntry(entry, metadata, body.source());
+              selected.add(entry);
             }
           }
-        });
-    return states;
-  }
-
-  private void restoreEntry(KeyEntry entry, BackupSource source) {
-    Key key = entry.key();
-    if (largeKey != null && !largeKey.key().equals(key)) {
-      finishLargeKey(source);
-    }
-    KeyState metadata = splitKeys == null ? null : splitKeys.get(key);
-    if (metadata == null && entry.state().getValueBytes() <= ValueBudget.MAX_PART_BYTES) {
-      bufferedEntries
-          .computeIfAbsent(getPartitionIndex(key), unused -> new ArrayList<>())
-          .add(entry);
-      bufferedBytes += new BackupPage(List.of(entry), null).getCostBytes();
-      return;
-    }
-    // A backup of release 0.2.0 has all values of a key in one entry.
-    KeyState whole = metadata == null ? entry.state().toMetadata() : metadata;
-    largeKey = new KeyEntry(key, whole);
-    for (KeyState values : KeyTransfer.splitState(key, entry.state(), ValueBudget.MAX_PART_BYTES)) {
-      KeyState part = StateParts.attachValues(whole, values::findVersion);
-      // The source may have replaced a value while the backup read the later parts.
-      if (part.getValueBytes(it -> it.value() != null) > 0) {
-        sendEntry(new KeyEntry(key, part), source);
-      }
-    }
-  }
-
-  private void finishLargeKey(BackupSource source) {
-    if (largeKey != null) {
-      sendEntry(largeKey, source);
-      largeKey = null;
-    }
-  }
-
-  private void sendEntry(KeyEntry entry, BackupSource source) {
-    sender.accept(
-        getPartitionIndex(entry.key()),
-        new RestorePage(new BackupPage(List.of(entry), null), source));
-  }
-
-  private void flushEntries(BackupSource source) {
-    bufferedEntries.forEach(
-        (partitionIndex, entries) -> {
-          for (int sentCount = 0; sentCount < entries.size(); ) {
-            BackupPage request =
-                new BackupPage(entries.subList(sentCount, entries.size()), null)
-                    .truncate(MAX_REQUEST_BYTES);
-            sender.accept(partitionIndex, new RestorePage(request, source));
-            sentCount += request.entries().size();
+          if (page.lastKey() == null) {
+            requests.finishLargeKey(body.source());
           }
+          if (page.lastKey() == null || requests.isFull()) {
+            requests.flushEntries(body.source(), sender);
+          }
+          counter.accept(new BackupPage(selected, page.lastKey()));
         });
-    bufferedEntries.clear();
-    bufferedBytes = 0;
   }
 
-  private int getPartitionIndex(Key key) {
-    return SlotRange.getPartitionIndex(key.getSlot(), partitionCount);
+  private Map<Long, KeyState> readPartMetadata() {
+    var parts = new PartCollector();
+    file.readPages(page -> page.entries().forEach(parts::addEntry));
+    parts.finishKey();
+    return parts.metadataByIndex;
+  }
+
+  private static final class PartCollector {
+    final Map<Long, KeyState> metadataByIndex = new HashMap<>();
+    private @Nullable Key key;
+    private KeyState metadata = KeyState.EMPTY;
+    private long firstIndex;
+    private long endIndex;
+
+    void addEntry(KeyEntry entry) {
+      if (!entry.key().equals(key)) {
+        finishKey();
+        key = entry.key();
+      }
+      metadata = metadata.merge(entry.state().toMetadata());
+      endIndex++;
+    }
+
+    void finishKey() {
+      for (long index = firstIndex; index < endIndex && endIndex - firstIndex > 1; index++) {
+        metadataByIndex.put(index, metadata);
+      }
+      firstIndex = endIndex;
+      metadata = KeyState.EMPTY;
+    }
   }
 }

@@ -6,12 +6,14 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.ChangedStates;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.PartRequest;
+import dev.weir.server.backup.SlotRange;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * timeout. Any node serves any page, so an outdated layout costs only a network hop. Thread-safe.
  */
 public final class PageClient {
+  static final String NOW_CURSOR = "NOW";
+
   /** Longer than a node waits for one replica, so that its answer arrives. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
@@ -46,6 +50,7 @@ public final class PageClient {
   private final Duration timeout;
   private final String clusterId;
   private final long stampOffsetMs;
+  private final boolean hasChangeFeed;
   private final AtomicLong layoutTimeNanos = new AtomicLong(System.nanoTime());
   private final Map<NodeAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
   private final List<NodeAddress> holdAddresses;
@@ -58,6 +63,7 @@ public final class PageClient {
     JsonNode layout = seed.get(LAYOUT_PATH);
     clusterId = layout.path("cluster_id").asText();
     stampOffsetMs = layout.path("stamp_offset_ms").asLong(BackupSource.NO_OFFSET);
+    hasChangeFeed = layout.path("change_feed").asBoolean();
     replicas = parseReplicas(layout);
     holdAddresses = listCandidates(0);
   }
@@ -68,6 +74,14 @@ public final class PageClient {
 
   long getStampOffsetMs() {
     return stampOffsetMs;
+  }
+
+  boolean hasChangeFeed() {
+    return hasChangeFeed;
+  }
+
+  Duration getTimeout() {
+    return timeout;
   }
 
   int getPartitionCount() {
@@ -84,6 +98,26 @@ public final class PageClient {
         client ->
             decodeReply(
                 client, client.getBytes("/v1/backup/page", parameters), BackupPage::fromBytes));
+  }
+
+  /** Throws {@link CursorExpiredException} if only a full copy can follow {@code cursor}. */
+  ChangedStates readChanges(SlotRange slots, String cursor, long blockMs) {
+    Map<String, Object> parameters =
+        new HashMap<>(Map.of("cluster_id", clusterId, "slots", slots, "cursor", cursor));
+    if (blockMs > 0) {
+      parameters.put("block", blockMs);
+    }
+    try {
+      return callWithRetries(
+          SlotRange.getPartitionIndex(slots.first(), getPartitionCount()),
+          client ->
+              decodeReply(
+                  client,
+                  client.getBytes("/v1/backup/changes", parameters),
+                  ChangedStates::fromBytes));
+    } catch (RequestRefusedException e) {
+      throw e.getHttpStatus() == HttpURLConnection.HTTP_GONE ? new CursorExpiredException(e) : e;
+    }
   }
 
   KeyState readPart(int partitionIndex, PartRequest request) {

@@ -56,7 +56,7 @@ public record ParallelPass(int threadCount, PrintWriter progressOutput) {
         if (elapsedNanos >= PROGRESS_INTERVAL_NANOS) {
           long bytes = byteCount.get();
           progressOutput.printf(
-              "%s %d of %d partitions, %,d keys, %,d MB, %.1f MB/s%n",
+              "%s %d of %d files, %,d keys, %,d MB, %.1f MB/s%n",
               verb,
               finishedCount,
               files.size(),
@@ -68,7 +68,8 @@ public record ParallelPass(int threadCount, PrintWriter progressOutput) {
           reportedByteCount = bytes;
         }
       }
-      return new Totals(files.size(), keyCount.get(), byteCount.get());
+      long partitionCount = files.stream().map(PartitionFile::partitionIndex).distinct().count();
+      return new Totals((int) partitionCount, keyCount.get(), byteCount.get());
     } catch (ExecutionException e) {
       throw e.getCause() instanceof CommandException expected
           ? expected

@@ -8,6 +8,7 @@ import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.PartitionFileWriter;
+import dev.weir.storage.io.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -25,6 +26,36 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
     } catch (IOException e) {
       throw new CommandException("cannot write " + path + ": " + e, e);
     }
+  }
+
+  /** Saves the position in the change feed from which an increment continues this file. */
+  void writeCursor(String cursor) {
+    try {
+      DurableFiles.replaceFile(
+          getCursorPath(), (manifest.formatFileHeader(partitionIndex) + cursor).getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new CommandException("cannot write " + getCursorPath() + ": " + e, e);
+    }
+  }
+
+  String readCursor() {
+    String header = manifest.formatFileHeader(partitionIndex);
+    try {
+      String text = Files.readString(getCursorPath());
+      if (!text.startsWith(header)) {
+        throw new CommandException(getCursorPath() + " does not match its name and the manifest");
+      }
+      return text.substring(header.length());
+    } catch (IOException e) {
+      throw new CommandException(
+          "--since needs a backup that was taken after the upgrade to this release, with its cursors: "
+              + e,
+          e);
+    }
+  }
+
+  private Path getCursorPath() {
+    return path.resolveSibling(path.getFileName() + ".cursor");
   }
 
   /** Passes on each page after its check. Throws {@link CommandException} at the first defect. */

@@ -3,11 +3,8 @@ package dev.weir.cli.backup;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.LargeKeyException;
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.KeyTransfer;
-import dev.weir.core.version.PartRequest;
 import dev.weir.server.backup.PartitionFileWriter;
 import java.net.HttpURLConnection;
 import java.util.List;
@@ -17,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionSource implements PartitionFileWriter.PageSource {
   private final PageClient cluster;
   private final int partitionIndex;
-  private @Nullable KeyTransfer transfer;
+  private @Nullable LargeKeySource largeKey;
 
   PartitionSource(PageClient cluster, int partitionIndex) {
     this.cluster = cluster;
@@ -26,18 +23,27 @@ final class PartitionSource implements PartitionFileWriter.PageSource {
 
   @Override
   public BackupPage readPage(@Nullable Key afterKey) {
-    if (transfer == null || transfer.isComplete()) {
+    if (largeKey == null || largeKey.isComplete()) {
       try {
         return cluster.readPage(partitionIndex, afterKey);
       } catch (RequestRefusedException e) {
         if (e.getHttpStatus() != HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
           throw e;
         }
-        transfer = new KeyTransfer(LargeKeyException.parseKey(String.valueOf(e.getMessage())));
+        largeKey =
+            new LargeKeySource(cluster, LargeKeyException.parseKey(String.valueOf(e.getMessage())));
       }
     }
-    PartRequest request = transfer.createRequest(KeyState.EMPTY);
-    KeyState delta = transfer.acceptPart(cluster.readPart(partitionIndex, request));
-    return new BackupPage(List.of(new KeyEntry(request.key(), delta)), request.key());
+    return largeKey.readPart();
+  }
+
+  /** As {@link #readPage}, with all parts of a large key in one entry. */
+  BackupPage readWholeKeys(@Nullable Key afterKey) {
+    BackupPage page = readPage(afterKey);
+    if (largeKey == null || largeKey.isComplete()) {
+      return page;
+    }
+    KeyState firstPart = page.entries().isEmpty() ? KeyState.EMPTY : page.entries().get(0).state();
+    return new BackupPage(List.of(largeKey.readRemainingParts(firstPart)), page.lastKey());
   }
 }

@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory that one {@code weir backup} command writes: a file for each partition of its
@@ -40,6 +42,8 @@ record Shard(Path directory, BackupManifest manifest) {
                 .formatted(file, json.get("format_version"), BackupManifest.FORMAT_VERSION));
       }
       json.withObject("").putIfAbsent("stamp_offset_ms", LongNode.valueOf(BackupSource.NO_OFFSET));
+      json.withObject("")
+          .putIfAbsent("previous", BackupManifest.JSON.valueToTree(BackupManifest.Previous.NONE));
       var shard = new Shard(directory, BackupManifest.JSON.treeToValue(json, BackupManifest.class));
       shard.getStartTime();
       return shard;
@@ -48,6 +52,42 @@ record Shard(Path directory, BackupManifest manifest) {
     } catch (DateTimeParseException e) {
       throw new CommandException(file + " is damaged: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the shard that this increment continues, or null if this is a full backup. */
+  @Nullable Shard readPrevious() {
+    BackupManifest.Previous link = manifest.previous();
+    if (link.equals(BackupManifest.Previous.NONE)) {
+      return null;
+    }
+    Path path = directory.resolve(link.directory());
+    String requirement =
+        "the chain is incomplete: %s continues the backup of %s in %s"
+            .formatted(directory, link.startedAt(), path.normalize());
+    try {
+      Shard previous = read(path.toRealPath(), BackupManifest.FILE_NAME);
+      if (!previous.manifest.startedAt().equals(link.startedAt())
+          || !previous.manifest.clusterId().equals(manifest.clusterId())
+          || !previous.manifest.slots().equals(manifest.slots())) {
+        throw new CommandException(requirement + ", which holds another backup");
+      }
+      return previous;
+    } catch (IOException e) {
+      throw new CommandException(requirement + ", which cannot be read: " + e, e);
+    }
+  }
+
+  /** Returns this shard and all that it continues, newest first. */
+  List<Shard> readChain() {
+    List<Shard> chain = new ArrayList<>();
+    for (Shard shard = this; shard != null; shard = shard.readPrevious()) {
+      if (chain.contains(shard)) {
+        throw new CommandException(
+            "the chain is damaged: " + shard.directory + " continues itself");
+      }
+      chain.add(shard);
+    }
+    return chain;
   }
 
   void markComplete() throws IOException {

@@ -11,6 +11,7 @@ import dev.weir.cli.backup.ParallelPass;
 import dev.weir.server.backup.SlotRange;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -91,13 +92,20 @@ public final class BackupCommands {
     @Option(names = "--resume", description = "Continue an incomplete backup in DIR.")
     boolean resumes;
 
+    @Option(
+        names = "--since",
+        paramLabel = "PREVIOUS",
+        description = "Copy only the keys that have changed since the backup in this directory.")
+    @Nullable Path previousDirectory;
+
     @Override
     public void run() {
       SlotRange range = SlotRange.parse(slots);
       ParallelPass pass = createPass();
       printResult(
           "backed up",
-          new BackupWriter(connectToCluster(), pass).writeBackup(directory, range, resumes));
+          new BackupWriter(connectToCluster(), pass)
+              .writeBackup(directory, range, resumes, previousDirectory));
     }
   }
 

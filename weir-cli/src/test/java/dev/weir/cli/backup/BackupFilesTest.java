@@ -141,7 +141,7 @@ class BackupFilesTest {
             PARTITION_COUNT,
             (partitionIndex, body) ->
                 requests.add(RestorePage.fromBytes(body.toBytes()).page().entries().get(0).state()))
-        .restorePages(page -> {});
+        .restorePages(state -> true, page -> {});
 
     assertThat(requests).containsOnly(large);
     List<Long> loadedBytes =
@@ -151,6 +151,27 @@ class BackupFilesTest {
         .containsOnlyOnce(0L)
         .endsWith(0L);
     assertThat(loadedBytes.stream().reduce(0L, Long::sum)).isEqualTo(large.getValueBytes());
+  }
+
+  @Test
+  void keyThatAnIncrementRepeatsKeepsItsLaterValue() throws IOException {
+    Key key = Key.of("a");
+    var later = new KeyEntry(key, createPage("later", true).entries().get(0).state());
+    Iterator<BackupPage> pages =
+        List.of(
+                createPage("a", false),
+                createPage("a", false),
+                createPage("b", false),
+                new BackupPage(List.of(later), null))
+            .iterator();
+    PartitionFile file = writeShard(ALL_SLOTS, "a").getFile(0);
+    file.writePages(afterKey -> pages.next());
+    List<KeyEntry> sent = new ArrayList<>();
+
+    new FileRestore(file, PARTITION_COUNT, (index, body) -> sent.addAll(body.page().entries()))
+        .restorePages(state -> true, page -> {});
+
+    assertThat(sent).filteredOn(entry -> entry.state().isLoaded()).contains(later);
   }
 
   @Test
@@ -169,7 +190,8 @@ class BackupFilesTest {
                 PARTITION_COUNT,
                 slots,
                 "2020-01-01T00:00:00Z",
-                /* stampOffsetMs= */ -1));
+                /* stampOffsetMs= */ -1,
+                BackupManifest.Previous.NONE));
     for (int partitionIndex : shard.listPartitions()) {
       Iterator<BackupPage> pages =
           List.of(createPage("a", false), createPage("b", false), createPage("c", true)).iterator();

@@ -35,6 +35,18 @@ public final class BackupCoordinator {
     this.isUsable = isUsable;
   }
 
+  public boolean hasChangeFeed() {
+    return context.features().isOpen();
+  }
+
+  public BackupSource describeSource(ClusterView view) {
+    return new BackupSource(
+        view.getClusterId(),
+        context.stamps().getWriteTime().wallMs(),
+        /* isFormat1= */ false,
+        getStampOffsetMs());
+  }
+
   /** Returns {@link BackupSource#stampOffsetMs} for a backup that starts now. */
   public long getStampOffsetMs() {
     WriteTime time = context.stamps().getWriteTime();

@@ -84,7 +84,7 @@ final class BatchRead {
   }
 
   /** The result omits the keys without a quorum. */
-  CompletableFuture<Map<Key, Merged>> readKeys(boolean needsAllValues) {
+  CompletableFuture<Map<Key, Merged>> readKeys(boolean needsAllValues, boolean isBackup) {
     Map<NodeId, List<PartitionRequest>> requests = new LinkedHashMap<>();
     for (Partition partition : partitions.values()) {
       NodeId valueSource = selectValueSource(partition);
@@ -97,6 +97,7 @@ final class BatchRead {
                 new PartitionRequest(
                     partition.placement.partitionIndex(),
                     needsAllValues || node.equals(valueSource),
+                    isBackup,
                     partition.keys));
           });
     }

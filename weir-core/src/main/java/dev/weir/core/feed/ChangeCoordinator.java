@@ -99,7 +99,7 @@ public final class ChangeCoordinator {
 
     @Override
     protected boolean hasEntries(ChangeResult page) {
-      return !page.entries().isEmpty();
+      return !page.entries().isEmpty() || !page.states().isEmpty();
     }
 
     @Override

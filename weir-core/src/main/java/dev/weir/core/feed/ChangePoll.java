@@ -15,6 +15,7 @@ import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.store.ChangeLog;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.ReadTime;
@@ -44,7 +45,16 @@ final class ChangePoll {
 
   private static final int MIN_LISTED_COUNT = 16;
 
-  private record KeyRead(Merged merged, ReadResult result) {}
+  /** A backup needs no {@code result}. */
+  private record KeyRead(Merged merged, @Nullable ReadResult result) {
+    boolean isLoaded() {
+      return result == null ? merged.state().isLoaded() : result.isLoaded();
+    }
+
+    ReadResult requireResult() {
+      return Objects.requireNonNull(result);
+    }
+  }
 
   private final NodeCalls.Scope scope;
   private final NodeContext context;
@@ -67,7 +77,7 @@ final class ChangePoll {
     this.coordinator = coordinator;
     this.view = view;
     this.query = query;
-    rule = new CursorRule(view, query.filter());
+    rule = new CursorRule(view, query.filter(), /* mustCatchUp= */ query.isBackup());
     suspensionCount = context.stamps().getSuspensionCount();
   }
 
@@ -124,7 +134,7 @@ final class ChangePoll {
     }
     var read = new BatchRead(scope, view, batch);
     listings.forEach(read::addListing);
-    return read.readKeys(needsAllValues)
+    return read.readKeys(needsAllValues, query.isBackup())
         .thenApply(
             states -> {
               ReadTime time = context.stamps().getReadTime();
@@ -133,7 +143,8 @@ final class ChangePoll {
               for (Key key : batch) {
                 Merged merged = states.get(key);
                 if (merged != null) {
-                  ReadResult result = createResult(key, merged, time, purgeDelayMs);
+                  ReadResult result =
+                      query.isBackup() ? null : createResult(key, merged, time, purgeDelayMs);
                   addRead(key, new KeyRead(merged, result), unloadedKeys);
                 } else if (readFailure == null) {
                   readFailure = rule.createQuorumError(getPlacement(key), read.describeFailures());
@@ -161,12 +172,16 @@ final class ChangePoll {
   }
 
   private void addRead(Key key, KeyRead read, List<Key> unloadedKeys) {
-    if (read.result.isLoaded()) {
+    if (read.isLoaded()) {
       loadedReads.put(key, read);
     } else if (read.merged.state().getValueBytes() > ChangeProtocol.MAX_VALUE_BYTES
         || read.merged.copies().stream()
             .anyMatch(copy -> copy.state().getValueBytes() > ChangeProtocol.MAX_VALUE_BYTES)) {
-      oversizedReads.put(key, read);
+      if (!query.isBackup()) {
+        oversizedReads.put(key, read);
+      } else if (isOnQuorum(key, read.merged)) {
+        loadedReads.put(key, read);
+      }
     } else {
       unloadedKeys.add(key);
     }
@@ -189,7 +204,7 @@ final class ChangePoll {
           if (failure instanceof RangeException cause) {
             readFailure = describeOversizedFailure(cursor, key, cause);
           } else if (isOnQuorum(key, read.merged)
-              || result.siblings().equals(read.result.siblings())) {
+              || result.siblings().equals(read.requireResult().siblings())) {
             loadedReads.put(key, new KeyRead(read.merged, result));
           }
           return null;
@@ -235,14 +250,17 @@ final class ChangePoll {
     if (deliveredKeys.isEmpty() && readFailure != null) {
       throw readFailure;
     }
-    return new ChangeResult(
-        next,
-        keys.stream()
-            .filter(deliveredKeys::contains)
-            .map(
-                key ->
-                    new RangeResult.Entry(key, Objects.requireNonNull(loadedReads.get(key)).result))
-            .toList());
+    List<RangeResult.Entry> entries = new ArrayList<>();
+    List<KeyEntry> states = new ArrayList<>();
+    for (Key key : keys) {
+      KeyRead read = deliveredKeys.contains(key) ? loadedReads.get(key) : null;
+      if (read != null && query.isBackup()) {
+        states.add(new KeyEntry(key, read.merged.state()));
+      } else if (read != null) {
+        entries.add(new RangeResult.Entry(key, read.requireResult()));
+      }
+    }
+    return new ChangeResult(next, entries, states);
   }
 
   /** Returns how many changes of {@code listing} it has added to {@code deliveredKeys}. */

@@ -52,7 +52,8 @@ final class ChangeProtocol {
       long gapStampMs,
       SourceStatus status) {}
 
-  record PartitionRequest(int partitionIndex, boolean needsValues, List<Key> keys) {}
+  record PartitionRequest(
+      int partitionIndex, boolean needsValues, boolean isBackup, List<Key> keys) {}
 
   /**
    * The durable states of a prefix of the requested keys.
@@ -111,11 +112,14 @@ final class ChangeProtocol {
               Codec.of(
                   (request, output) -> {
                     output.writeChar(request.partitionIndex()).writeBoolean(request.needsValues());
-                    KEYS_CODEC.encode(request.keys(), output);
+                    KEYS_CODEC.encode(request.keys(), output.writeBoolean(request.isBackup()));
                   },
                   input ->
                       new PartitionRequest(
-                          input.readChar(), input.readBoolean(), KEYS_CODEC.decode(input)))),
+                          input.readChar(),
+                          input.readBoolean(),
+                          input.readBoolean(),
+                          KEYS_CODEC.decode(input)))),
           Codec.listOf(
               Codec.of(
                   (reply, output) -> {

@@ -9,14 +9,30 @@ import org.jspecify.annotations.Nullable;
  * @param cursor null for the first page
  * @param startsWithScan whether a first page is followed by all existing keys
  * @param blockMs how long to wait for an entry, or 0
+ * @param isBackup whether the page has whole states in place of entries
  */
 public record ChangeQuery(
     ScanFilter filter,
     @Nullable ChangeCursor cursor,
     boolean startsWithScan,
     int maxKeyCount,
-    long blockMs) {
+    long blockMs,
+    boolean isBackup) {
+  public ChangeQuery(
+      ScanFilter filter,
+      @Nullable ChangeCursor cursor,
+      boolean startsWithScan,
+      int maxKeyCount,
+      long blockMs) {
+    this(filter, cursor, startsWithScan, maxKeyCount, blockMs, /* isBackup= */ false);
+  }
+
+  public ChangeQuery toBackupQuery() {
+    return new ChangeQuery(
+        filter, cursor, /* startsWithScan= */ false, maxKeyCount, blockMs, /* isBackup= */ true);
+  }
+
   public ChangeQuery withCursor(@Nullable ChangeCursor nextCursor, long nextBlockMs) {
-    return new ChangeQuery(filter, nextCursor, startsWithScan, maxKeyCount, nextBlockMs);
+    return new ChangeQuery(filter, nextCursor, startsWithScan, maxKeyCount, nextBlockMs, isBackup);
   }
 }

@@ -6,6 +6,7 @@ import dev.weir.core.feed.ChangeProtocol.Listing;
 import dev.weir.core.feed.ChangeProtocol.PartitionReply;
 import dev.weir.core.feed.ChangeProtocol.PartitionRequest;
 import dev.weir.core.feed.ChangeProtocol.SourceStatus;
+import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.range.ReadQueue;
@@ -17,6 +18,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LossPeriod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /**
@@ -40,9 +43,15 @@ public final class ChangeSource {
   private final NodeContext context;
   private final Topology topology;
   private final Replica replica;
+  private final IntFunction<List<LossPeriod>> lossPeriods;
   private final ChangeLog log;
 
-  public ChangeSource(NodeContext context, Topology topology, Replica replica) {
+  public ChangeSource(
+      NodeContext context,
+      Topology topology,
+      Replica replica,
+      IntFunction<List<LossPeriod>> lossPeriods) {
+    this.lossPeriods = lossPeriods;
     this.context = context;
     this.topology = topology;
     this.replica = replica;
@@ -161,6 +170,14 @@ public final class ChangeSource {
         List.of());
   }
 
+  private List<KeyState> addLossPeriods(PartitionRequest request, List<KeyState> states) {
+    return request.isBackup()
+        ? states.stream()
+            .map(new PinnedLosses(lossPeriods.apply(request.partitionIndex()))::addEntry)
+            .toList()
+        : states;
+  }
+
   private List<PartitionReply> createReplies(
       List<PartitionRequest> requests, List<PartitionReply> starts, List<KeyState> states) {
     List<PartitionReply> replies = new ArrayList<>();
@@ -175,7 +192,7 @@ public final class ChangeSource {
                   ? end.quorumEpoch()
                   : ReplicaProtocol.NO_EPOCH,
               Math.min(start.watermarkMs(), end.watermarkMs()),
-              states.subList(firstIndex, endIndex)));
+              addLossPeriods(request, states.subList(firstIndex, endIndex))));
       firstIndex = endIndex;
     }
     return replies;

@@ -28,10 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class CursorRule {
   private final ClusterView view;
   private final ScanFilter filter;
+  private final boolean mustCatchUp;
   private final List<Placement> placements;
   private final Set<NodeId> owners = new LinkedHashSet<>();
 
-  CursorRule(ClusterView view, ScanFilter filter) {
+  /** With {@code mustCatchUp}, a gap is also read if another replica does not answer. */
+  CursorRule(ClusterView view, ScanFilter filter, boolean mustCatchUp) {
+    this.mustCatchUp = mustCatchUp;
     this.view = view;
     this.filter = filter;
     placements =
@@ -170,15 +173,16 @@ final class CursorRule {
   /** Returns the components that read their gap after all, and removes them from the set. */
   private Map<NodeId, Component> rewindGaps(Set<NodeId> gapNodes, Map<NodeId, Listing> listings) {
     Map<NodeId, Component> rewound = new LinkedHashMap<>();
-    for (int i = 0; i < placements.size() && gapNodes.size() > 1; i++) {
+    for (int i = 0; i < placements.size() && !gapNodes.isEmpty(); i++) {
       Placement placement = placements.get(i);
       List<NodeId> replicas = placement.replicas().stream().filter(gapNodes::contains).toList();
       int gapCount = replicas.size();
+      int maxGapCount = mustCatchUp && !listings.keySet().containsAll(placement.replicas()) ? 0 : 1;
       int trimmedCount = 0;
       for (NodeId node : replicas) {
         Listing listing = listings.get(node);
         ChangePosition position = listing == null ? null : listing.status().rewindPosition();
-        if (gapCount > 1 && position != null) {
+        if (gapCount > maxGapCount && position != null) {
           rewound.put(node, new Component(position, ChangeLog.NO_STAMP));
           gapNodes.remove(node);
           gapCount--;

@@ -35,7 +35,7 @@ public record ScanFilter(int firstSlot, int lastSlot, Glob glob, boolean isPersi
         && glob.matches(key.getBytes());
   }
 
-  private static boolean isPersistentValue(Version version) {
+  public static boolean isPersistentValue(Version version) {
     return version.kind() == Version.Kind.VALUE && version.expiresAtMs() == Version.NEVER_EXPIRES;
   }
 }

@@ -47,7 +47,11 @@ public final class AdminRoutes {
     routes.addMembershipRoutes();
     routes.addTransferRoutes();
     new HostRoutes(node, routes::requireView).addRoutes(routes.router);
-    new BackupRoutes(node.getBackup(), node.getRepair().getCollectionHolds(), routes::requireView)
+    new BackupRoutes(
+            node.getBackup(),
+            node.getChanges(),
+            node.getRepair().getCollectionHolds(),
+            routes::requireView)
         .addRoutes(routes.router);
     new FaultRoutes(settings, node.getOperations(), diskFaults).addRoutes(routes.router);
   }

@@ -4,9 +4,15 @@ import static dev.weir.server.admin.OperatorRouter.requireNumber;
 
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.ChangedStates;
 import dev.weir.core.backup.LargeKeyException;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.feed.ChangeCoordinator;
+import dev.weir.core.feed.ChangeQuery;
+import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.range.FutureCallback;
+import dev.weir.core.range.RangeException;
 import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
@@ -16,6 +22,8 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.PartRequest;
+import dev.weir.server.data.ChangeArguments;
+import dev.weir.server.http.DataRoutes;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.HttpReply;
@@ -33,7 +41,11 @@ final class BackupRoutes {
    * @param replicas the node names of each partition
    */
   record Layout(
-      String clusterId, long stampOffsetMs, List<NodeAddress> nodes, List<List<String>> replicas) {}
+      String clusterId,
+      long stampOffsetMs,
+      boolean changeFeed,
+      List<NodeAddress> nodes,
+      List<List<String>> replicas) {}
 
   record NodeAddress(String name, String host, int clientPort) {}
 
@@ -41,11 +53,17 @@ final class BackupRoutes {
   private static final int MAX_PART_REQUEST_BYTES = 4 << 20;
 
   private final BackupCoordinator coordinator;
+  private final ChangeCoordinator changes;
   private final CollectionHolds holds;
   private final Supplier<ClusterView> views;
 
-  BackupRoutes(BackupCoordinator coordinator, CollectionHolds holds, Supplier<ClusterView> views) {
+  BackupRoutes(
+      BackupCoordinator coordinator,
+      ChangeCoordinator changes,
+      CollectionHolds holds,
+      Supplier<ClusterView> views) {
     this.holds = holds;
+    this.changes = changes;
     this.coordinator = coordinator;
     this.views = views;
   }
@@ -58,6 +76,12 @@ final class BackupRoutes {
         "GET", "/v1/backup/page", Set.of("cluster_id", "partition", "after"), 0, this::readPage);
     router.addBulkRoute(
         "POST", "/v1/backup/part", Set.of("cluster_id"), MAX_PART_REQUEST_BYTES, this::readPart);
+    router.addBulkRoute(
+        "GET",
+        "/v1/backup/changes",
+        Set.of("cluster_id", "slots", "cursor", "block"),
+        0,
+        this::readChanges);
     router.addBulkRoute(
         "POST",
         "/v1/restore/page",
@@ -94,6 +118,32 @@ final class BackupRoutes {
                     OperationException.unwrap(failure) instanceof LargeKeyException refusal
                         ? new HttpError(413, "TOOLARGE", String.valueOf(refusal.getMessage()))
                         : failure));
+  }
+
+  private CompletableFuture<HttpReply> readChanges(HttpCall call) {
+    ClusterView view = requireCluster(call);
+    var arguments =
+        new ChangeArguments(
+            call.requireBytes("cursor"),
+            DataRoutes.parseScanArguments(call, null),
+            call.parameters().get("block"));
+    ChangeQuery query = arguments.toQuery();
+    if (query.startsWithScan()) {
+      throw HttpError.createBadRequest("the first cursor must be NOW");
+    }
+    var callback = new FutureCallback<ChangeResult>();
+    changes.readChanges(query.toBackupQuery(), call.deadlineStartNanos(), callback);
+    return callback.future.handle(
+        (result, failure) -> {
+          if (failure instanceof RangeException error) {
+            throw HttpError.of(error.getCode(), String.valueOf(error.getMessage()));
+          }
+          var body =
+              ChangedStates.of(
+                  result.cursor().encodeToken(), coordinator.describeSource(view), result.states());
+          return new HttpReply(
+              200, "application/octet-stream", body::toBytes, body.page().getCostBytes());
+        });
   }
 
   private CompletableFuture<HttpReply> readPart(HttpCall call) {
@@ -162,6 +212,7 @@ final class BackupRoutes {
     return new Layout(
         formatClusterId(view),
         coordinator.getStampOffsetMs(),
+        coordinator.hasChangeFeed(),
         nodes.stream()
             .map(node -> new NodeAddress(node.id().name(), node.host(), node.clientPort()))
             .toList(),

@@ -17,6 +17,7 @@ import java.util.Locale;
  *
  * @param startedAt an ISO-8601 instant
  * @param stampOffsetMs see {@link BackupSource}
+ * @param previous the backup that an increment continues
  */
 public record BackupManifest(
     int formatVersion,
@@ -24,7 +25,13 @@ public record BackupManifest(
     int partitionCount,
     SlotRange slots,
     String startedAt,
-    long stampOffsetMs) {
+    long stampOffsetMs,
+    Previous previous) {
+  /** {@code directory} is relative to the increment's own. Both are empty for a full backup. */
+  public record Previous(String directory, String startedAt) {
+    public static final Previous NONE = new Previous("", "");
+  }
+
   /** Version 1 has states of either format, and each key in one entry. Version 2 has no origins. */
   public static final int FORMAT_VERSION = 3;
 
@@ -44,10 +51,14 @@ public record BackupManifest(
 
   /** Describes a backup that starts now. */
   public static BackupManifest create(
-      String clusterId, int partitionCount, SlotRange slots, long stampOffsetMs) {
+      String clusterId,
+      int partitionCount,
+      SlotRange slots,
+      long stampOffsetMs,
+      Previous previous) {
     String startedAt = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString();
     return new BackupManifest(
-        FORMAT_VERSION, clusterId, partitionCount, slots, startedAt, stampOffsetMs);
+        FORMAT_VERSION, clusterId, partitionCount, slots, startedAt, stampOffsetMs, previous);
   }
 
   public static Path getDirectory(Path backupDirectory, SlotRange slots) {
@@ -61,13 +72,14 @@ public record BackupManifest(
   public String formatFileHeader(int partitionIndex) {
     return String.format(
         Locale.ROOT,
-        "weir backup %d cluster=%s partition=%d/%d started=%s%s\n",
+        "weir backup %d cluster=%s partition=%d/%d started=%s%s%s\n",
         formatVersion,
         clusterId,
         partitionIndex,
         partitionCount,
         startedAt,
-        stampOffsetMs == BackupSource.NO_OFFSET ? "" : " stamp_offset_ms=" + stampOffsetMs);
+        stampOffsetMs == BackupSource.NO_OFFSET ? "" : " stamp_offset_ms=" + stampOffsetMs,
+        previous.equals(Previous.NONE) ? "" : " since=" + previous.startedAt);
   }
 
   public BackupSource toSource(boolean isFormat1) {

@@ -3,6 +3,7 @@ package dev.weir.server.backup;
 import dev.weir.protocol.Slots;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Slots from {@code first} to {@code last}, inclusive: the share of one command. */
@@ -23,7 +24,7 @@ public record SlotRange(int first, int last) {
     return new SlotRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[1]));
   }
 
-  static SlotRange ofPartition(int partitionIndex, int partitionCount) {
+  public static SlotRange ofPartition(int partitionIndex, int partitionCount) {
     int slotsPerPartition = Slots.SLOT_COUNT / partitionCount;
     int first = partitionIndex * slotsPerPartition;
     return new SlotRange(first, first + slotsPerPartition - 1);
@@ -43,6 +44,19 @@ public record SlotRange(int first, int last) {
     }
     return IntStream.rangeClosed(first / slotsPerPartition, last / slotsPerPartition)
         .boxed()
+        .toList();
+  }
+
+  /** Returns up to {@code maxCount} ranges of whole partitions. */
+  public List<SlotRange> splitRange(int partitionCount, int maxCount) {
+    int ownCount = listPartitions(partitionCount).size();
+    int rangeCount = Math.min(maxCount, ownCount);
+    IntUnaryOperator firstSlots =
+        index -> first + ownCount * index / rangeCount * (Slots.SLOT_COUNT / partitionCount);
+    return IntStream.range(0, rangeCount)
+        .mapToObj(
+            index ->
+                new SlotRange(firstSlots.applyAsInt(index), firstSlots.applyAsInt(index + 1) - 1))
         .toList();
   }
 

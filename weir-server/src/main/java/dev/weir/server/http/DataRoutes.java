@@ -123,7 +123,7 @@ public final class DataRoutes {
         service, call, parseScanArguments(call, call.parameters().get("cursor")).toQuery());
   }
 
-  static ScanArguments parseScanArguments(HttpCall call, byte @Nullable [] cursor) {
+  public static ScanArguments parseScanArguments(HttpCall call, byte @Nullable [] cursor) {
     Map<String, byte[]> parameters = call.parameters();
     byte[] slots = parameters.get("slots");
     byte[] firstSlot = null;

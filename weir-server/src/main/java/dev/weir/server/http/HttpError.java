@@ -19,7 +19,7 @@ public final class HttpError extends RuntimeException {
     return of(ErrorCode.ERR, message);
   }
 
-  static HttpError of(ErrorCode code, String message) {
+  public static HttpError of(ErrorCode code, String message) {
     int status =
         switch (code) {
           case ERR, BADCONTEXT -> 400;

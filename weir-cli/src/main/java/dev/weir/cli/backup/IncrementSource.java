@@ -1,0 +1,63 @@
+package dev.weir.cli.backup;
+
+import dev.weir.cli.api.CommandException;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.CursorFlags;
+import dev.weir.server.backup.PartitionFileWriter;
+import dev.weir.server.backup.SlotRange;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the changes of one partition after a cursor, until it has caught up. A key can be in
+ * several pages.
+ */
+final class IncrementSource implements PartitionFileWriter.PageSource {
+  /** Tells a reader that another page follows. */
+  private static final Key CONTINUATION = new Key(new byte[0]);
+
+  private static final long BLOCK_MS = 100;
+
+  private final PageClient cluster;
+  private final PartitionFile file;
+  private final Queue<LargeKeySource> largeKeys = new ArrayDeque<>();
+  private String cursor;
+  private boolean hasRead;
+  private long progressNanos = System.nanoTime();
+
+  IncrementSource(PageClient cluster, PartitionFile file, String cursor) {
+    this.cluster = cluster;
+    this.file = file;
+    this.cursor = cursor;
+  }
+
+  @Override
+  public BackupPage readPage(@Nullable Key afterKey) {
+    largeKeys.removeIf(LargeKeySource::isComplete);
+    if (!largeKeys.isEmpty()) {
+      return largeKeys.element().readPart();
+    }
+    if (hasRead && CursorFlags.isCaughtUp(cursor)) {
+      file.writeCursor(cursor);
+      return new BackupPage(List.of(), null);
+    }
+    if (System.nanoTime() - progressNanos > cluster.getTimeout().toNanos()) {
+      throw new CommandException(
+          "no two caught-up replicas of partition %d have listed all its changes"
+              .formatted(file.partitionIndex()));
+    }
+    SlotRange slots = SlotRange.ofPartition(file.partitionIndex(), cluster.getPartitionCount());
+    ChangedStates changes = cluster.readChanges(slots, cursor, hasRead ? BLOCK_MS : 0);
+    hasRead = true;
+    cursor = changes.cursor();
+    if (CursorFlags.hasBacklog(cursor)) {
+      progressNanos = System.nanoTime();
+    }
+    changes.largeKeys().forEach(key -> largeKeys.add(new LargeKeySource(cluster, key)));
+    return new BackupPage(changes.page().entries(), CONTINUATION);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.weir.cli.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weir.cli.api.CommandException;
+import dev.weir.cli.api.Polling;
+import dev.weir.server.backup.SlotRange;
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs the streams from one cluster to another, and saves their progress in a directory. */
+public record Replication(PageClient source, PageClient target, Path directory, PrintWriter log) {
+  /** The most restore requests that one node queues. */
+  private static final int SENDER_COUNT = 64;
+
+  private static final Duration SAVE_INTERVAL = Duration.ofMillis(100);
+  private static final int SAVES_PER_METRICS_FILE = 10;
+
+  /** Ends only with an exception. {@code streamCount} applies to a new directory. */
+  public void runStreams(SlotRange slots, int streamCount) {
+    if (source.getClusterId().equals(target.getClusterId())) {
+      throw new CommandException("--host and --target belong to the same cluster");
+    }
+    try {
+      DurableFiles.createDirectories(directory);
+      try (FileChannel lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE)) {
+        if (lock.tryLock() == null) {
+          throw new CommandException("another `weir replication run` uses " + directory);
+        }
+        runFrom(
+            ReplicationState.exists(directory)
+                ? readState(slots)
+                : createState(slots, streamCount));
+      }
+    } catch (IOException e) {
+      throw new CommandException("cannot write " + directory + ": " + e, e);
+    }
+  }
+
+  private ReplicationState readState(SlotRange slots) {
+    ReplicationState state = ReplicationState.readFrom(directory);
+    if (!state.sourceClusterId().equals(source.getClusterId())
+        || !state.targetClusterId().equals(target.getClusterId())
+        || !state.slots().equals(slots)) {
+      throw new CommandException(
+          "%s replicates slots %s from cluster %s to cluster %s; use a new --dir for other slots or clusters"
+              .formatted(
+                  directory, state.slots(), state.sourceClusterId(), state.targetClusterId()));
+    }
+    return state;
+  }
+
+  private ReplicationState createState(SlotRange slots, int streamCount) {
+    return new ReplicationState(
+        source.getClusterId(),
+        target.getClusterId(),
+        slots,
+        slots.splitRange(source.getPartitionCount(), streamCount).stream()
+            .map(this::createStream)
+            .toList());
+  }
+
+  private ReplicationState.Stream createStream(SlotRange slots) {
+    int partitionCount = slots.listPartitions(source.getPartitionCount()).size();
+    return new ReplicationState.Stream(
+        slots,
+        PageClient.NOW_CURSOR,
+        new ReplicationState.PendingCopy(partitionCount, List.of()),
+        /* caughtUpAtMs= */ 0,
+        /* keyCount= */ 0,
+        /* error= */ "");
+  }
+
+  private void runFrom(ReplicationState saved) throws IOException {
+    ExecutorService threads = Executors.newFixedThreadPool(saved.streams().size() + SENDER_COUNT);
+    try {
+      List<ReplicationStream> streams =
+          saved.streams().stream()
+              .map(stream -> new ReplicationStream(source, target, threads, log, stream))
+              .toList();
+      CompletableFuture<?> failure =
+          CompletableFuture.anyOf(
+              streams.stream()
+                  .map(stream -> CompletableFuture.runAsync(stream::runSteps, threads))
+                  .toArray(CompletableFuture<?>[]::new));
+      for (long saveCount = 0; !failure.isDone(); saveCount++) {
+        var state =
+            new ReplicationState(
+                saved.sourceClusterId(),
+                saved.targetClusterId(),
+                saved.slots(),
+                streams.stream().map(ReplicationStream::getProgress).toList());
+        state.writeTo(directory);
+        if (saveCount % SAVES_PER_METRICS_FILE == 0) {
+          state.writeMetricsTo(directory);
+        }
+        Polling.sleep(SAVE_INTERVAL);
+      }
+      failure.join();
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+}

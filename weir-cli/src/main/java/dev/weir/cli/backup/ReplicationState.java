@@ -1,0 +1,109 @@
+package dev.weir.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import dev.weir.cli.api.CommandException;
+import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.SlotRange;
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+
+/** The progress of one {@code weir replication run}, as its directory holds it. */
+public record ReplicationState(
+    String sourceClusterId, String targetClusterId, SlotRange slots, List<Stream> streams) {
+  private static final String FILE_NAME = "replication.json";
+  private static final String METRICS_NAME = "replication.prom";
+
+  /**
+   * The part of a stream's full copy that is still to come.
+   *
+   * @param partitionCount counts back from the stream's last partition
+   * @param afterKeys the last key that the first of them has copied, or none
+   */
+  public record PendingCopy(int partitionCount, List<byte[]> afterKeys) {}
+
+  /**
+   * The progress of one range of slots. The target has durably applied all of it.
+   *
+   * @param caughtUpAtMs the target has every write that got {@code OK} before this time; 0 until
+   *     the first copy has ended
+   * @param error why the last step failed, or empty
+   */
+  public record Stream(
+      SlotRange slots,
+      String cursor,
+      PendingCopy copy,
+      long caughtUpAtMs,
+      long keyCount,
+      String error) {}
+
+  public static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(FILE_NAME));
+  }
+
+  public static ReplicationState readFrom(Path directory) {
+    Path file = directory.resolve(FILE_NAME);
+    try {
+      return BackupManifest.JSON.readValue(file.toFile(), ReplicationState.class);
+    } catch (JacksonException e) {
+      throw new CommandException(
+          "%s is damaged: %s; delete it to copy all keys again"
+              .formatted(file, e.getOriginalMessage()),
+          e);
+    } catch (IOException e) {
+      throw new CommandException(
+          "cannot read %s; pass the --dir of `weir replication run`".formatted(e.getMessage()), e);
+    }
+  }
+
+  void writeTo(Path directory) throws IOException {
+    DurableFiles.replaceFile(
+        directory.resolve(FILE_NAME), BackupManifest.JSON.writeValueAsBytes(this));
+  }
+
+  /** Has a timestamp instead of the lag, which must keep rising after this process has ended. */
+  void writeMetricsTo(Path directory) throws IOException {
+    String text =
+        """
+        # TYPE weir_replication_caught_up_timestamp_seconds gauge
+        weir_replication_caught_up_timestamp_seconds%1$s %2$.3f
+        # TYPE weir_replication_uncopied_partitions gauge
+        weir_replication_uncopied_partitions%1$s %3$d
+        # TYPE weir_replication_keys_total counter
+        weir_replication_keys_total%1$s %4$d
+        """;
+    String labels = "{target=\"%s\",slots=\"%s\"}".formatted(targetClusterId, slots);
+    DurableFiles.replaceFile(
+        directory.resolve(METRICS_NAME),
+        String.format(
+                Locale.ROOT,
+                text,
+                labels,
+                findCaughtUpAtMs() / 1e3,
+                countUncopiedPartitions(),
+                countKeys())
+            .getBytes(UTF_8));
+  }
+
+  public long findCaughtUpAtMs() {
+    return streams.stream().mapToLong(Stream::caughtUpAtMs).min().orElse(0);
+  }
+
+  public int countUncopiedPartitions() {
+    return streams.stream().mapToInt(stream -> stream.copy.partitionCount).sum();
+  }
+
+  public long countKeys() {
+    return streams.stream().mapToLong(Stream::keyCount).sum();
+  }
+
+  /** Returns the error of any stream, or an empty string. */
+  public String findError() {
+    return streams.stream().map(Stream::error).filter(it -> !it.isEmpty()).findFirst().orElse("");
+  }
+}

@@ -1,0 +1,144 @@
+package dev.weir.cli.backup;
+
+import dev.weir.cli.api.CommandException;
+import dev.weir.cli.api.Polling;
+import dev.weir.cli.backup.ReplicationState.PendingCopy;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.restore.BackupSource;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.CursorFlags;
+import dev.weir.server.backup.SlotRange;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/**
+ * Replicates one range of slots. Merges commute, so the pages of a full copy alternate with those
+ * of the change feed, whose cursor then cannot expire during a long copy.
+ *
+ * <p>Invariant: a position advances only after its page is durable on a quorum of the target.
+ *
+ * <p>Thread ownership: its own thread, except for {@link #getProgress}.
+ */
+final class ReplicationStream {
+  /** Also the lag that an idle stream reports. */
+  private static final long BLOCK_MS = 100;
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final PageClient source;
+  private final PageClient target;
+  private final Executor senders;
+  private final PrintWriter log;
+  private final SlotRange slots;
+  private final List<Integer> partitionIndexes;
+  private String cursor;
+  private PendingCopy copy;
+  private long caughtUpAtMs;
+  private long keyCount;
+  private volatile ReplicationState.Stream progress;
+
+  ReplicationStream(
+      PageClient source,
+      PageClient target,
+      Executor senders,
+      PrintWriter log,
+      ReplicationState.Stream saved) {
+    this.source = source;
+    this.target = target;
+    this.senders = senders;
+    this.log = log;
+    slots = saved.slots();
+    partitionIndexes = slots.listPartitions(source.getPartitionCount());
+    cursor = saved.cursor();
+    copy = saved.copy();
+    caughtUpAtMs = saved.caughtUpAtMs();
+    keyCount = saved.keyCount();
+    progress = saved;
+  }
+
+  ReplicationState.Stream getProgress() {
+    return progress;
+  }
+
+  /** Repeats every failed step, until its thread is interrupted. */
+  void runSteps() {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        runStep();
+        publishProgress("");
+      } catch (CursorExpiredException e) {
+        cursor = PageClient.NOW_CURSOR;
+        copy = new PendingCopy(partitionIndexes.size(), List.of());
+        publishProgress(e.getMessage() + "; copying all keys again");
+      } catch (CommandException e) {
+        publishProgress(String.valueOf(e.getMessage()));
+        Polling.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private void publishProgress(String error) {
+    if (!error.isEmpty() && progress.error().isEmpty()) {
+      log.println("weir: slots " + slots + ": " + error);
+      log.flush();
+    }
+    progress = new ReplicationState.Stream(slots, cursor, copy, caughtUpAtMs, keyCount, error);
+  }
+
+  private void runStep() {
+    long startMs = System.currentTimeMillis();
+    boolean isCopying = copy.partitionCount() > 0;
+    ChangedStates changes = source.readChanges(slots, cursor, isCopying ? 0 : BLOCK_MS);
+    restoreEntries(changes.page().entries(), changes.source());
+    for (Key key : changes.largeKeys()) {
+      KeyEntry entry = new LargeKeySource(source, key).readRemainingParts(KeyState.EMPTY);
+      restoreEntries(List.of(entry), changes.source());
+    }
+    cursor = changes.cursor();
+    if (isCopying) {
+      copyPage(changes.source());
+    } else if (CursorFlags.isCaughtUp(cursor)) {
+      caughtUpAtMs = startMs;
+    }
+  }
+
+  private void copyPage(BackupSource origin) {
+    int partitionIndex = partitionIndexes.get(partitionIndexes.size() - copy.partitionCount());
+    BackupPage page =
+        new PartitionSource(source, partitionIndex)
+            .readWholeKeys(copy.afterKeys().isEmpty() ? null : new Key(copy.afterKeys().get(0)));
+    restoreEntries(page.entries(), origin);
+    Key lastKey = page.lastKey();
+    copy =
+        lastKey == null
+            ? new PendingCopy(copy.partitionCount() - 1, List.of())
+            : new PendingCopy(copy.partitionCount(), List.of(lastKey.getBytes()));
+  }
+
+  private void restoreEntries(List<KeyEntry> entries, BackupSource origin) {
+    var requests = new RestoreRequests(target.getPartitionCount(), target::restorePage);
+    entries.forEach(entry -> requests.addEntry(entry, /* metadata= */ null, origin));
+    requests.finishLargeKey(origin);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    requests.flushEntries(
+        origin,
+        (partitionIndex, page) ->
+            calls.add(
+                CompletableFuture.runAsync(
+                    () -> target.restorePage(partitionIndex, page), senders)));
+    try {
+      CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof CommandException cause ? cause : e;
+    }
+    keyCount += entries.size();
+  }
+}

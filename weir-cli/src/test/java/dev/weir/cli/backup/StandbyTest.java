@@ -1,0 +1,243 @@
+package dev.weir.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.NodeAddress;
+import dev.weir.cli.api.Polling;
+import dev.weir.cli.local.Ports;
+import dev.weir.client.Sibling;
+import dev.weir.client.WeirClient;
+import dev.weir.client.WriteOptions;
+import dev.weir.core.store.ChangeLog;
+import dev.weir.server.ServerOptions;
+import dev.weir.server.WeirServer;
+import dev.weir.server.backup.SlotRange;
+import dev.weir.storage.StorageSettings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Moves changes between two clusters, by incremental backups and by replication. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class StandbyTest {
+  private static final SlotRange ALL_SLOTS = new SlotRange(0, 16_383);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private record Cluster(List<WeirServer> nodes, WeirClient client, PageClient pages) {
+    void putValue(String key, String value, String writer, long sequence) {
+      putValue(key, value, WriteOptions.ofWriter(writer, sequence));
+    }
+
+    void putValue(String key, String value, WriteOptions options) {
+      client.put(key.getBytes(UTF_8), value.getBytes(UTF_8), options).join();
+    }
+
+    void deleteKey(String key) {
+      byte[] bytes = key.getBytes(UTF_8);
+      client.delete(bytes, WriteOptions.ofContext(client.get(bytes).join().context())).join();
+    }
+
+    List<Sibling> readSiblings(String key) {
+      return client.get(key.getBytes(UTF_8)).join().siblings();
+    }
+  }
+
+  private final StringWriter log = new StringWriter();
+  private final ParallelPass pass = new ParallelPass(2, new PrintWriter(log));
+  private Cluster primary;
+  private Cluster standby;
+
+  @BeforeAll
+  void startClusters(@TempDir Path directory) throws IOException {
+    int basePort = Ports.findBasePort(6);
+    primary = startCluster(directory.resolve("primary"), basePort, 2);
+    standby = startCluster(directory.resolve("standby"), basePort + 30, 4);
+  }
+
+  private static Cluster startCluster(Path directory, int port, int partitionCount)
+      throws IOException {
+    List<WeirServer> nodes = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      String name = "n" + index;
+      nodes.add(
+          WeirServer.start(
+              ServerOptions.builder(
+                      directory.resolve(name), name, "127.0.0.1:" + (port + 10 * index))
+                  .seeds(List.of("127.0.0.1:" + port))
+                  .overrides(
+                      StorageSettings.SMALL_FOOTPRINT.entrySet().stream()
+                          .map(Object::toString)
+                          .toList())
+                  .build()));
+    }
+    nodes
+        .get(0)
+        .queryNode(node -> node.getOperations().initCluster(3, partitionCount, false))
+        .join();
+    for (WeirServer server : nodes) {
+      assertThat(
+              Polling.waitUntil(
+                  TIMEOUT,
+                  () ->
+                      server
+                          .queryNode(
+                              node ->
+                                  completedFuture(
+                                      node.getRepair()
+                                          .getCatchUp()
+                                          .countsForQuorum(partitionCount - 1)))
+                          .join()))
+          .isTrue();
+    }
+    return new Cluster(
+        nodes,
+        WeirClient.builder()
+            .seeds("127.0.0.1:" + port)
+            .eventLoopThreadCount(1)
+            .timeout(TIMEOUT)
+            .build(),
+        new PageClient(new AdminClient(new NodeAddress("127.0.0.1", port), TIMEOUT, null)));
+  }
+
+  @AfterAll
+  void stopClusters() {
+    for (Cluster cluster : List.of(primary, standby)) {
+      cluster.client.close();
+      cluster.nodes.forEach(WeirServer::close);
+    }
+  }
+
+  private void assertEqualKey(String key, int expectedSiblingCount) {
+    assertThat(standby.readSiblings(key))
+        .as(key)
+        .hasSize(expectedSiblingCount)
+        .containsExactlyInAnyOrderElementsOf(primary.readSiblings(key));
+  }
+
+  private void writeLargeKey(String key) {
+    for (String writer : List.of("a", "b", "c")) {
+      primary.putValue(key, writer.repeat(800_000), writer, 1);
+    }
+  }
+
+  private void trimChangeLogs() {
+    for (WeirServer server : primary.nodes) {
+      server
+          .queryNode(
+              node -> {
+                ChangeLog changes = node.getContext().store().getChangeLog();
+                changes.sealBlock();
+                changes.trimBlocksBefore(changes.getEndPosition().blockNumber());
+                return completedFuture(true);
+              })
+          .join();
+    }
+  }
+
+  private long writeBackup(Path directory, Path previous) {
+    return new BackupWriter(primary.pages, pass)
+        .writeBackup(directory, ALL_SLOTS, false, previous)
+        .totals()
+        .keyCount();
+  }
+
+  @Test
+  void restoresAChainOfIncrementsAndRefusesAnIncompleteOne(@TempDir Path directory)
+      throws IOException {
+    List.of("kept", "replaced", "deleted").forEach(key -> primary.putValue(key, "old", "w", 1));
+    writeBackup(directory.resolve("full"), null);
+    primary.putValue("replaced", "new", WriteOptions.ofWriter("w", 2).withTtl(Duration.ofHours(1)));
+    writeLargeKey("large");
+    writeBackup(directory.resolve("first"), directory.resolve("full"));
+    primary.deleteKey("deleted");
+    Path last = directory.resolve("second");
+    assertThat(writeBackup(last, directory.resolve("first"))).isBetween(1L, 2L);
+
+    new BackupReader(last, ALL_SLOTS).restoreFiles(pass, standby.pages, false);
+    assertEqualKey("kept", 1);
+    assertEqualKey("replaced", 1);
+    assertEqualKey("deleted", 0);
+    assertEqualKey("large", 3);
+
+    trimChangeLogs();
+    assertThatThrownBy(() -> writeBackup(directory.resolve("late"), last))
+        .hasMessageContaining("take a full backup");
+    Files.move(directory.resolve("first"), directory.resolve("moved"));
+    assertThatThrownBy(() -> new BackupReader(last, ALL_SLOTS))
+        .hasMessageContaining("the chain is incomplete");
+    writeBackup(directory.resolve("first"), null);
+    assertThatThrownBy(() -> new BackupReader(last, ALL_SLOTS))
+        .hasMessageContaining("holds another backup");
+  }
+
+  private void replicateUntilCaughtUp(Cluster source, Cluster target, Path directory)
+      throws InterruptedException {
+    long startMs = System.currentTimeMillis();
+    ExecutorService thread = Executors.newSingleThreadExecutor();
+    var replication = new Replication(source.pages, target.pages, directory, new PrintWriter(log));
+    Future<?> run = thread.submit(() -> replication.runStreams(ALL_SLOTS, 8));
+    boolean isCaughtUp =
+        Polling.waitUntil(
+            TIMEOUT,
+            () ->
+                ReplicationState.exists(directory)
+                    && ReplicationState.readFrom(directory).findCaughtUpAtMs() > startMs);
+    assertThat(run).isNotDone();
+    thread.shutdownNow();
+    assertThat(thread.awaitTermination(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    assertThat(isCaughtUp).as("%s", log).isTrue();
+  }
+
+  @Test
+  void replicatesAcrossRestartsAnExpiredCursorAndAFailback(@TempDir Path directory)
+      throws InterruptedException {
+    Path forward = directory.resolve("forward");
+    primary.putValue("position", "1", "vehicle", 1);
+    primary.putValue("job", "parcel", WriteOptions.NONE);
+    writeLargeKey("copied");
+    replicateUntilCaughtUp(primary, standby, forward);
+    primary.putValue("position", "2", "vehicle", 2);
+    writeLargeKey("followed");
+    replicateUntilCaughtUp(primary, standby, forward);
+    assertEqualKey("position", 1);
+    assertEqualKey("job", 1);
+    assertEqualKey("copied", 3);
+    assertEqualKey("followed", 3);
+
+    primary.deleteKey("job");
+    trimChangeLogs();
+    replicateUntilCaughtUp(primary, standby, forward);
+    assertThat(log.toString()).contains("copying all keys again");
+    assertEqualKey("job", 0);
+
+    primary.putValue("position", "not replicated", "vehicle", 3);
+    standby.putValue("position", "4", "vehicle", 4);
+    standby.deleteKey("copied");
+    replicateUntilCaughtUp(standby, primary, directory.resolve("reverse"));
+    assertEqualKey("position", 1);
+    assertEqualKey("copied", 0);
+    assertThatThrownBy(
+            () ->
+                new Replication(standby.pages, primary.pages, forward, new PrintWriter(log))
+                    .runStreams(ALL_SLOTS, 1))
+        .hasMessageContaining("use a new --dir");
+  }
+}

@@ -1,0 +1,51 @@
+package dev.weir.core.backup;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import dev.weir.core.restore.BackupSource;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import java.util.List;
+
+/**
+ * A page of the change feed for a backup or a standby, with whole states.
+ *
+ * @param source describes the cluster at the time of this page
+ * @param page has no order and no last key
+ * @param largeKeys further changed keys, which must be read in parts
+ */
+public record ChangedStates(
+    String cursor, BackupSource source, BackupPage page, List<Key> largeKeys) {
+  private static final Codec<List<Key>> KEYS_CODEC = Codec.listOf(Key.CODEC);
+  private static final Codec<ChangedStates> CODEC =
+      Codec.of(
+          (changes, output) -> {
+            Wire.writeString(output, changes.cursor);
+            BackupSource.CODEC.encode(changes.source, output);
+            BackupPage.CODEC.encode(changes.page, output);
+            KEYS_CODEC.encode(changes.largeKeys, output);
+          },
+          input ->
+              new ChangedStates(
+                  Wire.readString(input),
+                  BackupSource.CODEC.decode(input),
+                  BackupPage.decodeChecked(input),
+                  KEYS_CODEC.decode(input)));
+
+  public static ChangedStates of(String cursor, BackupSource source, List<KeyEntry> entries) {
+    return new ChangedStates(
+        cursor,
+        source,
+        new BackupPage(entries.stream().filter(it -> it.state().isLoaded()).toList(), null),
+        entries.stream().filter(it -> !it.state().isLoaded()).map(KeyEntry::key).toList());
+  }
+
+  /** As {@link BackupPage#fromBytes}. */
+  public static ChangedStates fromBytes(byte[] bytes) {
+    return BackupPage.decodeBody(CODEC, bytes);
+  }
+
+  public byte[] toBytes() {
+    return BackupPage.encodeBody(CODEC, this, page.getCostBytes());
+  }
+}
