@@ -16,6 +16,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.protocol.ChangePoller;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -35,6 +36,8 @@ public final class ChangeCoordinator {
   /** Bounds the rate of the polls of blocked requests. */
   private static final int MAX_REQUEST_COUNT = 256;
 
+  private static final int MIN_PAGE_KEY_LIMIT = 32;
+
   /** Lets a new placement epoch reach the replicas. */
   private static final long RETRY_DELAY_MS = 25;
 
@@ -46,6 +49,9 @@ public final class ChangeCoordinator {
   private final long timeoutNanos;
   private final ReadQueue queue;
   private int requestCount;
+
+  /** Follows the time of recent polls. A page that times out would be repeated without end. */
+  private int pageKeyLimit = Limits.MAX_RANGE_KEY_COUNT;
 
   public ChangeCoordinator(
       NodeContext context,
@@ -78,6 +84,13 @@ public final class ChangeCoordinator {
         () ->
             Futures.startAction(request::awaitPage).whenComplete((page, failure) -> requestCount--),
         callback);
+  }
+
+  private void adjustPageKeyLimit(long pollNanos) {
+    pageKeyLimit =
+        pollNanos > timeoutNanos / 2
+            ? Math.max(MIN_PAGE_KEY_LIMIT, pageKeyLimit / 2)
+            : Math.min(Limits.MAX_RANGE_KEY_COUNT, pageKeyLimit + MIN_PAGE_KEY_LIMIT);
   }
 
   private final class Request extends ChangePoller<ChangeResult> {
@@ -151,9 +164,16 @@ public final class ChangeCoordinator {
                 ClusterView view =
                     ranges.requireUpgradedView(
                         "the change feed", cursor == null ? null : cursor.clusterId());
+                long pollNanos = loop.getNanos();
                 var scope = new NodeCalls.Scope(context, isUsable, deadlineNanos);
-                return new ChangePoll(scope, coordinator, view, query.withCursor(cursor, 0))
-                    .readPage();
+                return new ChangePoll(
+                        scope,
+                        coordinator,
+                        view,
+                        query.withCursor(cursor, 0).limitKeyCount(pageKeyLimit))
+                    .readPage()
+                    .whenComplete(
+                        (page, failure) -> adjustPageKeyLimit(loop.getNanos() - pollNanos));
               })
           .thenCompose(
               page ->

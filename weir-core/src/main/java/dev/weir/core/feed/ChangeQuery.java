@@ -27,6 +27,11 @@ public record ChangeQuery(
     this(filter, cursor, startsWithScan, maxKeyCount, blockMs, /* isBackup= */ false);
   }
 
+  ChangeQuery limitKeyCount(int keyCount) {
+    return new ChangeQuery(
+        filter, cursor, startsWithScan, Math.min(keyCount, maxKeyCount), blockMs, isBackup);
+  }
+
   public ChangeQuery toBackupQuery() {
     return new ChangeQuery(
         filter, cursor, /* startsWithScan= */ false, maxKeyCount, blockMs, /* isBackup= */ true);

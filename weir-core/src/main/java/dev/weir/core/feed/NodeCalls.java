@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,7 +20,10 @@ import java.util.function.Predicate;
  */
 final class NodeCalls<Q, R> {
   /** Above the round trip between zones, and below the time until a silent node is cooled. */
-  private static final long GRACE_MS = 60;
+  private static final long MIN_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  /** On a busy cluster, the last replies get this multiple of the time that the others took. */
+  private static final int GRACE_FACTOR = 2;
 
   private static final int MAX_DESCRIBED_FAILURE_COUNT = 3;
 
@@ -27,6 +31,7 @@ final class NodeCalls<Q, R> {
   record Scope(NodeContext context, Predicate<NodeId> isUsable, long deadlineNanos) {}
 
   private final Scope scope;
+  private final EventLoop loop;
   private final RpcMethod<Q, R> method;
   private final Map<NodeId, Q> unsentRequests;
   private final Predicate<Map<NodeId, R>> isSufficient;
@@ -34,7 +39,10 @@ final class NodeCalls<Q, R> {
   private final List<String> failures = new ArrayList<>();
   private final CompletableFuture<Map<NodeId, R>> result = new CompletableFuture<>();
   private int pendingCount;
-  private boolean isGraceOver;
+  private Cancellable timer = () -> {};
+  private long startNanos;
+  private boolean isHedgeDue;
+  private boolean hasSufficientReplies;
 
   NodeCalls(
       Scope scope,
@@ -42,6 +50,7 @@ final class NodeCalls<Q, R> {
       Map<NodeId, Q> requests,
       Predicate<Map<NodeId, R>> isSufficient) {
     this.scope = scope;
+    this.loop = scope.context().loop();
     this.method = method;
     this.unsentRequests = new LinkedHashMap<>(requests);
     this.isSufficient = isSufficient;
@@ -49,16 +58,14 @@ final class NodeCalls<Q, R> {
 
   /** Returns the replies, which are insufficient if too many calls failed. */
   CompletableFuture<Map<NodeId, R>> collectReplies() {
-    Cancellable timer =
-        scope
-            .context()
-            .loop()
-            .scheduleMillis(
-                GRACE_MS,
-                () -> {
-                  isGraceOver = true;
-                  checkProgress();
-                });
+    startNanos = loop.getNanos();
+    timer =
+        loop.schedule(
+            MIN_GRACE_NANOS,
+            () -> {
+              isHedgeDue = true;
+              checkProgress();
+            });
     sendRequests(scope.isUsable());
     checkProgress();
     return result.whenComplete((unused, failure) -> timer.cancel());
@@ -97,12 +104,19 @@ final class NodeCalls<Q, R> {
   }
 
   private void checkProgress() {
-    if (pendingCount > 0 && !isGraceOver) {
-      return;
-    }
-    if (isSufficient.test(replies) || (pendingCount == 0 && unsentRequests.isEmpty())) {
+    long elapsedNanos = loop.getNanos() - startNanos;
+    if (pendingCount == 0 && (unsentRequests.isEmpty() || isSufficient.test(replies))) {
       result.complete(replies);
-    } else {
+    } else if (!hasSufficientReplies && isSufficient.test(replies)) {
+      hasSufficientReplies = true;
+      timer.cancel();
+      // A reply that is left out wastes its work, and its keys are delivered again.
+      long graceNanos =
+          Math.min(
+              Math.max(MIN_GRACE_NANOS - elapsedNanos, GRACE_FACTOR * elapsedNanos),
+              Math.max(0, scope.deadlineNanos() - loop.getNanos()) / 4);
+      timer = loop.schedule(graceNanos, () -> result.complete(replies));
+    } else if (!hasSufficientReplies && (pendingCount == 0 || isHedgeDue)) {
       sendRequests(node -> true);
     }
   }

@@ -191,6 +191,10 @@ public final class KeyOracle {
         values, page, attempts.stream().filter(it -> it.isOkBefore(page.startNanos)).toList());
   }
 
+  public boolean mayValueHaveExpired(String value, RequestInterval read) {
+    return getAttempts(value).stream().anyMatch(it -> mayHaveExpired(it, read));
+  }
+
   /** Returns whether a disk that was lost at {@code lossNanos} may have held a write alone. */
   public boolean hasUnacknowledgedWriteBefore(long lossNanos) {
     return attempts.stream()

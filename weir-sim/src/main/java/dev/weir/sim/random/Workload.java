@@ -207,6 +207,13 @@ final class Workload {
           getValueNames(siblings.apply(tracked.key).stream().filter(time::isLive).toList());
       if (values.equals(expected)) {
         faults.counters().increment("feed key equal to its read");
+      } else if (values.containsAll(expected)
+          && values.stream()
+              .allMatch(
+                  it ->
+                      expected.contains(it)
+                          || tracked.oracle.mayValueHaveExpired(it, sender.createInstant(host)))) {
+        faults.counters().increment("feed key with an expired value");
       } else if (showsEarlyRestart(tracked, host, values)) {
         faults.counters().increment("feed key with an early restart");
       } else if (tracked.oracle.hasUnacknowledgedWriteBefore(lossNanos)) {

@@ -67,6 +67,15 @@ class ChangeFeedTest {
     return entries;
   }
 
+  static void readOneChange(SimulatedCluster cluster) {
+    var consumer = new ChangeFeedTest();
+    consumer.cluster = cluster;
+    consumer.coordinator = cluster.getHost(0);
+    consumer.readEntries();
+    cluster.writeValue(consumer.coordinator, "changed", "1");
+    assertThat(consumer.readEntries()).contains("changed=[1]");
+  }
+
   private void replaceDisk(SimulatedHost host, DiskImage image) {
     host.cutPower();
     host.replaceDisk(image);

@@ -111,6 +111,7 @@ class FrameFuzzTest {
             () -> first.getNode().getRanges().readRange(query, first.getLoop().getNanos(), range));
     cluster.waitForResponse(range).getResult();
     ScanTest.readFirstPage(cluster).getResult();
+    ChangeFeedTest.readOneChange(cluster);
     cluster.callNode(first, node -> node.getAdmin().startRepair(true));
     cluster.callNode(first, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000));
     cluster.waitUntilConverged();
