@@ -1,50 +1,55 @@
 # Change feed
 
-**A design only. `KV.CHANGES` is not built, and nothing here was measured or model-checked.**
-
 ## Problem
 
-A live map of the fleet must poll every key. A consumer needs each acknowledged write, or a state that replaces it, at least once,
+A live map of the fleet had to poll every key. A consumer needs each acknowledged write, or a state that replaces it, at least once,
 and must end with what `KV.GET` returns. It may never delay a write or retain data.
 
 ## Options
 
-| Source | Outcome |
+| Source | Outcome, by reasoning only |
 |---|---|
 | The write-time index, up to the watermark | Rejected. Late and repaired writes land behind the reader, and the watermark stops while a replica is down. |
 | The commit log | Rejected. It has refused deltas and lacks bulk values, and its segments are freed once history is in [sorted runs](sorted-runs.md). |
 | The runs | Rejected. They are in key order, and hold only new history. |
-| A list of changed keys on each replica, in arrival order, with a vector cursor | Chosen. |
+| A list for each partition | Rejected. A cursor would have 768 components at 256 partitions, and each write would touch another buffer. |
+| One log of changed keys on each node, with a vector cursor | Chosen. |
 
-## Storage
+## The log
 
-- Every state change passes `KeyIndex.replaceState`, also for a key that later moves to a run. List the calls from `ClientWrites`, `DeltaWriter`, `addRepairedKey` and the replay.
-  Skip `pruneState`, `dropVersions` and `relocateValue`. Flushes and merges of runs change no state.
-- Do not add an index row for each write, which runs have just removed. Keep one list for each partition and generation, and write it at the checkpoint as one compressed block.
-  Delete whole files by age and by a byte limit. The write-time rows cannot serve, because they omit keys in runs.
-- An offset is a log position, so that the replay rebuilds the same list. Lookups finish out of order: publish only below the durable position and the oldest unmerged write.
-- Store keys, not states. With key names of 30 bytes, 50,000 writes/s take 5.4 GB an hour before compression (calculated).
+A write copies 16 bytes and its key into a block. Another thread compresses full blocks, and only a checkpoint syncs them. The replay lists the later changes again, so no commit waits for the log.
+A position names its process, so one beyond a crash or a rollback continues at the next process's first block. It also has a checksum of that process's earlier entries, because a memory snapshot repeats offsets.
+The retention counts uptime, so no wall clock and no outage expires a cursor.
 
 ## Reading
 
-The coordinator takes the next keys from each replica, removes duplicates, and reads them from a quorum. An absent key is delivered as deleted,
-so a collected tombstone needs no retention. Recent values are still in the log's cache; a consumer more than a checkpoint behind pays two decompressed blocks for each key of history.
+A page takes two round trips to each owner: one lists keys, and one reads their states. A third fetches values that their sender lacked.
+The listings are merged by stamp, so the three entries of a write usually fall in one page.
 
-A replica can list a write before a second one has it, and a quorum read can then miss it. So the read that advances a replica's offset must include that replica.
-A later read from the other two could still return the older state. That is repaired when they list the write in turn, so the final state is right; a duplicate may
-be dropped only if the delivered state covers the listing replica's. Like a [scan](scans.md), these reads must be recorded in `RecentReads`.
+- A node's position passes an entry only if that node was in the read. A plain quorum read looks sufficient, since the replicas that lack the write list it later.
+  It is not if one of them is then replaced by a target that has listed it already, and the other loses its disk.
+- A read waits until its states are durable. Otherwise a crash would remove a delivered write without a later entry.
+- Nodes keep no session. A cache of delivered states would suppress duplicates, but not the reads that find them.
 
-## Cursor
+## Transfers and lost disks
 
-For each partition, it has a node, an incarnation and an offset for each replica. With 256 partitions that is 768 components, so encode each node once, with one offset while all its partitions
-are read to the same position. `ScanCursor` has the checks of the cluster, the options and the checksum.
+The first design made a new replica complete once an old one had synced from it. That needed a new protocol, and was not built.
+Instead every node lists everything that it stores, also hints and fills, so each component is complete by itself, whoever owns the partition.
+Two rules keep a refill from delivering the whole partition again:
 
-| Event | Rule |
+| Rule | Reason |
 |---|---|
-| A replica is down | Continue with the others. Repair brings every write to every replica, so one unbroken component is complete. |
-| A disk is rolled back, or a partition is reset | The component is broken. Offsets can repeat, so the incarnation must change, also after a memory snapshot. |
-| A transfer adds a replica | Follow it from its current offset. It is unbroken once an unbroken replica has synced from it past that offset, and the consumer has read that sync's entries. |
-| `START` | Record the offsets, run a scan, then follow. |
-| No component is unbroken, or all are past the retention | `CURSOREXPIRED`, never a gap. |
+| The cursor has a *resolved* stamp: the least watermark at a poll that read all logs to their ends. Fills of single writes below it are skipped. | All replicas held those writes, and two had listed them. Other states may result from a collected delete. |
+| An unknown position jumps to the log's end, and records a *gap* until the resolved stamp passes it. With two gaps in a partition, one log is read again from the resolved stamp. | Two complete logs see every `OK` write. If neither log reaches back that far, the cursor has expired. |
 
-Open: expiry changes no state, and `KV.GET` has no expiry time, so a consumer cannot tell when to drop a value. The transfer rule needs a model before code.
+## Simulation
+
+Seeds from 900,000,000 add two consumers, one of which pauses for up to 40 s. The oracle checks each entry as a quorum read, each caught-up page against all earlier `OK` writes,
+and the final state against a read. The first version of the last check failed 2 of 250 and then 2 of 900 seeds, none by a missed entry.
+In two, quorum reads still hid a restarted sequence. In two, a value was about to expire. No state changes in either case, so the feed cannot report them.
+
+It also cannot report that an unacknowledged write was lost with its only disk: the other nodes never had it, so their history equals one without that write.
+Delivering only states that two copies hold would close this, but would delay an `OK` write whose second replica has died.
+
+## Measurements
+

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Random reads and writes on a few keys. Every answer is checked when it arrives. */
@@ -207,12 +208,7 @@ final class Workload {
           getValueNames(siblings.apply(tracked.key).stream().filter(time::isLive).toList());
       if (values.equals(expected)) {
         faults.counters().increment("feed key equal to its read");
-      } else if (values.containsAll(expected)
-          && values.stream()
-              .allMatch(
-                  it ->
-                      expected.contains(it)
-                          || tracked.oracle.mayValueHaveExpired(it, sender.createInstant(host)))) {
+      } else if (differsOnlyByExpiry(tracked, host, values, expected)) {
         faults.counters().increment("feed key with an expired value");
       } else if (showsEarlyRestart(tracked, host, values)) {
         faults.counters().increment("feed key with an early restart");
@@ -224,6 +220,14 @@ final class Workload {
                 .formatted(values, name, expected));
       }
     }
+  }
+
+  /** No change reports an expiry, and two nodes can disagree about its time. */
+  private boolean differsOnlyByExpiry(
+      TrackedKey tracked, SimulatedHost host, Set<String> values, Set<String> expected) {
+    return Stream.concat(values.stream(), expected.stream())
+        .filter(value -> values.contains(value) != expected.contains(value))
+        .allMatch(value -> tracked.oracle.mayValueHaveExpired(value, sender.createInstant(host)));
   }
 
   /** Returns whether a read will return {@code values} once the watermark has advanced. */
