@@ -2,6 +2,7 @@
 
 import math
 import time
+from itertools import takewhile
 
 from .load import Phase
 from .processes import POLL_INTERVAL_SECONDS
