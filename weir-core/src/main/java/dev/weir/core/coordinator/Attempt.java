@@ -43,6 +43,11 @@ final class Attempt extends RequestWindow.Slot {
     return isDelayed || isInFlight();
   }
 
+  /** For a write. */
+  boolean isDurable() {
+    return result != Result.NONE;
+  }
+
   boolean isInFlight() {
     return super.isPending();
   }

@@ -77,7 +77,7 @@ final class ContextVerification {
       known = known.merge(reply.orElse(VersionVector.EMPTY));
       VersionVector verified = verifyContext();
       if (verified != null) {
-        operation.setVerifiedContext(verified);
+        operation.delta.setVerifiedContext(verified);
       } else if (pendingCount > 0) {
         return;
       } else if (hasMissingReply) {

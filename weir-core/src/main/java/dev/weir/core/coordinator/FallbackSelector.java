@@ -68,9 +68,8 @@ final class FallbackSelector {
             holders.isEmpty()
                 || !write.dispatcher.topology.sharesHost(write.view, holders.get(0), peer.getId());
     for (Attempt attempt : write.attempts) {
-      if ((WriteOperation.isDurable(attempt)
-              || (attempt.isPending() && isResponsive(attempt.peer, nowNanos)))
-          && write.isWitness(attempt.peer.getId())
+      if ((attempt.isDurable() || (attempt.isPending() && isResponsive(attempt.peer, nowNanos)))
+          && write.copies.isWitness(attempt.peer.getId())
           && addsCopy.test(attempt.peer)) {
         holders.add(attempt.peer.getId());
       }
@@ -99,7 +98,7 @@ final class FallbackSelector {
 
   private List<NodeId> listCandidates(WriteOperation write) {
     return listHolders(write.getLatestView(), write.placement.partitionIndex()).stream()
-        .filter(write::isWitness)
+        .filter(write.copies::isWitness)
         .toList();
   }
 

@@ -21,12 +21,8 @@ import java.util.Set;
  * <p>Thread ownership: the event loop.
  */
 final class OwnCopyQueue {
-  /** The requests from {@code firstRequestId} on were sent after {@code write} got its stamp. */
-  private record Entry(WriteOperation write, Attempt attempt, long firstRequestId) {
-    boolean isObsolete() {
-      return !write.isOwnCopyDelayed(attempt);
-    }
-  }
+  /** The requests from {@code firstRequestId} on were sent after {@code copy} got its stamp. */
+  private record Entry(OwnCopy copy, long firstRequestId) {}
 
   private final NodeContext context;
   private final PeerHealth health;
@@ -39,14 +35,14 @@ final class OwnCopyQueue {
   }
 
   boolean isEmpty() {
-    while (!entries.isEmpty() && entries.getFirst().isObsolete()) {
+    while (!entries.isEmpty() && !entries.getFirst().copy.isAwaitingRelease()) {
       entries.removeFirst();
     }
     return entries.isEmpty();
   }
 
-  void addCopy(WriteOperation write, Attempt attempt, long firstRequestId) {
-    entries.addLast(new Entry(write, attempt, firstRequestId));
+  void addCopy(OwnCopy copy, long firstRequestId) {
+    entries.addLast(new Entry(copy, firstRequestId));
   }
 
   /**
@@ -54,7 +50,7 @@ final class OwnCopyQueue {
    */
   void releaseCopies(long requestId) {
     while (!isEmpty() && requestId - entries.getFirst().firstRequestId >= 0) {
-      entries.removeFirst().write.releaseOwnCopy(context.loop().getNanos());
+      entries.removeFirst().copy.releaseCopy(context.loop().getNanos());
     }
   }
 

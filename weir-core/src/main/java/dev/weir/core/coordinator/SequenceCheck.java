@@ -62,7 +62,7 @@ final class SequenceCheck {
     this.operation = operation;
     dispatcher = operation.dispatcher;
     context = dispatcher.context;
-    write = new KeyEntry(operation.key, operation.getDelta());
+    write = new KeyEntry(operation.key, operation.delta.getState());
     isContextRound = ContextMarkers.addsMarker(KeyState.EMPTY, write.state(), /* horizonMs= */ 0);
   }
 
@@ -218,7 +218,7 @@ final class SequenceCheck {
       refuseWrite(
           ErrorCode.OVERLOADED,
           RefusalCause.REPLACED,
-          WriteOperation.UNCONFIRMED_REFUSAL_PREFIX + refusalMessage);
+          WriteRefusals.UNCONFIRMED_REFUSAL_PREFIX + refusalMessage);
       return;
     }
     if (lacksMarker) {

@@ -28,10 +28,10 @@ final class SequenceChecker {
 
   /** Starts {@code operation} after its own check and those of the key's earlier writes. */
   void startWrite(WriteOperation operation) {
-    ContextToken.Decoded untrusted = operation.getUntrustedContext();
+    ContextToken.Decoded untrusted = operation.delta.getUntrustedContext();
     if (untrusted == null
         && !operation.needsSequenceCheck()
-        && operation.hasDot()
+        && operation.delta.hasDot()
         && (writesByKey.isEmpty() || !writesByKey.containsKey(operation.key))) {
       operation.start(operation.startNanos);
       return;
@@ -50,7 +50,7 @@ final class SequenceChecker {
   }
 
   private static CompletableFuture<Void> prepareWrite(WriteOperation operation) {
-    if (operation.isActive() && !operation.hasDot()) {
+    if (operation.isActive() && !operation.delta.hasDot()) {
       return operation.allocateDot();
     }
     return operation.isActive() && operation.needsSequenceCheck()
