@@ -2,6 +2,7 @@ package dev.weir.core.absence;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.InSyncChange;
 import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.ViewEditor;

@@ -1,7 +1,6 @@
 package dev.weir.core.durability;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.weir.core.absence.InSyncChange;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
@@ -10,6 +9,7 @@ import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.sync.SyncResult;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.InSyncChange;
 import dev.weir.core.ring.InSyncState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;

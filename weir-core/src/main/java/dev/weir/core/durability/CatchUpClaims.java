@@ -1,7 +1,7 @@
 package dev.weir.core.durability;
 
-import dev.weir.core.absence.InSyncChange;
 import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.ring.InSyncChange;
 import dev.weir.core.ring.InSyncState.Claim;
 import dev.weir.core.ring.Placement;
 import java.util.HashMap;

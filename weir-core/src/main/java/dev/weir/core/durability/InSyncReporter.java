@@ -1,11 +1,11 @@
 package dev.weir.core.durability;
 
-import dev.weir.core.absence.InSyncChange;
-import dev.weir.core.absence.InSyncChange.Kind;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
+import dev.weir.core.ring.InSyncChange;
+import dev.weir.core.ring.InSyncChange.Kind;
 import dev.weir.core.ring.InSyncState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;

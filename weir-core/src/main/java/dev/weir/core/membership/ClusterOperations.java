@@ -2,7 +2,6 @@ package dev.weir.core.membership;
 
 import static dev.weir.core.membership.ClusterOperationException.Code.INVALID;
 
-import dev.weir.core.absence.InSyncChange;
 import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
@@ -10,6 +9,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.HangFault;
+import dev.weir.core.ring.InSyncChange;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;

@@ -2,10 +2,10 @@ package dev.weir.core.membership;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.weir.core.absence.InSyncChange;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.HangFault;
+import dev.weir.core.ring.InSyncChange;
 import dev.weir.core.ring.TransferState;
 import java.util.List;
 

@@ -1,9 +1,6 @@
-package dev.weir.core.absence;
+package dev.weir.core.ring;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.ring.InSyncState;
-import dev.weir.core.ring.Placement;
-import dev.weir.core.ring.ViewEditor;
 
 /**
  * What a replica asks the metadata leader to record about its own copy of one partition. It is
@@ -23,7 +20,7 @@ public record InSyncChange(Kind kind, int partitionIndex, long placementEpoch, l
     return new InSyncChange(kind, placement.partitionIndex(), placement.epoch(), 0);
   }
 
-  void applyTo(ViewEditor editor, NodeId replica) {
+  public void applyTo(ViewEditor editor, NodeId replica) {
     Placement placement = editor.getPlacement(partitionIndex);
     if (placement.epoch() != placementEpoch) {
       return;
