@@ -10,10 +10,12 @@ import java.util.Arrays;
  * (journal/client-congestion.md). It has two inputs:
  *
  * <ul>
- *   <li>The lateness of the loop's timer, which shows a lack of CPU time. It first lengthens the
- *       flush interval, and then lowers the share of direct requests.
- *   <li>The time that probes of all nodes spend in the network. It lowers that share.
+ *   <li>The lateness of the loop's timer, which shows a lack of CPU time.
+ *   <li>The time that probes of all nodes spend in the network.
  * </ul>
+ *
+ * <p>Their sum first lengthens the flush interval, because a path can be limited by packets, of
+ * which coordinators save none. Only a longer delay lowers the share of direct requests.
  *
  * <p>A queue inside a node is no input, because a coordinated request costs the nodes more than a
  * direct one. The outputs are continuous, so they settle where the host and the link keep up.
@@ -30,8 +32,8 @@ final class CongestionControl {
   private static final long SMOOTHING_NANOS = MILLISECONDS.toNanos(250);
 
   // The flush interval rises between the first two. The direct share falls between the last two.
-  private static final long IDLE_LATENESS_NANOS = MICROSECONDS.toNanos(500);
-  private static final long BATCHING_LATENESS_NANOS = MILLISECONDS.toNanos(4);
+  private static final long IDLE_DELAY_NANOS = MICROSECONDS.toNanos(500);
+  private static final long BATCHING_DELAY_NANOS = MILLISECONDS.toNanos(4);
   private static final long COORDINATING_LATENESS_NANOS = MILLISECONDS.toNanos(7);
   private static final long MAX_LATENESS_NANOS = MILLISECONDS.toNanos(13);
 
@@ -54,6 +56,7 @@ final class CongestionControl {
   private int requestCount;
   private long lastTickNanos;
   private long smoothedLatenessNanos;
+  private long smoothedDelayNanos;
   private long congestedIntervalNanos;
   private double linkIntegral;
   private double directShare = 1;
@@ -88,22 +91,23 @@ final class CongestionControl {
     long latenessNanos = isLoaded ? Math.max(0, elapsedNanos - NodeHealth.TICK_NANOS) : 0;
     smoothedLatenessNanos +=
         (latenessNanos - smoothedLatenessNanos) * elapsedNanos / SMOOTHING_NANOS;
+    long linkDelayNanos = isLoaded ? Arrays.stream(probeDelaysNanos).min().orElseThrow() : 0;
+    smoothedDelayNanos += (Math.min(MAX_SAMPLE_NANOS, latenessNanos + Math.max(0, linkDelayNanos)) - smoothedDelayNanos) * elapsedNanos / SMOOTHING_NANOS;
     long maxIntervalNanos =
         Math.min(MAX_INTERVAL_NANOS, connectionCount * MAX_INTERVAL_NANOS_PER_CONNECTION);
     congestedIntervalNanos =
-        (long) (maxIntervalNanos * scaleLateness(IDLE_LATENESS_NANOS, BATCHING_LATENESS_NANOS));
+        (long) (maxIntervalNanos * scaleToUnit(smoothedDelayNanos, IDLE_DELAY_NANOS, BATCHING_DELAY_NANOS));
 
-    long linkDelayNanos = isLoaded ? Arrays.stream(probeDelaysNanos).min().orElseThrow() : 0;
     double linkError = (double) (linkDelayNanos - LINK_TARGET_NANOS) / LINK_BAND_NANOS;
     linkIntegral = clampToUnit(linkIntegral + linkError * elapsedNanos / LINK_INTEGRATION_NANOS);
 
-    double hostReduction = scaleLateness(COORDINATING_LATENESS_NANOS, MAX_LATENESS_NANOS);
+    double hostReduction = scaleToUnit(smoothedLatenessNanos, COORDINATING_LATENESS_NANOS, MAX_LATENESS_NANOS);
     directShare = clampToUnit(1 - Math.max(hostReduction, linkIntegral + linkError));
     return isLoaded;
   }
 
-  private double scaleLateness(long lowNanos, long highNanos) {
-    return clampToUnit((double) (smoothedLatenessNanos - lowNanos) / (highNanos - lowNanos));
+  private static double scaleToUnit(long nanos, long lowNanos, long highNanos) {
+    return clampToUnit((double) (nanos - lowNanos) / (highNanos - lowNanos));
   }
 
   private static double clampToUnit(double value) {

@@ -39,6 +39,12 @@ final class DirectRouter {
 
   private static final int REPLICA_COUNT = 3;
 
+  /**
+   * Only failed direct attempts spend this. A suspension doubles the nodes' packets, so resends of
+   * coordinated requests would otherwise renew it indefinitely (journal/unsharded-clients.md).
+   */
+  final ResendBudget fallBackBudget = new ResendBudget();
+
   private final Dispatcher dispatcher;
   private final Router router;
 
@@ -220,9 +226,11 @@ final class DirectRouter {
         (Math.min(latencyNanos, MAX_LATE_NANOS) - smoothedLatencyNanos) / sampleCount;
   }
 
-  /** Stops all direct attempts, because their fallbacks exceed the resend budget. */
-  void suspendAllRanges(long nowNanos) {
-    budgetSuspensionEndNanos = nowNanos + BUDGET_SUSPENSION_NANOS;
+  /** Stops all direct attempts if too many of them are repeated through a coordinator. */
+  void recordFallBack(Operation<?> operation, long nowNanos) {
+    if (!fallBackBudget.tryReserveFailover(operation)) {
+      budgetSuspensionEndNanos = nowNanos + BUDGET_SUSPENSION_NANOS;
+    }
   }
 
   /** A missing vote may also mean that the partition has moved. */

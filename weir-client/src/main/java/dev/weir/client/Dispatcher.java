@@ -47,9 +47,10 @@ final class Dispatcher {
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
   private final HedgePolicy hedgePolicy = new HedgePolicy();
+  private final ResendBudget hedgedResends = new ResendBudget();
 
   /** The retry budget of the commands that are not hedged. */
-  private final HedgePolicy unhedgedRetries = new HedgePolicy();
+  private final ResendBudget unhedgedRetries = new ResendBudget();
 
   private final Router router = new Router(address -> new Node(address, this));
 
@@ -120,6 +121,7 @@ final class Dispatcher {
   private void startOperation(Operation<?> operation, long nowNanos) {
     pending.add(operation);
     getBudget(operation).recordOperation(operation);
+    directRouter.fallBackBudget.recordOperation(operation);
     if (isExpired(operation, nowNanos)) {
       failWithTimeout(operation);
       return;
@@ -132,8 +134,8 @@ final class Dispatcher {
     }
   }
 
-  private HedgePolicy getBudget(Operation<?> operation) {
-    return operation.command.isHedged() ? hedgePolicy : unhedgedRetries;
+  private ResendBudget getBudget(Operation<?> operation) {
+    return operation.command.isHedged() ? hedgedResends : unhedgedRetries;
   }
 
   private static void startAttempt(Operation<?> operation, Node node, long nowNanos) {
@@ -187,6 +189,9 @@ final class Dispatcher {
         && operation.isRefundable
         && latencyNanos < hedgePolicy.getDelayNanos() + getTransferNanos(operation)) {
       getBudget(operation).refundAttempt(operation);
+      if (operation.hasDirectAttempt) {
+        directRouter.fallBackBudget.refundAttempt(operation);
+      }
     }
     if (result instanceof MultiGetBatch.Results results) {
       retryKeys(operation, node, results, nowNanos);
@@ -228,7 +233,7 @@ final class Dispatcher {
           if (failure.hasAdvice(RetryAdvice.READ_FEWER_KEYS) && results.getKeyCount() > 1) {
             next = node;
           } else if (failure.getCode() == ErrorCode.UNAVAILABLE
-              || (failure.isTemporary() && hedgePolicy.tryReserveAttempt(batch))) {
+              || (failure.isTemporary() && hedgedResends.tryReserveAttempt(batch))) {
             next =
                 router.findResponsiveReplica(
                     slot, replica -> replica != node && !results.hasTried(replica), nowNanos);
@@ -316,7 +321,7 @@ final class Dispatcher {
     // If a replica is cut off from the other two, either of those has the quorum.
     boolean mayBeCutOff =
         failure.getCode() == ErrorCode.UNAVAILABLE && operation.sentAttemptCount == 1;
-    HedgePolicy budget = getBudget(operation);
+    ResendBudget budget = getBudget(operation);
     Connection connection = node.getConnection();
     if (mayBeCutOff
         && (!(operation.command instanceof WriteCommand)
@@ -365,10 +370,11 @@ final class Dispatcher {
       failOperation(operation, failure);
       return;
     }
-    if (operation.getSendCount() > 0
-        && !getBudget(operation).tryReserveFailover(operation)
-        && operation.sentAttemptCount == 0) {
-      directRouter.suspendAllRanges(nowNanos);
+    if (operation.getSendCount() > 0) {
+      getBudget(operation).tryReserveFailover(operation);
+      if (operation.sentAttemptCount == 0) {
+        directRouter.recordFallBack(operation, nowNanos);
+      }
     }
     startRetry(operation, next, nowNanos);
   }
@@ -442,7 +448,7 @@ final class Dispatcher {
       if (next != null
           && next.health.getState() == NodeHealth.State.HEALTHY
           && !next.isBacklogged()) {
-        if (!hedgePolicy.tryReserveAttempt(operation)) {
+        if (!hedgedResends.tryReserveAttempt(operation)) {
           break;
         }
         counters.hedges.increment();

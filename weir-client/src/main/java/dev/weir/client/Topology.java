@@ -22,6 +22,7 @@ final class Topology {
   private final List<List<Endpoint>> fallbacksBySlot =
       new ArrayList<>(Collections.nCopies(Slots.SLOT_COUNT, List.of()));
   private final int[] firstNodeIndexBySlot = new int[Slots.SLOT_COUNT];
+  private final int firstNodeCount;
 
   /** Slots outside {@code ranges} go to {@code seeds}, since any node accepts any key. */
   private Topology(List<Range> ranges, List<Endpoint> seeds) {
@@ -34,11 +35,12 @@ final class Topology {
           fallbacksBySlot.subList(range.firstSlot(), range.lastSlot() + 1), range.fallbacks());
     }
     nodes = replicasBySlot.stream().flatMap(List::stream).distinct().toList();
-    // Only first replicas are numbered, so that consecutive numbers spread over the event loops.
+    // Only first replicas are numbered, so that the event loops get equal shares.
     Map<Endpoint, Integer> indexes = new HashMap<>();
     Arrays.setAll(
         firstNodeIndexBySlot,
         slot -> indexes.computeIfAbsent(getReplicas(slot).get(0), unused -> indexes.size()));
+    firstNodeCount = indexes.size();
   }
 
   static Topology createFromSeeds(List<Endpoint> seeds) {
@@ -88,8 +90,11 @@ final class Topology {
     return firstNodeIndexBySlot[slot];
   }
 
-  /** One event loop sends all that a node coordinates, which gives the largest batches. */
+  /**
+   * One event loop sends all that a node coordinates, which gives the largest batches. Neighbouring
+   * slots share their replicas, so a loop with consecutive nodes needs the fewest connections.
+   */
   int getEventLoopIndex(int slot, int eventLoopCount) {
-    return getFirstNodeIndex(slot) % eventLoopCount;
+    return getFirstNodeIndex(slot) * eventLoopCount / firstNodeCount;
   }
 }

@@ -410,19 +410,35 @@ class ClientDirectTest extends ClientTestBase {
     return node.commands.stream().filter(command -> command.startsWith("DIRECT.WRITE")).count();
   }
 
+  @Test
+  void resendsOfCoordinatedWritesStopNoDirectAttempt() {
+    cluster.nodes.forEach(node -> node.fixedReply = "-UNAVAILABLE no quorum\r\n");
+    assertThat(putMany(3 * ResendBudget.MAX_BURST_ATTEMPT_COUNT, WRITER.withContext("seen")))
+        .allMatch(write -> write.handle((outcome, failure) -> failure != null).join());
+    cluster.nodes.forEach(node -> node.fixedReply = "+HINTED\r\n");
+    waitUntil(() -> putValue() == WriteOutcome.OK);
+
+    replicas.forEach(node -> node.directReply = "-SIBLINGS too many\r\n");
+    putMany(200, WRITER).forEach(CompletableFuture::join);
+    long previousCount = replicas.stream().mapToLong(ClientDirectTest::countDirectWrites).sum();
+    putMany(200, WRITER).forEach(CompletableFuture::join);
+
+    assertThat(replicas.stream().mapToLong(ClientDirectTest::countDirectWrites).sum())
+        .isGreaterThan(previousCount);
+  }
+
   /** Each replica refuses for another reason than overload, which alone stops no direct request. */
   @Test
   void stopsDirectAttemptsWhoseFallbacksExceedTheBudget() {
     replicas.forEach(node -> node.directReply = "-SIBLINGS too many\r\n");
-    int initialCount = (int) countDirectWrites(firstNode);
     for (int writeCount = 0; writeCount < 6000; writeCount += 3000) {
       // Late replies of the coordinators refund nothing.
       cluster.nodes.forEach(node -> node.replyDelayMs = 60);
-      assertThat(putMany(3000, WRITER))
+      assertThat(putMany(3000, LATE_WRITER))
           .extracting(CompletableFuture::join)
           .containsOnly(WriteOutcome.HINTED);
     }
 
-    assertThat(countDirectWrites(firstNode) - initialCount).isLessThanOrEqualTo(3000);
+    assertThat(firstNode.commands).filteredOn(command -> command.startsWith("DIRECT.WRITE") && command.contains("late")).hasSizeBetween(1, 3000);
   }
 }

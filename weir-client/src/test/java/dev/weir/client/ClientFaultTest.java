@@ -27,7 +27,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClientFaultTest extends ClientTestBase {
   /** More than the retry budget holds, so only failover can complete them all. */
-  private static final int BACKLOG_COUNT = 5 * HedgePolicy.MAX_BURST_ATTEMPT_COUNT;
+  private static final int BACKLOG_COUNT = 5 * ResendBudget.MAX_BURST_ATTEMPT_COUNT;
 
   @Test
   void movesAllIdempotentRequestsOffAFrozenNodeAndReturns() {
@@ -119,7 +119,7 @@ class ClientFaultTest extends ClientTestBase {
   void readsFromAnotherReplicaWhenTheFirstIsCutOffFromIt() {
     connectClient(builder -> builder.eventLoopThreadCount(1).directRequests(false));
     firstNode.unavailableKey = key;
-    for (int round = 0; round < 2 * HedgePolicy.MAX_BURST_ATTEMPT_COUNT / 4; round++) {
+    for (int round = 0; round < 2 * ResendBudget.MAX_BURST_ATTEMPT_COUNT / 4; round++) {
       List<CompletableFuture<ReadResult>> reads =
           List.of(
               client.get(key),
@@ -142,7 +142,7 @@ class ClientFaultTest extends ClientTestBase {
     }
     // The burst and 5% give 1,500 retries; the rest allows for failover after a pause of the mock.
     assertThat(getAllCommands().size() - writeCount)
-        .isBetween(HedgePolicy.MAX_BURST_ATTEMPT_COUNT, 3000);
+        .isBetween(ResendBudget.MAX_BURST_ATTEMPT_COUNT, 3000);
   }
 
   @Test
@@ -448,7 +448,7 @@ class ClientFaultTest extends ClientTestBase {
     }
 
     assertThat(getAllCommands().size() - writeCount)
-        .isBetween(HedgePolicy.MAX_BURST_ATTEMPT_COUNT, 3000);
+        .isBetween(ResendBudget.MAX_BURST_ATTEMPT_COUNT, 3000);
   }
 
   @Test

@@ -64,6 +64,24 @@ class CongestionControlTest {
     assertThat(measureDirectShare()).isOne();
   }
 
+  /** The path is a queue that sends 10,000 packets/s, and each of 60,000 requests/s can be one. */
+  @Test
+  void batchesAndStaysDirectOnAPathThatIsLimitedByPackets() {
+    double queueNanos = 0;
+    var shares = new DoubleSummaryStatistics();
+    for (int tick = 0; tick < 4_000; tick++) {
+      double packetRate = Math.min(60_000, 120e9 / Math.max(1, control.getFlushIntervalNanos()));
+      queueNanos = Math.max(0, queueNanos + (packetRate / 10_000 - 1) * NodeHealth.TICK_NANOS);
+      control.recordProbe((long) queueNanos);
+      runTicks(1, 0, LOADED_COUNT, 120);
+      if (tick >= 3_000) {
+        shares.accept(measureDirectShare());
+      }
+    }
+
+    assertThat(shares.getAverage()).isGreaterThan(0.95);
+  }
+
   /** The link is a queue that sends {@code capacity} copies of each write. */
   @ParameterizedTest
   @ValueSource(doubles = {1.3, 2, 2.7})

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-class HedgePolicyTest {
-  private final HedgePolicy policy = new HedgePolicy();
+class ResendBudgetTest {
+  private final ResendBudget budget = new ResendBudget();
   private final Operation<?> operation =
       new Operation<>(QueryCommand.create(Replies::getText, "PING"), 0, List.of());
 
@@ -21,17 +21,17 @@ class HedgePolicyTest {
 
   @Test
   void hedgesLeaveABurstToFailover() {
-    assertThat(countAttempts(policy::tryReserveAttempt)).isEqualTo(1000);
-    assertThat(countAttempts(policy::tryReserveFailover)).isEqualTo(1000);
+    assertThat(countAttempts(budget::tryReserveAttempt)).isEqualTo(1000);
+    assertThat(countAttempts(budget::tryReserveFailover)).isEqualTo(1000);
   }
 
   @Test
   void hedgesResumeBeforeTheReserveIsRefilled() {
-    assertThat(countAttempts(policy::tryReserveFailover)).isEqualTo(2000);
+    assertThat(countAttempts(budget::tryReserveFailover)).isEqualTo(2000);
     for (int index = 0; index < 100; index++) {
-      policy.recordOperation(operation);
+      budget.recordOperation(operation);
     }
 
-    assertThat(countAttempts(policy::tryReserveAttempt)).isEqualTo(5);
+    assertThat(countAttempts(budget::tryReserveAttempt)).isEqualTo(5);
   }
 }
