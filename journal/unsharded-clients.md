@@ -13,3 +13,45 @@ The smallest cluster with 120 connections per client and the fleet's rate per no
 1. What is the floor of an unsharded client there, by flush interval?
 2. Where does the default client's time go: its I/O thread, the network path of its host, or the nodes?
 3. Do promises 3 and 4 hold at that size with bounded holders and sorted runs?
+
+## Method
+
+120 servers of 2 cores and 20 generators of 4 cores, with 400,000 mixed, skewed writes/s of JSON. All traffic passes through a tunnel process on each machine.
+The hosts were busy: the median server lost a quarter of a core to steal time and the worst 1.1 cores; the median generator lost 0.6 cores and the worst 2.2.
+Variants ran at the same time on different generators, for 25 s without a fault. The generators' results of a first cluster were lost, because they exceeded a size limit of the copy.
+
+The floor probe, unsharded with batches of 8 ms, had a p99 of 36 to 39 ms on the five best generators, and over 200 ms on eleven. It had only 8 s of warm-up.
+
+## The default client was not direct
+
+| Clients | Direct requests per write | Write p50; p99, ms | A server's socket writes/s | Its peer frames/s | Median server's busy cores |
+|---|---|---|---|---|---|
+| Default; half of them with paced passes | 0.0; 0.42 with pacing | 40; 183 | 6,950 | 14,600 | 1.34 |
+| Direct share fixed at 1, fixed flush intervals, on warmer servers | 1.1 | 31; 158 | 3,600 | 830 | 1.04 |
+
+Wrong guess: that the congestion control had moved the writes to coordinators. It had on starved generators, but the others logged a direct share near 1 and still sent no direct request.
+The only other switch for all ranges is the suspension after a failed direct attempt that finds the resend budget empty. Coordinated requests there were slower than the longest hedge delay,
+so their hedges and failovers kept that budget empty, and the first failed attempt after each 5 s renewed the suspension. The coordinated load in turn kept the servers slow.
+
+## Options
+
+Each pair is one generator's write p50 and p99 in ms in the second row, with its steal time in percent of a core.
+
+| Variant | Generators | Socket writes/s |
+|---|---|---|
+| Flush every 8 ms | 16/79 (10), 22/92 (46), 35/137 (66), 45/137 (128), 73/203 (188) | 10,900 |
+| The same, with at most one pass of the event loop per ms | 19/83 (25), 19/85 (34), 23/98 (50), 25/86 (56), 46/151 (124) | 12,800 |
+| Those passes, and a flush every 14 ms | 19/80 (7), 22/98 (39), 22/83 (41), 25/102 (74), 24/322 (81) | 8,600 |
+| Those passes, 8 ms, and two I/O threads | 37/118 (24), 47/124 (44), 61/209 (46), 49/145 (79), 60/185 (123) | 20,600 |
+
+- **Paced passes** saved no wake-ups, because the tunnel preempts the thread at its socket writes. They were not kept.
+- **A second I/O thread doubled the latency.** Threads took every other primary, so each was connected to all nodes.
+- **14 ms cost an idle host 3 ms of median** and left more slack on busy ones. The timer's lateness alone chose under 2 ms on an idle generator, whose probes meanwhile waited 2 to 10 ms in the tunnel.
+
+## Changes
+
+1. Only failed direct attempts spend the budget that suspends direct requests.
+2. The flush interval follows the timer's lateness plus the probes' network delay.
+3. Each I/O thread takes consecutive primaries, which share their replicas.
+
+The question for the next run: does the default client now stay direct on 120 machines through the triple fault, and what is its p99 beside that of 0.3.0?

@@ -92,16 +92,23 @@ final class CongestionControl {
     smoothedLatenessNanos +=
         (latenessNanos - smoothedLatenessNanos) * elapsedNanos / SMOOTHING_NANOS;
     long linkDelayNanos = isLoaded ? Arrays.stream(probeDelaysNanos).min().orElseThrow() : 0;
-    smoothedDelayNanos += (Math.min(MAX_SAMPLE_NANOS, latenessNanos + Math.max(0, linkDelayNanos)) - smoothedDelayNanos) * elapsedNanos / SMOOTHING_NANOS;
+    smoothedDelayNanos +=
+        (Math.min(MAX_SAMPLE_NANOS, latenessNanos + Math.max(0, linkDelayNanos))
+                - smoothedDelayNanos)
+            * elapsedNanos
+            / SMOOTHING_NANOS;
     long maxIntervalNanos =
         Math.min(MAX_INTERVAL_NANOS, connectionCount * MAX_INTERVAL_NANOS_PER_CONNECTION);
     congestedIntervalNanos =
-        (long) (maxIntervalNanos * scaleToUnit(smoothedDelayNanos, IDLE_DELAY_NANOS, BATCHING_DELAY_NANOS));
+        (long)
+            (maxIntervalNanos
+                * scaleToUnit(smoothedDelayNanos, IDLE_DELAY_NANOS, BATCHING_DELAY_NANOS));
 
     double linkError = (double) (linkDelayNanos - LINK_TARGET_NANOS) / LINK_BAND_NANOS;
     linkIntegral = clampToUnit(linkIntegral + linkError * elapsedNanos / LINK_INTEGRATION_NANOS);
 
-    double hostReduction = scaleToUnit(smoothedLatenessNanos, COORDINATING_LATENESS_NANOS, MAX_LATENESS_NANOS);
+    double hostReduction =
+        scaleToUnit(smoothedLatenessNanos, COORDINATING_LATENESS_NANOS, MAX_LATENESS_NANOS);
     directShare = clampToUnit(1 - Math.max(hostReduction, linkIntegral + linkError));
     return isLoaded;
   }

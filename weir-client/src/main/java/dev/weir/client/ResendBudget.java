@@ -56,5 +56,4 @@ final class ResendBudget {
   private static int getCost(Operation<?> operation) {
     return TOKENS_PER_ATTEMPT * (1 + operation.weightBytes / BYTES_PER_TOKEN);
   }
-
 }

@@ -439,6 +439,8 @@ class ClientDirectTest extends ClientTestBase {
           .containsOnly(WriteOutcome.HINTED);
     }
 
-    assertThat(firstNode.commands).filteredOn(command -> command.startsWith("DIRECT.WRITE") && command.contains("late")).hasSizeBetween(1, 3000);
+    assertThat(firstNode.commands)
+        .filteredOn(command -> command.startsWith("DIRECT.WRITE") && command.contains("late"))
+        .hasSizeBetween(1, 3000);
   }
 }
