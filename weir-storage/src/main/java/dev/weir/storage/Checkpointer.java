@@ -53,8 +53,11 @@ final class Checkpointer {
    */
   private static final int FILTER_BYTES_PER_CACHE_BYTE = 2;
 
-  /** A flush needs its values in memory. It can borrow half of the value cache. */
+  /** A flush needs its values in the value cache, which also takes those that arrive meanwhile. */
   private static final double FLUSH_FRACTION_OF_CACHE = 0.375;
+
+  /** With the other records in them, the pages of those values may fill 70% of the cache. */
+  private static final double MAX_PAGE_BYTES_PER_FLUSH_BYTE = 1.875;
 
   private static final long MIN_FLUSH_BYTES = 8 << 20;
 
@@ -135,14 +138,20 @@ final class Checkpointer {
     return Math.max(
         Math.max(
             (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes,
-            (double) index.cache.getRunCandidates().getByteCount() / maxFlushBytes),
+            getFlushFraction()),
         (index.cache.getActiveBytes() - repairedBytes) / maxCacheBytes
             + repairedBytes / maxRepairedBytes);
   }
 
   /** Rises from 0 when a flush is due to 1 before its values exceed what it can borrow. */
   double getFlushBacklog() {
-    return 4 * ((double) index.cache.getRunCandidates().getByteCount() / maxFlushBytes - 1);
+    return 4 * (getFlushFraction() - 1);
+  }
+
+  private double getFlushFraction() {
+    RunCandidates candidates = index.cache.getRunCandidates();
+    long pageBytes = (long) candidates.getPageAddresses().size() * resources.pages.getPageBytes();
+    return Math.max((double) candidates.getByteCount(), pageBytes / MAX_PAGE_BYTES_PER_FLUSH_BYTE) / maxFlushBytes;
   }
 
   void startIfLarge() {
@@ -234,6 +243,7 @@ final class Checkpointer {
     }
     index.valueLog.closeExpiringSegments(expiryTime.wallMs());
     index.valueLog.flush();
+    long loggedBytes = log.getAppendedBytes() - snapshotLogBytes;
     snapshotLogBytes = log.getAppendedBytes();
     snapshotNanos = System.nanoTime();
     isUrgent = false;
@@ -277,6 +287,7 @@ final class Checkpointer {
               durableManifest = checkpoint.manifest();
               index.finishCheckpoint(checkpoint);
               mergePlanner.recordCheckpoint(checkpoint.flushed());
+              log.recordFlush(checkpoint.flushed().getFlushedBytes(), loggedBytes);
               rebuildFilters(filterBytes)
                   .exceptionally(
                       failure -> {

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.storage.index.RunCandidates;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -22,6 +23,7 @@ import java.util.Objects;
  * payload      = type:u8 partition:u16 keyBytes:u16 key body
  * VALUE          body = the value
  * STAGED_VALUE   body = a value that the index finds in a value segment instead
+ * HISTORY_VALUE  a VALUE that a flush has probably moved to a run
  * DELTA          body = a key state whose locations are the value frames just before it,
  *                or in value segments
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
@@ -46,6 +48,7 @@ final class RecordFormat {
   static final byte FORMAT_1_COLLECTION = 8;
   static final byte FORMAT_1_DISCARD = 9;
   static final byte VALUE_SEGMENT = 11;
+  static final byte HISTORY_VALUE = 12;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -89,7 +92,7 @@ final class RecordFormat {
     }
     byte type = prefix.get();
     int keyBytes = prefix.getChar(prefix.position() + Character.BYTES);
-    return type >= VALUE && type <= VALUE_SEGMENT && keyBytes <= Limits.MAX_KEY_BYTES;
+    return type >= VALUE && type <= HISTORY_VALUE && keyBytes <= Limits.MAX_KEY_BYTES;
   }
 
   static Frame decodeFrame(ByteBuffer payload) {
@@ -125,6 +128,8 @@ final class RecordFormat {
   KeyState appendDelta(
       CommitLog log, int partitionIndex, Key key, KeyState delta, boolean isNewKey) {
     log.beginRecord(getLoadedBytes(delta) + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
+    boolean isRunCandidate = isNewKey && RunCandidates.isEligible(key, delta);
+    byte valueType = isRunCandidate ? HISTORY_VALUE : VALUE;
     KeyState located =
         delta.mapVersions(
             version -> {
@@ -133,8 +138,8 @@ final class RecordFormat {
                 return version;
               }
               byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
-              boolean isStaged = log.stageValue(version.expiresAtMs(), value.length);
-              encodeHead(isStaged ? STAGED_VALUE : VALUE, partitionIndex, key.getBytes());
+              boolean isStaged = log.stageValue(version.expiresAtMs(), value.length, isRunCandidate);
+              encodeHead(isStaged ? STAGED_VALUE : valueType, partitionIndex, key.getBytes());
               long address = log.appendFrame(head.array(), head.writerIndex(), value);
               return version.withPayload(value.length, isStaged ? value : null, address);
             });

@@ -164,10 +164,7 @@ final class SegmentCleaner {
                     .thenApply(
                         unused -> {
                           if (slice.isLast()) {
-                            if (resources.segments.getLiveBytes(segmentId) > 0) {
-                              dataLoss.damagedSegmentIds.add(segmentId);
-                            }
-                            scan.selectSegment(0);
+finishPass(segmentId);
                           }
                           if (resources.segments.getLiveBytes(segmentId) == 0) {
                             checkpointer.startIfSegmentsAreFree();
@@ -181,6 +178,16 @@ final class SegmentCleaner {
                 failedSegmentIds.add(segmentId);
               }
             });
+  }
+
+  private void finishPass(int segmentId) {
+    if (resources.segments.getLiveBytes(segmentId) > 0) {
+      if (scan.tryStartHistoryPass()) {
+        return;
+      }
+      dataLoss.damagedSegmentIds.add(segmentId);
+    }
+    scan.selectSegment(0);
   }
 
   private long getCopyLimitBytes(int segmentId) {

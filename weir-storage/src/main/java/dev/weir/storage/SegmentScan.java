@@ -36,6 +36,7 @@ final class SegmentScan {
   private boolean isPositioned;
   private int verifiedBytes;
   private boolean hasGap;
+  private boolean includesHistory;
 
   /** Where {@link #readLiveFrames} continues, and the end of its current read. */
   private int nextOffset;
@@ -54,6 +55,22 @@ final class SegmentScan {
   void selectSegment(int newSegmentId) {
     segmentId = newSegmentId;
     isPositioned = false;
+    includesHistory = false;
+  }
+
+  /**
+   * Starts the segment again with its {@code HISTORY_VALUE} frames, unless this pass had them. The
+   * first pass omits them, because few are live and each takes a lookup in a run.
+   */
+  boolean tryStartHistoryPass() {
+    isPositioned = false;
+    boolean isStarted = !includesHistory;
+    includesHistory = true;
+    return isStarted;
+  }
+
+  private boolean isSelectedValue(ByteBuffer payload) {
+    return payload.get(0) == (includesHistory ? RecordFormat.HISTORY_VALUE : RecordFormat.VALUE);
   }
 
   /** Reads about {@code maxBytes}. A failure restarts the segment. */
@@ -113,7 +130,7 @@ final class SegmentScan {
         isLast = !reader.nextCommit();
         hasGap |= Addresses.alignDown(reader.getOffset()) != verifiedBytes;
       } else if (needsValues
-          && (payload.get(0) == RecordFormat.VALUE
+          && (isSelectedValue(payload)
               || (mayBeReplayed && payload.get(0) == RecordFormat.STAGED_VALUE))) {
         values.add(decodeValue(payload, reader.getFrameAddress()));
       }
@@ -138,7 +155,7 @@ final class SegmentScan {
       nextOffset = granuleOffset + LiveFrames.GRANULE_BYTES;
       for (ByteBuffer payload;
           reader.getOffset() < nextOffset && (payload = reader.nextFrame()) != null; ) {
-        if (payload.get(0) == RecordFormat.VALUE
+        if (isSelectedValue(payload)
             && Addresses.getOffset(reader.getFrameAddress()) >= granuleOffset) {
           values.add(decodeValue(payload, reader.getFrameAddress()));
         }

@@ -1,5 +1,8 @@
 package dev.weir.storage;
 
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
@@ -35,6 +38,56 @@ class SortedRunsTest extends RunTestBase {
     assertThat(sumRunFileBytes()).isLessThan(expected.size() * 200L);
     assertThat(fixture.listSegments(".log")).hasSize(1);
     assertThat(fixture.scanByTime(0, FIRST_MS + 7000, FIRST_MS + 9000)).hasSize(2 * VEHICLE_COUNT);
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
+  void historyIsCopiedToValueSegmentsOnlyAfterACheckpointWithoutAFlush() throws IOException {
+    flushReports(1, 1);
+    applyDeltas(createReports());
+    assertThat(getUnsyncedValueBytes()).isZero();
+
+    fixture.writeCheckpoint();
+    applyDeltas(Map.of(Key.of("status"), Writes.createPut("writer", 1)));
+    fixture.writeCheckpoint();
+    applyDeltas(createReports());
+
+    assertThat(getUnsyncedValueBytes()).isPositive();
+    verifyAcrossPowerLoss();
+  }
+
+  private long getUnsyncedValueBytes() {
+    return fixture.loop.get(fixture.store.index.valueLog::getUnsyncedBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleanerMovesHistoryThatNoFlushTook(boolean isRestarted) throws IOException {
+    fixture.settings.put("storage.checkpoint_kib", "1024");
+    fixture.restart();
+    flushReports(1, 1);
+    // It is alone in its window.
+    applyDeltas(Map.of(getReportKey(1, 9000), createReport(1, 9000)));
+    applyDeltas(Map.of(Key.of("status"), Writes.createPut("writer", 1)));
+    List<Path> segments = fixture.listSegments(".log");
+    flushReports(1, 1);
+    // Later segments have garbage too, but more live bytes.
+    for (int i = 1; i <= 16; i++) {
+      Dot dot = Writes.createDot("writer", i);
+      applyDeltas(
+          Map.of(
+              Key.of("overwritten"), Writes.createPut(dot, FIRST_MS + i, Version.NEVER_EXPIRES, 500_000),
+              Key.of("live-" + i), Writes.createPut(dot, FIRST_MS + i, Version.NEVER_EXPIRES, 1_000 * i)));
+    }
+    fixture.writeCheckpoint();
+    if (isRestarted) {
+      fixture.restart();
+    }
+
+    mergeAndFreeRuns();
+
+    assertThat(fixture.listSegments(".log")).doesNotContainAnyElementsOf(segments);
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
     verifyAcrossPowerLoss();
   }
 

@@ -1,5 +1,7 @@
 package dev.weir.storage.index;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.log.Addresses;
@@ -26,10 +28,15 @@ public final class FlushedRuns {
   private final Int2LongOpenHashMap liveBytesChanges = new Int2LongOpenHashMap();
   private final Int2ObjectMap<LongList> keyHashes = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<DueCounts> dueCounts = new Int2ObjectOpenHashMap<>();
+  private final LongList sourceAddresses = new LongArrayList();
+  private final LongSet revertedAddresses = new LongOpenHashSet();
+  private long flushedBytes;
 
   /** Records that a key leaves the index, and its value the frame of {@code frameBytes}. */
   public void addKey(int partitionIndex, Key key, KeyState state, int frameBytes) {
     liveBytesChanges.addTo(Addresses.getSegmentId(state.versions().get(0).location()), -frameBytes);
+    flushedBytes += frameBytes;
+    sourceAddresses.add(state.versions().get(0).location());
     keyHashes.computeIfAbsent(partitionIndex, unused -> new LongArrayList()).add(key.getHash());
     dueCounts
         .computeIfAbsent(partitionIndex, unused -> new DueCounts())
@@ -39,6 +46,7 @@ public final class FlushedRuns {
   /** Reverts {@link #addKey} for a key that has changed during the checkpoint. */
   public void removeKey(int partitionIndex, KeyState state, int frameBytes) {
     liveBytesChanges.addTo(Addresses.getSegmentId(state.versions().get(0).location()), frameBytes);
+    revertedAddresses.add(state.versions().get(0).location());
     dueCounts.get(partitionIndex).updateKey(state, KeyState.EMPTY);
   }
 
@@ -48,6 +56,11 @@ public final class FlushedRuns {
         .getLayout()
         .listShares()
         .forEach(share -> liveBytesChanges.addTo(share.segmentId(), share.byteCount()));
+  }
+
+  /** Returns the size of the frames whose values the runs have taken. */
+  public long getFlushedBytes() {
+    return flushedBytes;
   }
 
   LongList getKeyHashes(int partitionIndex) {
@@ -89,6 +102,8 @@ public final class FlushedRuns {
       SegmentTable segments, RunTable table, Int2ObjectMap<PartitionSummary> summaries) {
     newSegments.forEach(segments::addSegment);
     liveBytesChanges.forEach(segments::addLiveBytes);
+    sourceAddresses.removeAll(revertedAddresses);
+    sourceAddresses.forEach(segments::markFrameDead);
     runs.forEach(flushed -> table.addDurableRun(flushed.stored()));
     dueCounts.forEach(
         (partitionIndex, counts) -> summaries.get(partitionIndex).subtractDueCounts(counts));

@@ -1,5 +1,6 @@
 package dev.weir.storage.index;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -23,7 +24,7 @@ public final class RunCandidates {
   private static final int MAX_WINDOW_COUNT = 16;
 
   private final Long2LongOpenHashMap countsByWindow = new Long2LongOpenHashMap();
-  private final LongSet pageAddresses = new LongOpenHashSet();
+  private final LongSet pageAddresses = new LongLinkedOpenHashSet();
   private final BitSet partitionIndexes = new BitSet();
   private long byteCount;
 
@@ -58,6 +59,7 @@ public final class RunCandidates {
     return byteCount;
   }
 
+  /** Returns the pages of the values, oldest first. */
   public LongSet getPageAddresses() {
     return pageAddresses;
   }

@@ -108,8 +108,13 @@ public final class CommitLog {
   }
 
   /** Returns whether a value of the current record must be copied to a value segment. */
-  public boolean stageValue(long expiresAtMs, int valueBytes) {
-    return stagingPolicy.stageValue(expiresAtMs, valueBytes);
+  public boolean stageValue(long expiresAtMs, int valueBytes, boolean isRunCandidate) {
+    return stagingPolicy.stageValue(expiresAtMs, valueBytes, isRunCandidate);
+  }
+
+  /** Records how much of the log since the previous checkpoint a checkpoint has moved to runs. */
+  public void recordFlush(long flushedBytes, long loggedBytes) {
+    stagingPolicy.recordFlush(flushedBytes, loggedBytes);
   }
 
   public long appendFrame(byte[] head, int headBytes, byte[] tail) {

@@ -59,14 +59,14 @@ public final class PageCache {
   }
 
   /**
-   * Pins the cached pages among {@code addresses}, up to half of the capacity, until {@link
+   * Pins the cached pages among {@code addresses}, up to 7/8 of the capacity, until {@link
    * #returnPages}. Another thread may read the bytes that they hold now.
    */
   public Long2ObjectMap<ByteBuffer> borrowPages(LongSet addresses) {
     var buffers = new Long2ObjectOpenHashMap<ByteBuffer>();
     for (long address : addresses) {
       Page page = pagesByAddress.get(address);
-      if (page != null && borrowedPages.size() < maxPageCount / 2) {
+      if (page != null && borrowedPages.size() < maxPageCount * 7 / 8) {
         page.pinCount++;
         borrowedPages.add(page);
         buffers.put(address, page.buffer.duplicate());
@@ -76,9 +76,9 @@ public final class PageCache {
     return buffers;
   }
 
-  /** Makes the borrowed pages the first to be reused. */
+  /** Makes the borrowed pages the first to be reused, in the order of their borrowing. */
   public void returnPages() {
-    for (Page page; (page = borrowedPages.poll()) != null; ) {
+    for (Page page; (page = borrowedPages.pollLast()) != null; ) {
       if (--page.pinCount == 0) {
         unpinnedPages.addFirst(page);
       }

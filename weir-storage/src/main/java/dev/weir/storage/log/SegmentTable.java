@@ -149,8 +149,13 @@ public final class SegmentTable {
   }
 
   public void removeValue(long address, int frameBytes) {
-    Usage usage = usages.get(Addresses.getSegmentId(address));
     addLiveBytes(Addresses.getSegmentId(address), -frameBytes);
+    markFrameDead(address);
+  }
+
+  /** Spares the cleaner the read of a frame. It does not change the live bytes. */
+  public void markFrameDead(long address) {
+    Usage usage = usages.get(Addresses.getSegmentId(address));
     if (usage != null && usage.liveFrames != null) {
       usage.liveFrames.removeFrame(Addresses.getOffset(address));
     }

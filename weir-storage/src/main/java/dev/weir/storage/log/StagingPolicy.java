@@ -8,7 +8,10 @@ import java.util.Arrays;
  *
  * <p>That class is the one that filled the previous segment, so steady history is written once.
  * Otherwise it is the one without expiry: a copy then sheds the other classes' values, the deltas
- * and the padding of small commits, which would stay until the segment expires. Event loop only.
+ * and the padding of small commits, which would stay until the segment expires.
+ *
+ * <p>A value that the next checkpoint will flush to a run needs no other copy, so it stays whatever
+ * its class. The previous checkpoint predicts that flush. Event loop only.
  */
 final class StagingPolicy {
   /** Four times the log rate of a node at the fleet's rate. */
@@ -17,9 +20,13 @@ final class StagingPolicy {
   /** With this and the index, history takes at most about 1.4 times its live bytes. */
   private static final double MIN_RETAINED_FRACTION = 0.78;
 
+  /** Sparser history would fill the page cache with other values, and make its runs small. */
+  private static final double MIN_FLUSHED_FRACTION = 0.25;
+
   private final long[] valueBytesByClass = new long[Long.SIZE];
   private int retainedClass = ValueLog.UNLIMITED_LIFETIME_CLASS;
   private boolean isBusy;
+  private boolean expectsFlush;
   private long segmentStartMs;
 
   StagingPolicy(long nowMs) {
@@ -27,10 +34,14 @@ final class StagingPolicy {
   }
 
   /** Counts a value that is about to be logged, and returns whether it is staged. */
-  boolean stageValue(long expiresAtMs, int valueBytes) {
+  boolean stageValue(long expiresAtMs, int valueBytes, boolean isRunCandidate) {
     int lifetimeClass = ValueLog.getLifetimeClass(expiresAtMs, segmentStartMs);
     valueBytesByClass[lifetimeClass] += valueBytes;
-    return lifetimeClass != retainedClass;
+    return lifetimeClass != retainedClass && !(isRunCandidate && expectsFlush);
+  }
+
+  void recordFlush(long flushedBytes, long loggedBytes) {
+    expectsFlush = flushedBytes > MIN_FLUSHED_FRACTION * loggedBytes;
   }
 
   /** Selects the next segment's class from the content of the one that has just been closed. */
