@@ -137,8 +137,7 @@ final class Checkpointer {
     double repairedBytes = (double) index.cache.getRepairedBytes();
     return Math.max(
         Math.max(
-            (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes,
-            getFlushFraction()),
+            (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes, getFlushFraction()),
         (index.cache.getActiveBytes() - repairedBytes) / maxCacheBytes
             + repairedBytes / maxRepairedBytes);
   }
@@ -151,7 +150,8 @@ final class Checkpointer {
   private double getFlushFraction() {
     RunCandidates candidates = index.cache.getRunCandidates();
     long pageBytes = (long) candidates.getPageAddresses().size() * resources.pages.getPageBytes();
-    return Math.max((double) candidates.getByteCount(), pageBytes / MAX_PAGE_BYTES_PER_FLUSH_BYTE) / maxFlushBytes;
+    return Math.max((double) candidates.getByteCount(), pageBytes / MAX_PAGE_BYTES_PER_FLUSH_BYTE)
+        / maxFlushBytes;
   }
 
   void startIfLarge() {

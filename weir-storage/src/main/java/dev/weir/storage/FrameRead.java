@@ -1,7 +1,7 @@
 package dev.weir.storage;
 
-import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
+import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentFiles;
@@ -30,7 +30,7 @@ final class FrameRead {
   private static final byte[] NO_FRAME = {};
 
   final int keyIndex;
-  final Key key;
+  final PartitionKey owner;
   final Version version;
 
   /** Empty before its allocation, and after {@link #verifyFrame} unless {@link #retainsFrame}. */
@@ -47,9 +47,9 @@ final class FrameRead {
   /** Null unless the frame has passed {@link #verifyFrame}. */
   byte @Nullable [] value;
 
-  FrameRead(int keyIndex, Key key, Version version) {
+  FrameRead(int keyIndex, PartitionKey owner, Version version) {
     this.keyIndex = keyIndex;
-    this.key = key;
+    this.owner = owner;
     this.version = version;
   }
 
@@ -61,10 +61,19 @@ final class FrameRead {
     return getAddress() + missingBytes;
   }
 
+  /**
+   * Returns the value in {@code content}, or null unless that is this key's frame at {@code
+   * address}.
+   */
+  byte @Nullable [] extractValue(FrameFormat format, long address, byte[] content) {
+    return format.isValid(address, ByteBuffer.wrap(content))
+            && RecordFormat.hasKey(content, owner.key())
+        ? Arrays.copyOfRange(content, content.length - version.valueLength(), content.length)
+        : null;
+  }
+
   void verifyFrame(FrameFormat format) {
-    if (format.isValid(getAddress(), ByteBuffer.wrap(frame)) && RecordFormat.hasKey(frame, key)) {
-      value = Arrays.copyOfRange(frame, frame.length - version.valueLength(), frame.length);
-    }
+    value = extractValue(format, getAddress(), frame);
     if (!retainsFrame) {
       frame = NO_FRAME;
     }

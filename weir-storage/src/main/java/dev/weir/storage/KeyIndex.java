@@ -85,7 +85,8 @@ final class KeyIndex {
         new StateCache(
             resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20,
             manifest.generation(),
-            resources.stateEncoder);
+            resources.stateEncoder,
+            resources.runs::isLiveLocation);
     valueLog =
         new ValueLog(
             resources.format,

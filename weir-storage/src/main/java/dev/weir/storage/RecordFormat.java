@@ -1,12 +1,12 @@
 package dev.weir.storage;
 
-import dev.weir.storage.index.RunCandidates;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
 import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.RunCandidates;
 import dev.weir.storage.index.StateEncoder;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.FrameFormat;
@@ -138,7 +138,8 @@ final class RecordFormat {
                 return version;
               }
               byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
-              boolean isStaged = log.stageValue(version.expiresAtMs(), value.length, isRunCandidate);
+              boolean isStaged =
+                  log.stageValue(version.expiresAtMs(), value.length, isRunCandidate);
               encodeHead(isStaged ? STAGED_VALUE : valueType, partitionIndex, key.getBytes());
               long address = log.appendFrame(head.array(), head.writerIndex(), value);
               return version.withPayload(value.length, isStaged ? value : null, address);

@@ -313,7 +313,10 @@ final class Recovery {
       return;
     }
     switch (frame.type()) {
-      case RecordFormat.VALUE, RecordFormat.HISTORY_VALUE, RecordFormat.SYNC, RecordFormat.REFUSAL -> {}
+      case RecordFormat.VALUE,
+          RecordFormat.HISTORY_VALUE,
+          RecordFormat.SYNC,
+          RecordFormat.REFUSAL -> {}
       case RecordFormat.STAGED_VALUE -> stageValue(frame, address);
       case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
         byte[] body = frame.copyBody();

@@ -164,7 +164,7 @@ final class SegmentCleaner {
                     .thenApply(
                         unused -> {
                           if (slice.isLast()) {
-finishPass(segmentId);
+                            finishPass(segmentId);
                           }
                           if (resources.segments.getLiveBytes(segmentId) == 0) {
                             checkpointer.startIfSegmentsAreFree();

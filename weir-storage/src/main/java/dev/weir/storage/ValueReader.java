@@ -23,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads states with their values, each verified against its checksum.
@@ -193,7 +194,7 @@ final class ValueReader {
       heapBytes += state.getCostBytes() - state.getValueBytes();
       for (Version version : state.versions()) {
         if (version.kind() == Version.Kind.VALUE && isSelected.test(version)) {
-          reads.add(new FrameRead(i, keys.get(i).key(), version));
+          reads.add(new FrameRead(i, keys.get(i), version));
           heapBytes += RecordFormat.getValueFrameBytes(keys.get(i).key(), version);
         }
       }
@@ -297,20 +298,33 @@ final class ValueReader {
     byte[] hotFrame = retainsFrame ? hotFrames.findFrame(read.getAddress()) : null;
     if (RunLocations.isInRun(read.version)) {
       StoredRun stored = resources.runs.findRun(RunLocations.getRunId(read.getAddress()));
-      read.value = hotFrame;
-      read.sortedRun = hotFrame != null || stored == null ? null : stored.run;
+      read.value = hotFrame != null ? hotFrame : findFlushedValue(read);
+      read.sortedRun = read.value != null || stored == null ? null : stored.run;
       read.missingBytes = read.sortedRun == null ? 0 : read.version.valueLength();
       return;
     }
     if (hotFrame != null) {
       read.frame = hotFrame;
     } else {
-      read.frame = new byte[RecordFormat.getValueFrameBytes(read.key, read.version)];
+      read.frame = new byte[RecordFormat.getValueFrameBytes(read.owner.key(), read.version)];
       read.missingBytes = resources.pages.copyCachedBytes(read.getAddress(), read.frame);
     }
     if (read.missingBytes == 0) {
       read.verifyFrame(resources.format);
     }
+  }
+
+  /** Returns a run's value if the page from which it was flushed is still cached. */
+  private byte @Nullable [] findFlushedValue(FrameRead read) {
+    long address = index.cache.findFlushedAddress(read.owner, read.getAddress());
+    if (address == 0 || !resources.pages.hasPage(address)) {
+      return null;
+    }
+
+    byte[] frame = new byte[RecordFormat.getValueFrameBytes(read.owner.key(), read.version)];
+    return resources.pages.copyCachedBytes(address, frame) == 0
+        ? read.extractValue(resources.format, address, frame)
+        : null;
   }
 
   private CompletableFuture<Optional<List<KeyState>>> attachValues(
@@ -339,6 +353,7 @@ final class ValueReader {
     }
     List<PartitionKey> retryKeys =
         invalidReads.stream().map(read -> keys.get(read.keyIndex)).toList();
+    retryKeys.forEach(index.cache::forgetRunLocation); // Only a lookup reports a corrupt key block.
     return index
         .visitStates(
             retryKeys,

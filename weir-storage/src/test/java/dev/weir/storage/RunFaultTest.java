@@ -12,6 +12,7 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.storage.run.RunLayout;
 import dev.weir.storage.run.StoredRun;
 import java.io.IOException;
@@ -173,6 +174,13 @@ class RunFaultTest extends RunTestBase {
     assertThat(fixture.loop.call(read)).containsExactly(expected.firstEntry().getValue());
     assertThat(fixture.disk.readBytes).hasValue(readBytes);
 
+    // Evicts the page from which the key was flushed.
+    fixture.writeKeys(
+        0,
+        8,
+        number ->
+            Writes.createPut(
+                Writes.createDot("writer", 1), FIRST_MS, Version.NEVER_EXPIRES, 500_000));
     fixture.disk.badSectorOffsets.put(getFile(listRuns().get(0).getLayout().keyShare()), 0);
     assertThat(fixture.read(0, expected.firstKey())).isNull();
     assertThat(fixture.loop.call(read)).containsExactly(KeyState.EMPTY);
@@ -204,6 +212,7 @@ class RunFaultTest extends RunTestBase {
   @Test
   void failingDeviceDropsNothing() throws IOException {
     flushReports(16, 1);
+    fixture.restart(); // Empties the caches.
     fixture.disk.isReadFailing = true;
 
     assertThat(fixture.read(0, expected.firstKey())).isNull();

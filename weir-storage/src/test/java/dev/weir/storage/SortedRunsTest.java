@@ -1,8 +1,5 @@
 package dev.weir.storage;
 
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
@@ -22,12 +19,15 @@ import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.run.RunWriter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SortedRunsTest extends RunTestBase {
   @Test
@@ -76,8 +76,10 @@ class SortedRunsTest extends RunTestBase {
       Dot dot = Writes.createDot("writer", i);
       applyDeltas(
           Map.of(
-              Key.of("overwritten"), Writes.createPut(dot, FIRST_MS + i, Version.NEVER_EXPIRES, 500_000),
-              Key.of("live-" + i), Writes.createPut(dot, FIRST_MS + i, Version.NEVER_EXPIRES, 1_000 * i)));
+              Key.of("overwritten"),
+                  Writes.createPut(dot, FIRST_MS + i, Version.NEVER_EXPIRES, 500_000),
+              Key.of("live-" + i),
+                  Writes.createPut(dot, FIRST_MS + i, Version.NEVER_EXPIRES, 1_000 * i)));
     }
     fixture.writeCheckpoint();
     if (isRestarted) {
@@ -88,6 +90,19 @@ class SortedRunsTest extends RunTestBase {
 
     assertThat(fixture.listSegments(".log")).doesNotContainAnyElementsOf(segments);
     assertThat(fixture.getStatus().corruptionCount()).isZero();
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
+  void readsRecentlyFlushedHistoryFromTheCaches() throws IOException {
+    fixture.settings.put("storage.value_cache_mib", "8");
+    fixture.restart();
+    flushReports(2, 1);
+    fixture.disk.readBytes.set(0);
+
+    expected.forEach((key, state) -> assertThat(fixture.read(0, key)).isEqualTo(state));
+
+    assertThat(fixture.disk.readBytes).hasValue(0);
     verifyAcrossPowerLoss();
   }
 

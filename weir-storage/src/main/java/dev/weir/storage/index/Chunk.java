@@ -12,7 +12,7 @@ import java.nio.ByteOrder;
  *
  * <pre>
  * entry = entryBytes:i32 stateBytes:i32 slotHash:i32 partitionIndex:u16 keyBytes:u16 flags:u8
- *         timeTag:u16 key state unused
+ *         timeTag:u16 key state unused [runLocation:i64]
  * </pre>
  *
  * <p>Written by the event loop until its generation is frozen; after that any thread may read it.
@@ -20,6 +20,8 @@ import java.nio.ByteOrder;
 final class Chunk {
   /** The usual capacity. A larger entry gets a chunk of its own. */
   static final int CHUNK_BYTES = 256 << 10;
+
+  static final int RUN_LOCATION_BYTES = Long.BYTES;
 
   private static final int OFFSET_BITS = 15;
   private static final int CACHE_LINE_BYTES = 64;
@@ -112,6 +114,15 @@ final class Chunk {
 
   void setFlags(int offset, int flags) {
     buffer.put(offset + FLAGS_OFFSET, (byte) flags);
+  }
+
+  /** Only a run candidate has room for this field. */
+  long getRunLocation(int offset) {
+    return buffer.getLong(offset + getEntryBytes(offset) - RUN_LOCATION_BYTES);
+  }
+
+  void setRunLocation(int offset, long location) {
+    buffer.putLong(offset + getEntryBytes(offset) - RUN_LOCATION_BYTES, location);
   }
 
   char getTimeTag(int offset) {

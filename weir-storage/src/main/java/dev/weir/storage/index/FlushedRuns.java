@@ -1,11 +1,10 @@
 package dev.weir.storage.index;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentTable;
+import dev.weir.storage.run.RunLocations;
 import dev.weir.storage.run.RunTable;
 import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -14,6 +13,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -71,7 +72,11 @@ public final class FlushedRuns {
   public CheckpointWriter.Checkpoint applyToCheckpoint(CheckpointWriter.Checkpoint checkpoint) {
     var changes = new ArrayList<>(checkpoint.runChanges());
     for (FlushedRun flushed : runs) {
-      flushed.references().forEach(checkpoint.generation()::markFlushed);
+      for (int i = 0; i < flushed.references().size(); i++) {
+        // The run of a flush has one value segment.
+        long location = RunLocations.of(flushed.stored().run.getId(), /* shareIndex= */ 0, i);
+        checkpoint.generation().markFlushed(flushed.references().getInt(i), location);
+      }
       changes.add(RunTable.Change.of(flushed.stored()));
     }
     for (PartitionSummary.Snapshot partition : checkpoint.partitions()) {

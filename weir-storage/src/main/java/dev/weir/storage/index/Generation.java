@@ -40,7 +40,9 @@ public final class Generation {
   /** The entry's key has left a run. */
   public static final int FROM_RUN = 16;
 
-  /** A run has the entry's state. It is void once its generation is durable. */
+  /**
+   * A run has the entry's state. Once durable, it is current only while the run's entry is live.
+   */
   static final int FLUSHED = 32;
 
   private static final int PREFETCH_COUNT = 32;
@@ -117,8 +119,9 @@ public final class Generation {
   }
 
   /** The event loop tests this flag only after the checkpoint, and changes no frozen flags. */
-  void markFlushed(int reference) {
+  void markFlushed(int reference, long runLocation) {
     Chunk chunk = getChunk(reference);
+    chunk.setRunLocation(Chunk.getOffset(reference), runLocation);
     chunk.setFlags(
         Chunk.getOffset(reference), chunk.getFlags(Chunk.getOffset(reference)) | FLUSHED);
   }

@@ -1,6 +1,5 @@
 package dev.weir.storage.index;
 
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -9,6 +8,7 @@ import dev.weir.storage.run.RunScope;
 import dev.weir.storage.run.RunWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;

@@ -6,6 +6,7 @@ import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
+import dev.weir.storage.run.RunLocations;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class StateCache {
 
   private final long capacityBytes;
   private final StateEncoder encoder;
+  private final LongPredicate isLiveRunLocation;
   private final SlotTable table = new SlotTable();
   private final List<@Nullable Chunk> chunksById = new ArrayList<>();
   private final IntArrayList freeIds = new IntArrayList();
@@ -47,7 +50,12 @@ public final class StateCache {
   @SuppressWarnings("UnusedVariable")
   private int prefetchSum;
 
-  public StateCache(long capacityBytes, long durableGeneration, StateEncoder encoder) {
+  public StateCache(
+      long capacityBytes,
+      long durableGeneration,
+      StateEncoder encoder,
+      LongPredicate isLiveRunLocation) {
+    this.isLiveRunLocation = isLiveRunLocation;
     this.encoder = encoder;
     this.capacityBytes = capacityBytes;
     this.durableGeneration = durableGeneration;
@@ -99,29 +107,57 @@ public final class StateCache {
 
   /** Returns the key's current state, or null if it is not cached. */
   public @Nullable KeyState getState(int partitionIndex, Key key) {
-    return findState(partitionIndex, key, /* includesFlushed= */ false);
-  }
-
-  /**
-   * As {@link #getState}, but also returns what a checkpoint has written to a run. Such a state has
-   * an obsolete location, and its run may have lost or collected it.
-   */
-  public @Nullable KeyState getLastState(int partitionIndex, Key key) {
-    return findState(partitionIndex, key, /* includesFlushed= */ true);
-  }
-
-  private @Nullable KeyState findState(int partitionIndex, Key key, boolean includesFlushed) {
     int reference = findReference(partitionIndex, key);
     if (reference == SlotTable.NO_REFERENCE) {
       return null;
     }
-    Chunk chunk = getChunk(reference);
-    if (!includesFlushed
-        && chunk.generationNumber <= durableGeneration
-        && (chunk.getFlags(Chunk.getOffset(reference)) & Generation.FLUSHED) != 0) {
-      return null;
+
+    long runLocation = getRunLocation(reference);
+    if (runLocation == 0) {
+      return decodeState(reference);
     }
-    chunk.copyState(Chunk.getOffset(reference), encodedState.clear());
+    return isLiveRunLocation.test(runLocation)
+        ? decodeState(reference).mapVersions(version -> version.withLocation(runLocation))
+        : null;
+  }
+
+  /**
+   * As {@link #getState}, but a state that a checkpoint has written to a run has its former
+   * location, and that run may have been merged, or have lost or collected it.
+   */
+  public @Nullable KeyState getLastState(int partitionIndex, Key key) {
+    int reference = findReference(partitionIndex, key);
+    return reference == SlotTable.NO_REFERENCE ? null : decodeState(reference);
+  }
+
+  /** Returns the frame from which a flush copied the value at {@code runLocation}, or else 0. */
+  public long findFlushedAddress(PartitionKey key, long runLocation) {
+    int reference = findReference(key.partitionIndex(), key.key());
+    return reference != SlotTable.NO_REFERENCE && getRunLocation(reference) == runLocation
+        ? decodeState(reference).versions().get(0).location()
+        : 0;
+  }
+
+  /** Makes a flushed key need a lookup in its run again. */
+  public void forgetRunLocation(PartitionKey key) {
+    int reference = findReference(key.partitionIndex(), key.key());
+    if (reference != SlotTable.NO_REFERENCE && getRunLocation(reference) != 0) {
+      getChunk(reference).setRunLocation(Chunk.getOffset(reference), RunLocations.NO_ENTRY);
+    }
+  }
+
+  /** Returns 0 unless a durable checkpoint has written the entry to a run. */
+  private long getRunLocation(int reference) {
+    Chunk chunk = getChunk(reference);
+    int offset = Chunk.getOffset(reference);
+    return chunk.generationNumber <= durableGeneration
+            && (chunk.getFlags(offset) & Generation.FLUSHED) != 0
+        ? chunk.getRunLocation(offset)
+        : 0;
+  }
+
+  private KeyState decodeState(int reference) {
+    getChunk(reference).copyState(Chunk.getOffset(reference), encodedState.clear());
     return KeyStateCodec.WITH_LOCATIONS.decode(encodedState);
   }
 
@@ -146,7 +182,9 @@ public final class StateCache {
       Objects.requireNonNull(frozen).replacedReferences.add(Chunk.toReference(chunkIndex, offset));
       flags |= Generation.NEW_VERSION; // A flushed version gets no write-time row.
     }
-    if (chunk == null || !isActive || !chunk.canHoldState(offset, stateBytes)) {
+    boolean isRunCandidate = ((flags | oldFlags) & Generation.RUN_CANDIDATE) != 0;
+    int requiredBytes = stateBytes + (isRunCandidate ? Chunk.RUN_LOCATION_BYTES : 0);
+    if (chunk == null || !isActive || !chunk.canHoldState(offset, requiredBytes)) {
       if (chunk != null) {
         if (isActive) {
           flags |= oldFlags;
@@ -157,7 +195,7 @@ public final class StateCache {
           freeChunk(chunk);
         }
       }
-      int entryBytes = Chunk.computeEntryBytes(key, stateBytes);
+      int entryBytes = Chunk.computeEntryBytes(key, requiredBytes);
       chunk = getActiveChunk(entryBytes);
       offset = chunk.addEntry(entryBytes, computeSlotHash(key), partitionIndex, key);
       table.addReference(computeSlotHash(key), Chunk.toReference(chunk.id, offset));

@@ -85,6 +85,10 @@ public final class PageCache {
     }
   }
 
+  public boolean hasPage(long address) {
+    return pagesByAddress.containsKey(address & -pageBytes);
+  }
+
   void unpinPage(Page page) {
     if (--page.pinCount == 0) {
       unpinnedPages.add(page);

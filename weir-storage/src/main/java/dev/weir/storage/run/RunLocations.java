@@ -8,13 +8,16 @@ import dev.weir.core.version.Version;
  * value's segment from {@link RunLayout#valueShares}.
  */
 public final class RunLocations {
+  /** A location in the run with id 0, which never exists. */
+  public static final long NO_ENTRY = Long.MIN_VALUE;
+
   private static final int ENTRY_BITS = Integer.numberOfTrailingZeros(RunWriter.MAX_ENTRY_COUNT);
   private static final int SHARE_BITS =
       Integer.numberOfTrailingZeros(RunWriter.MAX_VALUE_SEGMENT_COUNT);
 
   private RunLocations() {}
 
-  static long of(long runId, int shareIndex, int entryIndex) {
+  public static long of(long runId, int shareIndex, int entryIndex) {
     return Long.MIN_VALUE | (runId << SHARE_BITS | shareIndex) << ENTRY_BITS | entryIndex;
   }
 

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * All runs of a store.
  *
- * <p>Invariant: a key has at most one live entry, and then has neither an index row nor a cached
- * state. A run stays, and counts as live bytes of its segments, while it has a live or a pinned
- * entry. Event loop only, except where stated.
+ * <p>Invariant: a key has at most one live entry, and then has neither an index row nor another
+ * cached state. A run stays, and counts as live bytes of its segments, while it has a live or a
+ * pinned entry. Event loop only, except where stated.
  */
 public final class RunTable {
   /** The row of a run in the next checkpoint; null deletes it. */
@@ -200,10 +200,13 @@ public final class RunTable {
 
   /** Returns whether {@code state} is that of a live entry. */
   public boolean isLiveEntry(KeyState state) {
-    if (state.versions().size() != 1 || !RunLocations.isInRun(state.versions().get(0))) {
-      return false;
-    }
-    long location = state.versions().get(0).location();
+    return state.versions().size() == 1
+        && RunLocations.isInRun(state.versions().get(0))
+        && isLiveLocation(state.versions().get(0).location());
+  }
+
+  /** Returns whether {@code location}, which is in a run, is that of a live entry. */
+  public boolean isLiveLocation(long location) {
     StoredRun stored = findRun(RunLocations.getRunId(location));
     return stored != null
         && !stored.isRetired

@@ -20,7 +20,7 @@ class StateCacheTest {
   @Test
   void cacheOverDatabaseMatchesMapThroughEviction() {
     var random = new Random(1);
-    var cache = new StateCache(1 << 20, 0, new StateEncoder());
+    var cache = new StateCache(1 << 20, 0, new StateEncoder(), location -> false);
     Map<Key, KeyState> expected = new HashMap<>();
     Map<Key, KeyState> database = new HashMap<>();
     Generation frozen = null;
@@ -61,7 +61,7 @@ class StateCacheTest {
 
   @Test
   void entriesOverOneChunkStayWithinTheCapacity() {
-    var cache = new StateCache(1 << 20, 0, new StateEncoder());
+    var cache = new StateCache(1 << 20, 0, new StateEncoder(), location -> false);
     var keys = new ArrayList<Key>();
     for (int index = 0; index < 40; index++) {
       var actor = new Actor(true, new byte[index == 0 ? 1 : 300_000]);
