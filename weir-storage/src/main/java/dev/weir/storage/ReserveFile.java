@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.weir.storage.io.IoExecutor.IoTask;
 import dev.weir.storage.log.Addresses;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -94,13 +96,20 @@ final class ReserveFile {
     byte[] content = new byte[(int) Math.min(byteCount, WRITE_BYTES)];
     try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
       for (; byteCount > 0; byteCount -= content.length) {
-        ThreadLocalRandom.current().nextBytes(content); // A file system may compress zeros.
+        fillRandomly(content); // A file system may compress zeros.
         Channels.newOutputStream(channel)
             .write(content, 0, (int) Math.min(byteCount, content.length));
         channel.force(false);
       }
     } catch (IOException e) {
       // The file keeps what was written, and the next call continues.
+    }
+  }
+
+  /** Several times as fast as {@code nextBytes}. */
+  private static void fillRandomly(byte[] content) {
+    for (LongBuffer words = ByteBuffer.wrap(content).asLongBuffer(); words.hasRemaining(); ) {
+      words.put(ThreadLocalRandom.current().nextLong());
     }
   }
 }

@@ -226,6 +226,9 @@ public record KeyState(VersionVector vector, List<Version> versions) {
 
   /** Returns this state with the other versions marked as replaced. */
   public KeyState retainVersions(Predicate<Version> filter) {
+    if (versions.size() == 1) {
+      return new KeyState(vector, filter.test(versions.get(0)) ? versions : List.of());
+    }
     return new KeyState(vector, versions.stream().filter(filter).toList());
   }
 

@@ -70,6 +70,10 @@ final class DueCounts {
     if (getFirstDueTimeMs() > watermarkMs) {
       return 0;
     }
+    if (watermarkMs < getFirstDueTimeMs()) {
+      return 0; // An iterator would be most of the cost of polling an idle partition.
+    }
+
     long keyCount = 0;
     for (Long2LongMap.Entry entry : countsByDueTimeMs.long2LongEntrySet()) {
       if (entry.getLongKey() > watermarkMs) {
