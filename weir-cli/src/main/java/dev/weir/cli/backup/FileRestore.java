@@ -74,7 +74,7 @@ final class FileRestore {
     private long endIndex;
 
     void addEntry(KeyEntry entry) {
-      if (!entry.key().equals(key)) {
+      if (key == null || !key.equals(entry.key())) {
         finishKey();
         key = entry.key();
       }

@@ -68,21 +68,19 @@ public record ReplicationState(
 
   /** Has a timestamp instead of the lag, which must keep rising after this process has ended. */
   void writeMetricsTo(Path directory) throws IOException {
-    String text =
-        """
+    String labels = "{target=\"%s\",slots=\"%s\"}".formatted(targetClusterId, slots);
+    DurableFiles.replaceFile(
+        directory.resolve(METRICS_NAME),
+        String.format(
+                Locale.ROOT,
+                """
         # TYPE weir_replication_caught_up_timestamp_seconds gauge
         weir_replication_caught_up_timestamp_seconds%1$s %2$.3f
         # TYPE weir_replication_uncopied_partitions gauge
         weir_replication_uncopied_partitions%1$s %3$d
         # TYPE weir_replication_keys_total counter
         weir_replication_keys_total%1$s %4$d
-        """;
-    String labels = "{target=\"%s\",slots=\"%s\"}".formatted(targetClusterId, slots);
-    DurableFiles.replaceFile(
-        directory.resolve(METRICS_NAME),
-        String.format(
-                Locale.ROOT,
-                text,
+        """,
                 labels,
                 findCaughtUpAtMs() / 1e3,
                 countUncopiedPartitions(),
