@@ -68,6 +68,7 @@ public final class BenchRun implements AutoCloseable {
     ReplicaMap replicaMap = Verifier.loadReplicaMap(store);
     requireReplica("--watch-node", config.watchedNode, replicaMap);
     requireReplica("--convergence-node", config.convergenceNode, replicaMap);
+    long preparationEpochMs = System.currentTimeMillis();
     List<History> histories =
         IntStream.range(0, config.getWorkerCount())
             .mapToObj(index -> config.createKeySpace(runId, index))
@@ -76,6 +77,12 @@ public final class BenchRun implements AutoCloseable {
     feed = config.feedConsumerCount == 0 ? null : new FeedCheck(config, store, histories);
     if (feed != null) {
       feed.beginPhase(firstPhase);
+    }
+    // Only in time that the run would spend waiting. A second key space takes as long as the first.
+    long nowMs = System.currentTimeMillis();
+    long spareMs = config.startAtEpochMs - nowMs - (nowMs - preparationEpochMs);
+    if (!config.isClosedLoop() && spareMs >= 2 * GeneratorWarmUp.DURATION_MS) {
+      GeneratorWarmUp.runGenerator(config, store, replicaMap);
     }
     long delayMs = config.startAtEpochMs - System.currentTimeMillis();
     if (config.startAtEpochMs != 0 && delayMs < 0) {
@@ -133,7 +140,7 @@ public final class BenchRun implements AutoCloseable {
     }
   }
 
-  private static void waitUntil(long deadlineNanos) {
+  static void waitUntil(long deadlineNanos) {
     while (deadlineNanos - System.nanoTime() > 0) {
       LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
@@ -143,7 +150,8 @@ public final class BenchRun implements AutoCloseable {
     Worker worker = verifier.workers.get(workerIndex);
     RequestRecorder recorder = new RequestRecorder(replicaMap, config.watchedNode);
     recorder.beginPhase(firstPhase, startNanos);
-    LoadGenerator load = new LoadGenerator(config, worker, workerIndex, recorder, startNanos);
+    LoadGenerator load =
+        new LoadGenerator(config, worker, store, workerIndex, recorder, startNanos);
     worker.startGenerator(load);
     return new Generator(worker, recorder, load);
   }

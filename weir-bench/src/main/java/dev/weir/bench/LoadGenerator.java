@@ -41,7 +41,7 @@ final class LoadGenerator {
 
   private final BenchConfig config;
   private final History history;
-  private final Store store;
+  private final DataOperations store;
   private final RequestRecorder recorder;
   private final RequestTracker requests;
   private final SplittableRandom random;
@@ -66,6 +66,7 @@ final class LoadGenerator {
   LoadGenerator(
       BenchConfig config,
       Worker worker,
+      DataOperations store,
       int workerIndex,
       RequestRecorder recorder,
       long startNanos) {
@@ -73,7 +74,7 @@ final class LoadGenerator {
     this.recorder = recorder;
     this.startNanos = startNanos;
     history = worker.history;
-    store = worker.store;
+    this.store = store;
     requests = new RequestTracker(worker);
     random = new SplittableRandom((config.seed << 24) + (config.generatorIndex << 8) + workerIndex);
     zipfSampler =

@@ -14,4 +14,5 @@ record ClientConfig(
     long maxPendingBytes,
     boolean directRequests,
     OverdueListener overdueListener,
-    ClusterIdentity cluster) {}
+    ClusterIdentity cluster,
+    boolean isInProcess) {}

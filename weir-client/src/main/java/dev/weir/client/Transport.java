@@ -9,10 +9,14 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.local.LocalAddress;
+import io.netty.channel.local.LocalChannel;
+import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -23,22 +27,33 @@ import java.net.InetSocketAddress;
 final class Transport {
   private Transport() {}
 
-  static EventLoopGroup createEventLoops(int threadCount) {
+  static EventLoopGroup createEventLoops(int threadCount, boolean isInProcess) {
+    IoHandlerFactory socketFactory =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory("weir-client", true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        isInProcess ? LocalIoHandler.newFactory() : socketFactory);
+  }
+
+  /** Returns the channel inside the JVM that an in-process client uses for {@code address}. */
+  static LocalAddress toLocalAddress(InetSocketAddress address) {
+    return new LocalAddress("weir-stub-" + address.getPort());
   }
 
   /** Starts to connect. {@code address} must be resolved, since a lookup would block the loop. */
   static ChannelFuture connect(
       EventLoop eventLoop, ClientConfig config, InetSocketAddress address, ChannelHandler handler) {
-    return new Bootstrap()
+    Bootstrap bootstrap =
+        config.isInProcess()
+            ? new Bootstrap().channel(LocalChannel.class)
+            : new Bootstrap()
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.SO_KEEPALIVE, true);
+    return bootstrap
         .group(eventLoop)
-        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .disableResolver()
-        .option(ChannelOption.TCP_NODELAY, true)
-        .option(ChannelOption.SO_KEEPALIVE, true)
         .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
         .handler(
             new ChannelInitializer<>() {
@@ -55,6 +70,6 @@ final class Transport {
                 channel.pipeline().addLast(handler);
               }
             })
-        .connect(address);
+        .connect(config.isInProcess() ? toLocalAddress(address) : address);
   }
 }

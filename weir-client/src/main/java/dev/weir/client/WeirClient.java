@@ -80,7 +80,7 @@ public final class WeirClient implements AutoCloseable {
             InetAddress::getAllByName,
             this::submitToTargets,
             this::installTopology);
-    eventLoops = Transport.createEventLoops(dispatchers.length);
+    eventLoops = Transport.createEventLoops(dispatchers.length, config.isInProcess());
     var slowReplies = new SlowReplies();
     for (int index = 0; index < dispatchers.length; index++) {
       dispatchers[index] =

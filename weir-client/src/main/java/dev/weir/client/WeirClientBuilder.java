@@ -23,6 +23,7 @@ public final class WeirClientBuilder {
   private int maxPendingRequestCount = 200_000;
   private long maxPendingBytes = 256L << 20;
   private boolean directRequests = true;
+  private boolean warmUp = true;
   private OverdueListener overdueListener = (node, wasResponsive) -> {};
 
   WeirClientBuilder() {}
@@ -124,6 +125,16 @@ public final class WeirClientBuilder {
     return this;
   }
 
+  /**
+   * Sets whether an idle new client has the JVM compile its code, which takes a background thread
+   * about 3 s, once per JVM. It sends nothing to the cluster, and ends when load arrives. Default:
+   * true.
+   */
+  public WeirClientBuilder warmUp(boolean warmUp) {
+    this.warmUp = warmUp;
+    return this;
+  }
+
   /** Sets the observer of requests that a node leaves unanswered for 2 s. Default: none. */
   public WeirClientBuilder overdueListener(OverdueListener overdueListener) {
     this.overdueListener = overdueListener;
@@ -143,18 +154,26 @@ public final class WeirClientBuilder {
         maxBatchDelay.compareTo(timeout) < 0,
         "maxBatchDelay must be below timeout=" + timeout,
         maxBatchDelay);
-    return WeirClient.connect(
-        new ClientConfig(
-            seeds,
-            new ClientCredentials(password, passwordFile, trustFile),
-            timeout.toNanos(),
-            eventLoopThreadCount,
-            maxBatchDelay.toNanos(),
-            maxPendingRequestCount,
-            maxPendingBytes,
-            directRequests,
-            overdueListener,
-            new ClusterIdentity()));
+    WeirClient client = WeirClient.connect(createConfig(/* isInProcess= */ false));
+    if (warmUp) {
+      ClientWarmUp.scheduleForClient(client);
+    }
+    return client;
+  }
+
+  ClientConfig createConfig(boolean isInProcess) {
+    return new ClientConfig(
+        seeds,
+        new ClientCredentials(password, passwordFile, trustFile),
+        timeout.toNanos(),
+        eventLoopThreadCount,
+        maxBatchDelay.toNanos(),
+        maxPendingRequestCount,
+        maxPendingBytes,
+        directRequests,
+        overdueListener,
+        new ClusterIdentity(),
+        isInProcess);
   }
 
   private static InetSocketAddress parseSeed(String seed) {

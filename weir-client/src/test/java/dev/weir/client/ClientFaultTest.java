@@ -664,6 +664,7 @@ class ClientFaultTest extends ClientTestBase {
         1 << 20,
         true,
         null,
-        new ClusterIdentity());
+        new ClusterIdentity(),
+        false);
   }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** Slot 0 has replicas on ports 1 to 3, and port 4 is a further member. No socket is opened. */
 class RouterTest {
   private final ClientConfig config =
-      new ClientConfig(List.of(), null, 0, 1, 0, 0, 0, true, null, null);
+      new ClientConfig(List.of(), null, 0, 1, 0, 0, 0, true, null, null, false);
   private final Dispatcher dispatcher =
       new Dispatcher(null, config, new Counters(), null, new SlowReplies(), () -> {});
   private final Router router = new Router(address -> new Node(address, dispatcher));
