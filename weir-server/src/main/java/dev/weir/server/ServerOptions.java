@@ -28,6 +28,7 @@ public final class ServerOptions {
   final Path dataDirectory;
   final HostPort listen;
   final List<HostPort> seeds;
+  final boolean isSynthetic;
   private final boolean isSupervised;
   private final String name;
   private final String advertisedHost;
@@ -40,6 +41,7 @@ public final class ServerOptions {
   private ServerOptions(Builder builder) {
     dataDirectory = builder.dataDirectory;
     isSupervised = builder.isSupervised;
+    isSynthetic = builder.isSynthetic;
     name = builder.name;
     listen = builder.listen;
     advertisedHost = builder.advertisedHost;
@@ -122,6 +124,7 @@ public final class ServerOptions {
     private String advertisedHost;
     private List<HostPort> seeds = List.of();
     private boolean isSupervised;
+    private boolean isSynthetic;
     private String zone = "";
     private String hostId = "";
     private @Nullable Path configFile;
@@ -174,6 +177,12 @@ public final class ServerOptions {
     /** Whether another process starts the node again whenever it exits. */
     public Builder supervised(boolean isSupervised) {
       this.isSupervised = isSupervised;
+      return this;
+    }
+
+    /** Marks a node that shares its process with a real one, whose log level it leaves alone. */
+    public Builder synthetic() {
+      isSynthetic = true;
       return this;
     }
 

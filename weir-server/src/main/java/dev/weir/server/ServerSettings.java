@@ -18,6 +18,10 @@ import org.slf4j.event.Level;
 public final class ServerSettings {
   static final Setting<Level> LOG_LEVEL = Setting.ofEnum("log.level", Level.INFO);
 
+  /** Off with {@code WEIR_FOOTPRINT=small}, whose nodes share their cores (journal/warm-up.md). */
+  public static final Setting<Boolean> WARM_UP =
+      Setting.ofBoolean("jvm.warm_up", !Boolean.getBoolean("weir.small_footprint"));
+
   public static final List<Setting<?>> ALL =
       Stream.of(
               Node.SETTINGS,
@@ -28,7 +32,10 @@ public final class ServerSettings {
               HttpServer.SETTINGS,
               FaultRoutes.SETTINGS,
               List.<Setting<?>>of(
-                  NettyEventLoop.BATCH_INTERVAL_US, LOG_LEVEL, CompilerPriority.IDLE_POLICY))
+                  NettyEventLoop.BATCH_INTERVAL_US,
+                  LOG_LEVEL,
+                  WARM_UP,
+                  CompilerPriority.IDLE_POLICY))
           .flatMap(List::stream)
           .toList();
 

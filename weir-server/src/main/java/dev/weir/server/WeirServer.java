@@ -48,6 +48,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -68,7 +69,9 @@ public final class WeirServer implements AutoCloseable {
     CredentialStore credentials = options.loadCredentials(settings, address);
     DirectMemoryLimits.of(settings); // Fails before the store fills its caches.
     NodeDescriptor self = options.getDescriptor();
-    LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
+    if (!options.isSynthetic) {
+      LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
+    }
     if (settings.get(CompilerPriority.IDLE_POLICY)) {
       CompilerPriority.setIdlePolicy();
     }
@@ -177,15 +180,17 @@ public final class WeirServer implements AutoCloseable {
   /**
    * Runs a node as this process. A termination signal drains it and exits with status 0.
    *
+   * @param startListener called once the node serves
    * @return the exit status after an internal error
    */
-  public static int run(ServerOptions options) {
+  public static int run(ServerOptions options, Consumer<WeirServer> startListener) {
     ServerProcess.configureJvm();
     WeirServer server = start(options);
     String aotCache = System.getProperty("weir.aot_cache");
     if (aotCache != null && !Files.exists(Path.of(aotCache))) {
       LOG.warn("{} is missing, so faults cause latency peaks; run `weir train`", aotCache);
     }
+    startListener.accept(server);
     return ServerProcess.runUntilFailure(server.loop, server::close);
   }
 

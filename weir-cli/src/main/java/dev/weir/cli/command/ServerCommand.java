@@ -1,6 +1,8 @@
 package dev.weir.cli.command;
 
+import dev.weir.cli.warmup.ServerWarmUp;
 import dev.weir.server.WeirServer;
+import dev.weir.storage.DataDirectory;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +44,9 @@ public final class ServerCommand implements Callable<Integer> {
       ProcessHandle.of(controllerPid)
           .ifPresentOrElse(controller -> controller.onExit().thenRun(halt), halt);
     }
+    boolean isRestart = DataDirectory.belongsToNode(dataDirectory);
     return WeirServer.run(
-        options
-            .createBuilder(dataDirectory, name, options.listen)
-            .supervised(isSupervised)
-            .build());
+        options.createBuilder(dataDirectory, name, options.listen).supervised(isSupervised).build(),
+        server -> ServerWarmUp.start(server, dataDirectory, isRestart));
   }
 }

@@ -44,6 +44,22 @@ public final class Ports {
         "no free ports for %d nodes from port %d".formatted(nodeCount, FIRST_CANDIDATE_PORT));
   }
 
+  /**
+   * Returns a client port in the ephemeral range at which a node can start. It reserves nothing.
+   */
+  public static int findEphemeralPort() throws IOException {
+    for (int attempt = 0; attempt < CANDIDATE_COUNT; attempt++) {
+      int port;
+      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        port = socket.getLocalPort() - PORTS_PER_NODE + 1;
+      }
+      if (findUsedPort(port).isEmpty()) {
+        return port;
+      }
+    }
+    throw new IOException("found no " + PORTS_PER_NODE + " consecutive free ephemeral ports");
+  }
+
   private static boolean areAvailable(int basePort, int nodeCount) {
     // The reservation is tested first, because testing a port binds it while its owner may start.
     return IntStream.range(0, nodeCount)

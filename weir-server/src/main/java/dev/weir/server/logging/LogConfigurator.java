@@ -8,7 +8,9 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,6 +23,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
       "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}:"
           + " %replace(%msg){'\\p{Cntrl}','?'}%n";
 
+  private static final String QUEUE_NAME = "queue";
   private static final int QUEUE_LINE_COUNT = 8192;
 
   @Override
@@ -38,6 +41,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
 
     var queue = new AsyncAppender();
     queue.setContext(loggerContext);
+    queue.setName(QUEUE_NAME);
     queue.setQueueSize(QUEUE_LINE_COUNT);
     queue.setNeverBlock(true);
     queue.addAppender(console);
@@ -52,6 +56,23 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
   /** Sets the level of Weir's own loggers. */
   public static void setLevel(org.slf4j.event.Level level) {
     getLoggerContext().getLogger("dev.weir").setLevel(Level.convertAnSLF4JLevel(level));
+  }
+
+  /** Discards what the threads of {@code group} log, except through {@code exemptLogger}. */
+  public static void muteThreads(ThreadGroup group, org.slf4j.Logger exemptLogger) {
+    getLoggerContext()
+        .getLogger(Logger.ROOT_LOGGER_NAME)
+        .getAppender(QUEUE_NAME)
+        .addFilter(
+            new Filter<>() {
+              @Override
+              public FilterReply decide(ILoggingEvent event) {
+                return group.parentOf(Thread.currentThread().getThreadGroup())
+                        && !event.getLoggerName().equals(exemptLogger.getName())
+                    ? FilterReply.DENY
+                    : FilterReply.NEUTRAL;
+              }
+            });
   }
 
   /** Writes the queued lines, waiting at most one second, and ends logging. */
