@@ -68,9 +68,11 @@ final class Node {
   }
 
   /** Returns whether another coordinator of equal health would probably answer sooner. */
-  boolean isBusy(long nowNanos) {
-    return connection != null
-        && (connection.isBacklogged() || dispatcher.directRouter.isPaused(connection, nowNanos));
+  boolean isBusy(int slot, long nowNanos) {
+    return health.isSlotDeferred(slot, nowNanos)
+        || (connection != null
+            && (connection.isBacklogged()
+                || dispatcher.directRouter.isPaused(connection, nowNanos)));
   }
 
   /** Returns the reason why {@link #canAccept} is false. */
@@ -119,7 +121,7 @@ final class Node {
     lastFailure = failure;
     reconnectNanos = nowNanos + RECONNECT_DELAY_NANOS;
     if (!retired) {
-      health.recordUnresponsive(nowNanos);
+      health.recordConnectionLoss(nowNanos);
       dispatcher.handleConnectionLoss(closedConnection, failure, nowNanos);
     }
   }

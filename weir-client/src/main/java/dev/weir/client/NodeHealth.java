@@ -45,6 +45,11 @@ final class NodeHealth {
   /** A node that fails within this time after its return cools down for twice as long. */
   private static final long RECURRENCE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** About the time in which a restarted node compiles its code (journal/warm-up.md). */
+  static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  static final int SLOW_START_STEP_COUNT = 64;
+
   private final Runnable coolDownListener;
   private State state = State.HEALTHY;
   private int silentTickCount;
@@ -58,6 +63,7 @@ final class NodeHealth {
   private long coolDownEndNanos;
   private long nextProbeNanos;
   private long returnNanos;
+  private boolean isInSlowStart;
 
   NodeHealth(long nowNanos, Runnable coolDownListener) {
     this.coolDownListener = coolDownListener;
@@ -74,6 +80,17 @@ final class NodeHealth {
    */
   boolean mayBePaused() {
     return state == State.UNRESPONSIVE && unresponsiveTickCount < MAX_PAUSE_TICK_COUNT;
+  }
+
+  /**
+   * Returns whether another replica should coordinate {@code slot}. A node whose connection was
+   * lost may have restarted, so it gets its slots back gradually once it is healthy.
+   */
+  boolean isSlotDeferred(int slot, long nowNanos) {
+    isInSlowStart &= state != State.HEALTHY || nowNanos - returnNanos < SLOW_START_NANOS;
+    return isInSlowStart
+        && nowNanos - returnNanos
+            < (slot % SLOW_START_STEP_COUNT) * SLOW_START_NANOS / SLOW_START_STEP_COUNT;
   }
 
   long getRoundTripNanos() {
@@ -98,6 +115,11 @@ final class NodeHealth {
   void recordUnresponsive(long nowNanos) {
     startCoolDown(nowNanos);
     state = State.UNRESPONSIVE;
+  }
+
+  void recordConnectionLoss(long nowNanos) {
+    recordUnresponsive(nowNanos);
+    isInSlowStart = true;
   }
 
   void recordBytesReceived() {

@@ -135,7 +135,7 @@ final class Router {
       if (best != null
           && best.getState(operation) == NodeHealth.State.HEALTHY
           && !best.isUnsuitable()
-          && !best.isBusy(nowNanos)) {
+          && !best.isBusy(operation.slot, nowNanos)) {
         break;
       }
       Node node = candidates[(offset + index) % candidates.length];
@@ -156,7 +156,7 @@ final class Router {
       return other.isUnsuitable();
     }
     return node.getState(operation) == other.getState(operation)
-        ? other.isBusy(nowNanos) && !node.isBusy(nowNanos)
+        ? other.isBusy(operation.slot, nowNanos) && !node.isBusy(operation.slot, nowNanos)
         : node.getState(operation).isBetterThan(other.getState(operation));
   }
 

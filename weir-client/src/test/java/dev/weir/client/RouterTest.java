@@ -6,11 +6,15 @@ import dev.weir.protocol.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Slot 0 has replicas on ports 1 to 3, and port 4 is a further member. No socket is opened. */
+/**
+ * The first slots have replicas on ports 1 to 3, and port 4 is a further member. No socket is
+ * opened.
+ */
 class RouterTest {
   private final ClientConfig config =
       new ClientConfig(List.of(), null, 0, 1, 0, 0, 0, true, null, null, false);
@@ -34,7 +38,7 @@ class RouterTest {
   private static SlotTable.Range createRange(int... ports) {
     return new SlotTable.Range(
         0,
-        0,
+        NodeHealth.SLOW_START_STEP_COUNT - 1,
         IntStream.of(ports)
             .mapToObj(port -> InetSocketAddress.createUnresolved("127.0.0.1", port))
             .toList());
@@ -43,6 +47,42 @@ class RouterTest {
   @Test
   void prefersHealthyMemberToUnresponsiveReplicas() {
     assertThat(router.selectNode(operation, 0).address.getPort()).isEqualTo(4);
+  }
+
+  @Test
+  void returnsSlotsGraduallyAfterConnectionLoss() {
+    long returnNanos = reconnectFirstReplica();
+    recordReturn(router.getReplicas(0)[1], returnNanos);
+
+    assertThat(countSlotsOfFirstReplica(returnNanos)).isEqualTo(1);
+    assertThat(countSlotsOfFirstReplica(returnNanos + NodeHealth.SLOW_START_NANOS / 2))
+        .isEqualTo(33);
+    assertThat(countSlotsOfFirstReplica(returnNanos + NodeHealth.SLOW_START_NANOS)).isEqualTo(64);
+  }
+
+  @Test
+  void returnsAllSlotsAtOnceIfNoOtherReplicaIsHealthy() {
+    assertThat(countSlotsOfFirstReplica(reconnectFirstReplica())).isEqualTo(64);
+  }
+
+  /** Returns the time at which the replica became healthy. */
+  private long reconnectFirstReplica() {
+    long returnNanos = TimeUnit.MINUTES.toNanos(1);
+    router.getReplicas(0)[0].health.recordConnectionLoss(0);
+    recordReturn(router.getReplicas(0)[0], returnNanos);
+    return returnNanos;
+  }
+
+  private static void recordReturn(Node node, long nowNanos) {
+    node.health.recordBytesReceived();
+    node.health.recordPingReply(0, nowNanos);
+  }
+
+  private long countSlotsOfFirstReplica(long nowNanos) {
+    return IntStream.range(0, NodeHealth.SLOW_START_STEP_COUNT)
+        .mapToObj(slot -> new Operation<>(operation.command, slot, List.of()))
+        .filter(each -> router.selectNode(each, nowNanos).address.getPort() == 1)
+        .count();
   }
 
   @Test
