@@ -63,6 +63,17 @@ def get_healing_seconds(fixture):
     return 26 if len(fixture.load.generator_cpus) == 1 else 62
 
 
+def measure_cold_start(fixture):
+    """Write p99 in the first 15 s of a new cluster and a new client."""
+    fixture.start_cluster()
+    fixture.start_load([fixture.create_phase("start", 15)])
+    fixture.finish_load()
+    fixture.add_phase_details("start")
+    first_p99, *later_p99s = fixture.report.list_second_p99s(*fixture.load.intervals["start"])
+    fixture.figures |= {"first_second_p99_ms": first_p99, "worst_later_second_p99_ms": max(later_p99s, default=0)}
+    fixture.move_to_end("start_write_p99_ms")
+
+
 def measure_triple_fault(fixture):
     """Write p99 in the first 15 s, in the triple fault and while it heals."""
     start_fault_cluster(fixture)

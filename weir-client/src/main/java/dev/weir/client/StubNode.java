@@ -14,6 +14,7 @@ import dev.weir.protocol.direct.Vote;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,7 +26,9 @@ import java.util.stream.IntStream;
 final class StubNode extends SimpleChannelInboundHandler<ByteBuf> {
   /** These only name channels inside the JVM; see {@link Transport#toLocalAddress}. */
   static final List<InetSocketAddress> ADDRESSES =
-      IntStream.of(1, 2, 3).mapToObj(port -> new InetSocketAddress("127.0.0.1", port)).toList();
+      IntStream.of(1, 2, 3)
+          .mapToObj(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+          .toList();
 
   private static final byte[] SLOT_TABLE =
       new SlotTable(List.of(new SlotTable.Range(0, Slots.SLOT_COUNT - 1, ADDRESSES))).encode();

@@ -10,7 +10,7 @@ import java.util.Optional;
  * @param pid the node's most recent process, which may have exited
  */
 public record LocalNode(String name, long pid, int clientPort, int httpPort, String dataDirectory) {
-  public static final String HOST = "127.0.0.1";
+  static final String HOST = "127.0.0.1";
 
   @JsonIgnore
   public NodeAddress getAddress() {

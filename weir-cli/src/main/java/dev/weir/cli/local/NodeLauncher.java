@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.scheduler.Scheduler;
+import dev.weir.server.ServerSettings;
 import dev.weir.storage.StorageSettings;
 import java.io.File;
 import java.io.IOException;
@@ -69,6 +70,9 @@ final class NodeLauncher {
     if (options.small()) {
       settings.putAll(StorageSettings.SMALL_FOOTPRINT);
       settings.put(Scheduler.FLOOR_RATE.name(), Integer.toString(SMALL_FLOOR_BYTES_PER_SECOND));
+    } else if (options.cpusPerNode() == 0) {
+      // On shared cores, one node's warm-up would delay the others' requests.
+      settings.put(ServerSettings.WARM_UP.name(), "false");
     }
     settings.putAll(options.settings());
     settings.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));

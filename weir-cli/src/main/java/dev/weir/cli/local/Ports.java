@@ -47,13 +47,13 @@ public final class Ports {
   /**
    * Returns a client port in the ephemeral range at which a node can start. It reserves nothing.
    */
-  public static int findEphemeralPort() throws IOException {
+  public static int findEphemeralPort(InetAddress address) throws IOException {
     for (int attempt = 0; attempt < CANDIDATE_COUNT; attempt++) {
       int port;
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      try (var socket = new ServerSocket(0, 1, address)) {
         port = socket.getLocalPort() - PORTS_PER_NODE + 1;
       }
-      if (findUsedPort(port).isEmpty()) {
+      if (IntStream.range(port, port + PORTS_PER_NODE).allMatch(each -> canBind(address, each))) {
         return port;
       }
     }
@@ -89,9 +89,13 @@ public final class Ports {
   }
 
   private static boolean canBind(int port) {
+    return canBind(InetAddress.getLoopbackAddress(), port);
+  }
+
+  private static boolean canBind(InetAddress address, int port) {
     try (ServerSocket socket = new ServerSocket()) {
       socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      socket.bind(new InetSocketAddress(address, port));
       return true;
     } catch (IOException e) {
       return false;

@@ -38,6 +38,9 @@ public final class ServerWarmUp {
   /** The time for clients to return to a restarted node. */
   private static final Duration RESTART_DELAY = Duration.ofSeconds(5);
 
+  /** Keeps the synthetic nodes' last checkpoints out of the first seconds of real load. */
+  private static final Duration CLOSE_DELAY = Duration.ofSeconds(5);
+
   /** The optimizing compiler takes a method after 5,000 to 15,000 calls. */
   private static final int WRITE_COUNT = 32_000;
 
@@ -109,12 +112,16 @@ public final class ServerWarmUp {
       }
       formation.join();
       try (var load = new SyntheticLoad(cluster.createClientBuilder(), this::checkIdle)) {
-        load.sendRequests(writeCount / 2);
+        load.sendRequests(writeCount / 8);
+        // Early, so that the first optimized code already has the branches of a fault.
         cluster.stopLastNode();
-        load.sendRequests(writeCount / 4);
+        load.sendRequests(writeCount / 8);
         cluster.startLastNode();
-        load.sendRequests(writeCount / 4);
+        load.sendRequests(writeCount * 3 / 4);
         return load.getAcknowledgedCount();
+      } catch (CancellationException e) {
+        Polling.sleep(CLOSE_DELAY);
+        throw e;
       }
     } finally {
       LocalCluster.deleteRecursively(directory);

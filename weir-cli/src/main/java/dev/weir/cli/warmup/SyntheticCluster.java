@@ -1,6 +1,5 @@
 package dev.weir.cli.warmup;
 
-import dev.weir.cli.local.LocalNode;
 import dev.weir.cli.local.Ports;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
@@ -8,6 +7,7 @@ import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
 import dev.weir.storage.StorageSettings;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +24,9 @@ final class SyntheticCluster implements AutoCloseable {
   /** Three replicas and a fallback. */
   static final int NODE_COUNT = 4;
 
+  /** On 127.0.0.1, an outgoing connection could take a port before its node binds it. */
+  private static final String HOST = "127.0.0.2";
+
   private static final int PARTITION_COUNT = 16;
   private static final long INIT_TIMEOUT_SECONDS = 60;
 
@@ -32,7 +35,7 @@ final class SyntheticCluster implements AutoCloseable {
       Stream.concat(
               StorageSettings.SMALL_FOOTPRINT.entrySet().stream()
                   .map(entry -> entry.getKey() + "=" + entry.getValue()),
-              Stream.of("storage.checkpoint_interval_ms=2000", "storage.reserved_disk_mib=0"))
+              Stream.of("storage.checkpoint_interval_ms=4000", "storage.reserved_disk_mib=0"))
           .toList();
 
   private final Path directory;
@@ -50,7 +53,7 @@ final class SyntheticCluster implements AutoCloseable {
   }
 
   void addNode() throws IOException {
-    addresses.add(LocalNode.HOST + ":" + Ports.findEphemeralPort());
+    addresses.add(HOST + ":" + Ports.findEphemeralPort(InetAddress.getAllByName(HOST)[0]));
     startLastNode();
   }
 

@@ -6,31 +6,30 @@ import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
 import dev.weir.client.WriteOptions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 
-/** Overwrites, expiring new keys and reads, both direct and coordinated. Not thread-safe. */
+/** Overwrites, expiring new keys, siblings and reads, direct and coordinated. Not thread-safe. */
 final class SyntheticLoad implements AutoCloseable {
-  // 4,000 writes/s leave one of two cores to the compilers.
-  private static final int WRITES_PER_BATCH = 8;
-  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  // One batch at a time, and a pause after it, leave one of two cores to the compilers.
+  private static final int WRITES_PER_BATCH = 96;
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private static final int WRITES_PER_CHECK = 128;
-  private static final int MAX_IN_FLIGHT_COUNT = 256;
   private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
   private static final int WRITER_COUNT = 1_009;
   private static final Duration TTL = Duration.ofHours(1);
-  private static final byte[] VALUE = "{\"speed\":88.5,\"fuel\":0.42}".repeat(10).getBytes(UTF_8);
+  private static final byte[] SHARED_KEY = "shared".getBytes(UTF_8);
+  private static final byte[] VALUE = "{\"speed\":88.5,\"fuel\":0.42}".repeat(40).getBytes(UTF_8);
 
   private final WeirClient directClient;
   private final WeirClient coordinatedClient;
   private final Runnable cancellationCheck;
-  private final Semaphore window = new Semaphore(MAX_IN_FLIGHT_COUNT);
-  private final LongAdder acknowledgedCount = new LongAdder();
   private final long startNanos = System.nanoTime();
+  private long acknowledgedCount;
   private long sequence;
 
   /** An exception from {@code cancellationCheck} ends {@link #sendRequests}. */
@@ -46,44 +45,71 @@ final class SyntheticLoad implements AutoCloseable {
   }
 
   void sendRequests(int writeCount) {
-    for (int index = 0; index < writeCount; index++) {
+    directClient.getNodeAddresses().forEach(node -> waitForResult(directClient.getInfo(node)));
+    for (int batchIndex = 0; batchIndex * WRITES_PER_BATCH < writeCount; batchIndex++) {
       if (System.nanoTime() - startNanos > TIMEOUT_NANOS) {
         throw new CancellationException("the synthetic load timed out at sequence=" + sequence);
       }
-      if (index % WRITES_PER_CHECK == 0) {
-        cancellationCheck.run();
+      cancellationCheck.run();
+      // These take several round trips, for which the batch does not wait.
+      var unused = sendSharedWrite(batchIndex);
+      List<CompletableFuture<?>> writes = new ArrayList<>();
+      for (int index = 0; index < WRITES_PER_BATCH; index++) {
+        writes.add(sendNextWrite());
       }
-      if (index % WRITES_PER_BATCH == 0) {
-        LockSupport.parkNanos(BATCH_INTERVAL_NANOS);
-      }
-      sendNextRequest();
+      acknowledgedCount += writes.stream().filter(SyntheticLoad::waitForResult).count();
+      LockSupport.parkNanos(PAUSE_NANOS);
     }
   }
 
   long getAcknowledgedCount() {
-    return acknowledgedCount.sum();
+    return acknowledgedCount;
+  }
+
+  /** Returns whether {@code request} succeeded. */
+  private static boolean waitForResult(CompletableFuture<?> request) {
+    return request.handle((result, error) -> error == null).join();
   }
 
   /** The moduli are coprime, so every combination occurs. */
-  private void sendNextRequest() {
+  private CompletableFuture<?> sendNextWrite() {
     sequence++;
-    WeirClient client = sequence % 3 == 0 ? coordinatedClient : directClient;
-    boolean isNewKey = sequence % 2 == 0;
-    boolean isOutdated = sequence % 101 == 0;
-    String writer = "vehicle-" + sequence % WRITER_COUNT;
-    byte[] key = ("{" + writer + "}:" + (isNewKey ? sequence : 0)).getBytes(UTF_8);
-    WriteOptions options = WriteOptions.ofWriter(writer, isOutdated ? 0 : sequence);
-    boolean isRead = sequence % 5 == 0;
-    window.acquireUninterruptibly();
-    var unused =
-        client
-            .put(key, VALUE, isNewKey ? options.withTtl(TTL) : options)
-            .handle(
-                (outcome, error) -> {
-                  window.release();
-                  acknowledgedCount.add(error == null ? 1 : 0);
-                  return isRead ? client.get(key) : null;
-                });
+    WeirClient client = sequence % 5 == 0 ? coordinatedClient : directClient;
+    if (sequence % 7 == 0) {
+      var unused = client.get(createKey(Math.max(0, sequence - 3L * WRITES_PER_BATCH)));
+    }
+    boolean isOutdated = sequence % 31 == 0;
+    WriteOptions options = WriteOptions.ofWriter(getWriter(sequence), isOutdated ? 0 : sequence);
+    return client.put(
+        createKey(sequence), VALUE, hasNewKey(sequence) ? options.withTtl(TTL) : options);
+  }
+
+  private CompletableFuture<?> sendSharedWrite(int batchIndex) {
+    WriteOptions options = WriteOptions.ofWriter("writer-" + batchIndex % 3, sequence);
+    return switch (batchIndex % 4) {
+      case 0 -> directClient.delete(SHARED_KEY, options);
+      case 1 ->
+          directClient
+              .get(SHARED_KEY)
+              .thenCompose(
+                  read ->
+                      directClient.put(SHARED_KEY, VALUE, WriteOptions.ofContext(read.context())));
+      default -> directClient.put(SHARED_KEY, VALUE, options);
+    };
+  }
+
+  private static boolean hasNewKey(long writeSequence) {
+    return writeSequence % 2 == 0;
+  }
+
+  /** One writer is busy enough for its writes to overlap. */
+  private static String getWriter(long writeSequence) {
+    return "vehicle-" + (writeSequence % 9 == 0 ? 0 : writeSequence % WRITER_COUNT);
+  }
+
+  private static byte[] createKey(long writeSequence) {
+    long suffix = hasNewKey(writeSequence) ? writeSequence : 0;
+    return ("{" + getWriter(writeSequence) + "}:" + suffix).getBytes(UTF_8);
   }
 
   @Override
