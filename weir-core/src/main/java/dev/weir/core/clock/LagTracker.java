@@ -5,6 +5,7 @@ import dev.weir.core.version.LagSource;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +92,7 @@ final class LagTracker {
 
   private List<LagSource> listMeasurements(boolean isFinal) {
     return jumpsMsByTimelineId.entrySet().stream()
-        .map(entry -> new LagSource(entry.getKey(), entry.getValue(), isFinal))
+        .map(entry -> new LagSource(entry.getKey(), WriteRange.EMPTY, 0, entry.getValue(), isFinal))
         .toList();
   }
 
@@ -134,18 +135,18 @@ final class LagTracker {
       long lagMs = unconfirmed.earlierLagMs() + jumpMs;
       long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
       long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;
-      List<LagSource> sources =
-          unconfirmed.writes().equals(WriteRange.EMPTY)
-              ? lag.sources()
-              : List.of(new LagSource(unconfirmed.timelineId(), 0, /* isFinal= */ false));
-      lag =
-          lag.merge(
-              new StampLag(
-                  unconfirmed.writes().limitStamps(maxUsedMs),
-                  lagMs,
-                  offsetMs,
-                  List.of(),
-                  sources));
+      WriteRange writes = unconfirmed.writes().limitStamps(maxUsedMs);
+      List<LagSource> sources = new ArrayList<>();
+      if (unconfirmed.earlierLagMs() != 0) {
+        // The writes before the earlier jumps lag by this one too.
+        for (LagSource source : lag.sources()) {
+          sources.add(LagSource.ofJump(source.timelineId(), source.writes(), lagMs));
+        }
+      }
+      if (!unconfirmed.writes().equals(WriteRange.EMPTY)) {
+        sources.add(LagSource.ofJump(unconfirmed.timelineId(), writes, lagMs));
+      }
+      lag = lag.merge(new StampLag(writes, lagMs, offsetMs, List.of(), sources));
       addMeasurements(listMeasurements(/* isFinal= */ false));
       unconfirmed = new Unconfirmed(newTimelineId, WriteRange.EMPTY, lagMs);
     }

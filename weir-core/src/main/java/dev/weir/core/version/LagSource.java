@@ -1,6 +1,7 @@
 package dev.weir.core.version;
 
 import dev.weir.core.codec.Codec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,28 +11,44 @@ import java.util.stream.Stream;
  * A timeline that stamped lagging writes, and what the nodes that have not stopped since have
  * measured of its lag. The jump of any other node includes its stop, and is only an upper bound.
  *
+ * @param maxLagMs the highest sum of jumps that any node has recorded for {@code writes}
  * @param measuredMs the highest sum of jumps among those nodes
  * @param isFinal whether the clock of one of them has been confirmed
  */
-public record LagSource(long timelineId, long measuredMs, boolean isFinal) {
+public record LagSource(long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal) {
   public static final Codec<List<LagSource>> LIST_CODEC =
       Codec.listOf(
           Codec.of(
-              (source, output) ->
-                  output
-                      .writeLong(source.timelineId)
-                      .writeLong(source.measuredMs)
-                      .writeBoolean(source.isFinal),
-              input -> new LagSource(input.readLong(), input.readLong(), input.readBoolean())));
+              (source, output) -> {
+                WriteRange.CODEC.encode(source.writes, output.writeLong(source.timelineId));
+                source.writes.encodeExtension(output);
+                Interval.CODEC.encode(source.writes.timelineTags(), output);
+                output.writeLong(source.maxLagMs).writeLong(source.measuredMs).writeBoolean(source.isFinal);
+              },
+              input ->
+                  new LagSource(
+                      input.readLong(),
+                      WriteRange.CODEC.decode(input).decodeExtension(input).withTimelineTags(Interval.CODEC.decode(input)),
+                      input.readLong(),
+                      input.readLong(),
+                      input.readBoolean())));
 
   private static final int MAX_COUNT = 8;
 
-  /** Stands for the sources beyond {@link #MAX_COUNT}. Its id is below that of every timeline. */
-  private static final LagSource OVERFLOW = new LagSource(-2, 0, false);
+  /** Stands for the sources beyond {@link #MAX_COUNT}, and sorts after every timeline. */
+  private static final long OVERFLOW_ID = Long.MAX_VALUE;
 
-  /** Returns the source of a lag that names no timeline, and that no measurement shortens. */
-  static LagSource ofFixedLag(long lagMs) {
-    return new LagSource(-1, lagMs, true);
+  /** Returns the source of {@code writes} before any node has measured their lag. */
+  public static LagSource ofJump(long timelineId, WriteRange writes, long lagMs) {
+    return new LagSource(timelineId, writes, lagMs, 0, false);
+  }
+
+  /**
+   * Returns the source of a lag that names no timeline, and that no measurement shortens. Those of
+   * the same length in seconds share a negative id.
+   */
+  static LagSource ofFixedLag(WriteRange writes, long lagMs) {
+    return new LagSource(-1 - lagMs / 1_000, writes, lagMs, lagMs, true);
   }
 
   /** Returns one source for each timeline, in ascending order. */
@@ -39,19 +56,24 @@ public record LagSource(long timelineId, long measuredMs, boolean isFinal) {
     Map<Long, LagSource> sourcesById = new TreeMap<>();
     Stream.concat(left.stream(), right.stream())
         .forEach(source -> sourcesById.merge(source.timelineId, source, LagSource::merge));
-    if (sourcesById.size() > MAX_COUNT) {
-      sourcesById.put(OVERFLOW.timelineId, OVERFLOW);
+    List<LagSource> sources = new ArrayList<>(sourcesById.values());
+    if (sources.size() > MAX_COUNT) {
+      List<LagSource> excess = sources.subList(MAX_COUNT, sources.size());
+      LagSource overflow =
+          excess.stream().map(it -> ofJump(OVERFLOW_ID, it.writes, it.maxLagMs)).reduce(LagSource::merge).orElseThrow();
+      excess.clear();
+      sources.add(overflow);
     }
-    return sourcesById.values().stream().limit(MAX_COUNT).toList();
+    return List.copyOf(sources);
   }
 
   /** Returns the highest lag that the writes of this timeline can have. */
   long getLimitMs() {
-    return isFinal ? measuredMs : Long.MAX_VALUE;
+    return isFinal ? measuredMs : Math.max(maxLagMs, measuredMs);
   }
 
   private LagSource merge(LagSource other) {
     return new LagSource(
-        timelineId, Math.max(measuredMs, other.measuredMs), isFinal || other.isFinal);
+        timelineId, writes.merge(other.writes), Math.max(maxLagMs, other.maxLagMs), Math.max(measuredMs, other.measuredMs), isFinal || other.isFinal);
   }
 }

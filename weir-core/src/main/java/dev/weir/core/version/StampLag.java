@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  *
  * @param offsetMs the highest stamp minus wall time that any of them would have had without a lag
  * @param gaps the stamps between separate lags, which none of the writes has, in ascending order
- * @param sources the timelines of the writes, whose measurements can shorten the lag for reads
+ * @param sources the timelines of the writes, each of which limits the lag of its own for reads
  */
 public record StampLag(
     WriteRange writes, long lagMs, long offsetMs, List<Interval> gaps, List<LagSource> sources) {
@@ -35,8 +35,8 @@ public record StampLag(
   public StampLag {
     gaps = Objects.requireNonNullElse(gaps, List.of());
     sources = Objects.requireNonNullElse(sources, List.of());
-    if (sources.isEmpty() && lagMs != 0) {
-      sources = List.of(LagSource.ofFixedLag(lagMs));
+    if (sources.isEmpty() && lagMs != 0 && writes.minStampMs() <= writes.maxStampMs()) {
+      sources = List.of(LagSource.ofFixedLag(writes, lagMs));
     }
   }
 
@@ -48,12 +48,12 @@ public record StampLag(
     return writes.contains(version)
             && gaps.stream().noneMatch(gap -> gap.contains(version.timestampMs()))
         ? Math.min(
-            getLimitMs(), Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
+            getLimitMs(version), Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
         : 0;
   }
 
-  private long getLimitMs() {
-    return Math.min(lagMs, sources.stream().mapToLong(LagSource::getLimitMs).max().orElse(0));
+  private long getLimitMs(Version version) {
+    return Math.min(lagMs, sources.stream().filter(source -> source.writes().contains(version)).mapToLong(LagSource::getLimitMs).max().orElse(0));
   }
 
   /** Returns this object if the timeline of {@code measurement} stamped none of the writes. */

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three zones is absent, so that no copy moves and no watermark advances. */
 class PurgeTest {
@@ -131,18 +133,29 @@ class PurgeTest {
     assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
   }
 
-  @Test
-  void lateLowerSequenceKeepsItsWriter() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateLowerSequenceKeepsItsWriter(boolean refillsReplica) {
     putSequence(coordinator, KEY, 100, 30);
     cluster.runFor(Duration.ofSeconds(20));
     SimulatedHost fallback = findFallback(zone);
     zone.forEach(cluster::isolateHost);
     storeHint(fallback, 1, Version.NEVER_EXPIRES);
     waitUntilPurged();
+    if (refillsReplica) {
+      SimulatedHost replica = survivors.stream().filter(cluster.getReplicas(KEY)::contains).findFirst().orElseThrow();
+      replica.replaceDisk(new DiskImage());
+      replica.start();
+      int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
+      cluster.runUntil(() -> replica.getStore().getWatermarkMs(partitionIndex) > 0, ClusterDriver.TIMEOUT);
+      survivors.stream().filter(host -> !host.equals(replica) && cluster.getReplicas(KEY).contains(host)).forEach(SimulatedHost::crash);
+    }
     zone.stream().filter(host -> !host.equals(fallback)).forEach(SimulatedHost::crash);
     cluster.getNetwork().heal();
     cluster.runFor(Duration.ofSeconds(20));
     zone.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(20));
+    survivors.forEach(SimulatedHost::start);
     cluster.waitUntilConverged();
 
     putSequence(coordinator, KEY, 200, 0);

@@ -600,6 +600,31 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(cluster.readValues(third, KEY)).contains("writer:1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longerLagOfTwoOtherNodesProlongsNoValue(boolean isHiddenPause) {
+    fallbacks.forEach(SimulatedHost::crashAndResetMonotonicClock);
+    fixture.runSeconds(30);
+    restartInIsolation(fallbacks, -HOUR_MS);
+    writeKey(fallbacks.get(0), "other", 1, "other:1", null, 3_600).getResult();
+    healFaults();
+    fixture.runSeconds(10);
+    if (isHiddenPause) {
+      pauseBothClocks(pair);
+    } else {
+      restartInIsolation(pair, 0);
+    }
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    cluster.getNetwork().heal();
+    fixture.runSeconds(10);
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 12);
+    assertThat(cluster.readValues(third, KEY)).contains("writer:1");
+
+    fixture.runSeconds(4);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("other:1");
+  }
+
   @Test
   void measurementErasesNoHiddenPauseOfTwoNodesOfItsTimeline() {
     restartInIsolation(List.of(first, second, fallbacks.get(0)), 0);

@@ -140,16 +140,23 @@ public final class PartitionStates {
     }
   }
 
-  /** Unlike {@link Store#getPurgeTimeMs}, this includes the purges of earlier processes. */
+  /** Unlike {@link Store#getPurgeTimeMs}, this includes the purges of earlier processes, and of the sources of its syncs. */
   long getPurgeTimeMs(int partitionIndex) {
     return purgeTimesMs.get(partitionIndex);
   }
 
   /** The copy must durably have merged every write below {@code timeMs} that got {@code OK}. */
   public void setPurgeTime(int partitionIndex, long timeMs) {
-    purgeTimesMs.put(partitionIndex, timeMs);
-    blob.requestWrite();
+    raisePurgeTime(partitionIndex, timeMs);
     store.setPurgeTimeMs(partitionIndex, timeMs);
+  }
+
+  /** As {@link #setPurgeTime}, but it only makes the copy flag late values, and frees nothing. */
+  void raisePurgeTime(int partitionIndex, long timeMs) {
+    if (timeMs > getPurgeTimeMs(partitionIndex) && !foreignPartitions.get(partitionIndex)) {
+      purgeTimesMs.put(partitionIndex, timeMs);
+      blob.requestWrite();
+    }
   }
 
   /** Does nothing unless this copy is complete to {@code watermarkMs}. */

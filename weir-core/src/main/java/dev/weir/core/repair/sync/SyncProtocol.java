@@ -53,9 +53,11 @@ final class SyncProtocol {
    * Holds either {@code buckets} or {@code leaves}; the other is empty.
    *
    * @param oldDigest with buckets: {@link HashTree#computeDigestBefore} the higher watermark
+   * @param purgeTimeMs see {@link PartitionStates#getPurgeTimeMs}
    */
   record Description(
       SourceState state,
+      long purgeTimeMs,
       OverwriteMark mark,
       long keyCount,
       List<BucketDigest> buckets,
@@ -87,6 +89,11 @@ final class SyncProtocol {
   record FetchPartRequest(int partitionIndex, WorkClass workClass, PartRequest part) {}
 
   record LookupResponse(SourceState state, List<KeyState> keyStates) {}
+
+  private static final int LEAVES_FLAG = 1;
+
+  /** Release 0.3.0 never receives it, since no node purges before every member is upgraded. */
+  private static final int PURGE_TIME_FLAG = 2;
 
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
   private static final ScanRange.Dimension[] DIMENSIONS = ScanRange.Dimension.values();
@@ -329,7 +336,12 @@ final class SyncProtocol {
     MARK.encode(description.mark(), output);
     Wire.writeVarLong(output, description.keyCount());
     BUCKETS.encode(description.buckets(), output);
-    output.writeLong(description.oldDigest()).writeBoolean(description.leaves().length > 0);
+    boolean hasPurgeTime = description.purgeTimeMs() != 0;
+    output.writeLong(description.oldDigest());
+    output.writeByte((description.leaves().length > 0 ? LEAVES_FLAG : 0) | (hasPurgeTime ? PURGE_TIME_FLAG : 0));
+    if (hasPurgeTime) {
+      output.writeLong(description.purgeTimeMs());
+    }
     Arrays.stream(description.leaves()).forEach(output::writeLong);
   }
 
@@ -339,8 +351,10 @@ final class SyncProtocol {
     long keyCount = Wire.readVarLong(input);
     List<BucketDigest> buckets = BUCKETS.decode(input);
     long oldDigest = input.readLong();
-    long[] leaves = new long[input.readBoolean() ? HashTree.LEAF_COUNT : 0];
+    int flags = input.readByte();
+    long purgeTimeMs = (flags & PURGE_TIME_FLAG) != 0 ? input.readLong() : 0;
+    long[] leaves = new long[(flags & LEAVES_FLAG) != 0 ? HashTree.LEAF_COUNT : 0];
     Arrays.setAll(leaves, index -> input.readLong());
-    return new Description(state, mark, keyCount, buckets, oldDigest, leaves);
+    return new Description(state, purgeTimeMs, mark, keyCount, buckets, oldDigest, leaves);
   }
 }

@@ -73,7 +73,8 @@ final class SyncRun {
                         context
                             .partitions()
                             .raiseCompleteTime(partitionIndex, source.completeTimeMs());
-                        context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
+context.partitions().raisePurgeTime(partitionIndex, description.purgeTimeMs());
+ context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
                         return createResult(source);
                       });
             });

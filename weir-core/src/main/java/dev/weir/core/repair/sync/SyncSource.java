@@ -116,12 +116,13 @@ public final class SyncSource {
         0,
         () -> {
           SourceState state = getState(partitionIndex);
+ long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
           return store
               .readTree(partitionIndex, tree -> takeSnapshot(tree, request, state.watermarkMs()))
               .thenApply(
                   snapshot ->
                       new Description(
-                          state,
+                          state, purgeTimeMs,
                           new OverwriteMark(
                               context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
                               snapshot.overwriteSequence()),
