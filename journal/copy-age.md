@@ -66,10 +66,14 @@ under slow clocks is therefore hidden for good if they are corrected around a re
 ## A lag that shrinks
 
 A node that stops after a lagging write jumps by the lag plus that stop ([VE-12](bugs/VE-12.md)). A lag therefore names the timelines of its writes (`LagSource`).
-A node that has not stopped since it had such a timeline sums its jumps, and the sum is final once its clock is confirmed. Reads use the highest sum when every timeline has a final one.
+A node that has not stopped since it had such a timeline sums its jumps, and the sum is final once its clock is confirmed. Reads use a timeline's highest sum once one is final.
 
 The highest, and not the least: two nodes of the timeline can have a hidden pause, and their sums include it. Freeing and the watermark keep the upper bound.
-A lag from release 0.3.0 or from a hidden pause never shrinks. All lags still share one range and one length, so the longest applies to the writes of each, as far as their wall times allow.
+A lag from release 0.3.0 or from a hidden pause never shrinks.
+
+All lags first shared one range and one length. If a longer lag had slow wall clocks, it prolonged the values of a shorter one, and `longerLagOfTwoOtherNodesProlongsNoValue` failed in both forms.
+Each source now has its own range and length, and a read takes the highest among those that contain the version. That adds 57 bytes for each source to a frame that carries a lag.
+The sources beyond the eighth share one entry, because frames must stay bounded. By reading, so do two hidden pauses of one node while its first report lasts. 150 seeds each of `LAGGING_CLOCKS` and `SUSPENSIONS` pass.
 
 ## Left open
 
@@ -83,3 +87,4 @@ In the rest of VE-41, one node knows that a value is older than its lag says. Th
 | Paused nodes extend the TTL of each value that no running replica has, and withdraw the lag | A replica must tell its own copies from repaired ones, also after a restart. |
 | A freed copy hides the others in a read | It misses a quorum of the two stopped nodes, and a file that is still open proves no age. |
 | A node that frees such a value removes its version, and repair spreads that | A key without versions is invisible to the comparison by time. |
+| Each write's reply counts as a clock sample, and the coordinator publishes the last one | The other paused node learns that limit only after the pause. Replies that wait during the pause and direct writes stay, so the window narrows but does not close. |

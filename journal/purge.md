@@ -73,7 +73,9 @@ Of the seeds 1,000 to 1,999, it fixed 1,047 and 1,492. It had two faults:
 - A fenced node reports too, and one number stood for all disks, so seed 1,222 still failed.
 
 A value that a copy lacks below its purge time never got `OK`. The copy adds a derived tombstone as its flag, and no marker whose bound has passed is late for a flagged value.
-Purge times are saved with the complete times. A missing flag keeps the value, as on a refilled copy before its first purge. `PurgeTest.expiredMarkerOfAnOldDiskRemovesNoAcknowledgedValue` guards that side.
+Purge times are saved with the complete times. A copy also adopts the purge time of each source that it has synced from, for flags only.
+Without that, a refilled copy kept the sibling until its own first purge, as the second form of `PurgeTest.lateLowerSequenceKeepsItsWriter` showed. By reading, a value that arrives during the refill still needs another replica's flag.
+A missing flag keeps the value. `PurgeTest.expiredMarkerOfAnOldDiskRemovesNoAcknowledgedValue` guards that side.
 
 Seed 1,749 failed with or without these changes. Its trace matches the [second limit](#limits-that-any-purge-has), which the oracle now models.
 

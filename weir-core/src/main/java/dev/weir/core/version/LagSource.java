@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param measuredMs the highest sum of jumps among those nodes
  * @param isFinal whether the clock of one of them has been confirmed
  */
-public record LagSource(long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal) {
+public record LagSource(
+    long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal) {
   public static final Codec<List<LagSource>> LIST_CODEC =
       Codec.listOf(
           Codec.of(
@@ -23,12 +24,18 @@ public record LagSource(long timelineId, WriteRange writes, long maxLagMs, long 
                 WriteRange.CODEC.encode(source.writes, output.writeLong(source.timelineId));
                 source.writes.encodeExtension(output);
                 Interval.CODEC.encode(source.writes.timelineTags(), output);
-                output.writeLong(source.maxLagMs).writeLong(source.measuredMs).writeBoolean(source.isFinal);
+                output
+                    .writeLong(source.maxLagMs)
+                    .writeLong(source.measuredMs)
+                    .writeBoolean(source.isFinal);
               },
               input ->
                   new LagSource(
                       input.readLong(),
-                      WriteRange.CODEC.decode(input).decodeExtension(input).withTimelineTags(Interval.CODEC.decode(input)),
+                      WriteRange.CODEC
+                          .decode(input)
+                          .decodeExtension(input)
+                          .withTimelineTags(Interval.CODEC.decode(input)),
                       input.readLong(),
                       input.readLong(),
                       input.readBoolean())));
@@ -60,7 +67,10 @@ public record LagSource(long timelineId, WriteRange writes, long maxLagMs, long 
     if (sources.size() > MAX_COUNT) {
       List<LagSource> excess = sources.subList(MAX_COUNT, sources.size());
       LagSource overflow =
-          excess.stream().map(it -> ofJump(OVERFLOW_ID, it.writes, it.maxLagMs)).reduce(LagSource::merge).orElseThrow();
+          excess.stream()
+              .map(it -> ofJump(OVERFLOW_ID, it.writes, it.maxLagMs))
+              .reduce(LagSource::merge)
+              .orElseThrow();
       excess.clear();
       sources.add(overflow);
     }
@@ -74,6 +84,10 @@ public record LagSource(long timelineId, WriteRange writes, long maxLagMs, long 
 
   private LagSource merge(LagSource other) {
     return new LagSource(
-        timelineId, writes.merge(other.writes), Math.max(maxLagMs, other.maxLagMs), Math.max(measuredMs, other.measuredMs), isFinal || other.isFinal);
+        timelineId,
+        writes.merge(other.writes),
+        Math.max(maxLagMs, other.maxLagMs),
+        Math.max(measuredMs, other.measuredMs),
+        isFinal || other.isFinal);
   }
 }

@@ -48,12 +48,19 @@ public record StampLag(
     return writes.contains(version)
             && gaps.stream().noneMatch(gap -> gap.contains(version.timestampMs()))
         ? Math.min(
-            getLimitMs(version), Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
+            getLimitMs(version),
+            Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
         : 0;
   }
 
   private long getLimitMs(Version version) {
-    return Math.min(lagMs, sources.stream().filter(source -> source.writes().contains(version)).mapToLong(LagSource::getLimitMs).max().orElse(0));
+    return Math.min(
+        lagMs,
+        sources.stream()
+            .filter(source -> source.writes().contains(version))
+            .mapToLong(LagSource::getLimitMs)
+            .max()
+            .orElse(0));
   }
 
   /** Returns this object if the timeline of {@code measurement} stamped none of the writes. */

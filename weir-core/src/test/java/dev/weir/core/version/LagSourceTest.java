@@ -43,12 +43,16 @@ class LagSourceTest {
 
   private static StampLag mergeLags(IntStream lagMinutes) {
     return lagMinutes
-        .mapToObj(it -> new StampLag(WriteRange.ofWrite(createValue(it), 1), it * MINUTE_MS, SLOW_CLOCK_OFFSET_MS))
+        .mapToObj(
+            it ->
+                new StampLag(
+                    WriteRange.ofWrite(createValue(it), 1), it * MINUTE_MS, SLOW_CLOCK_OFFSET_MS))
         .reduce(StampLag.NONE, StampLag::merge);
   }
 
   private static Version createValue(int lagMinutes) {
     long timeMs = lagMinutes * MINUTE_MS;
-    return Version.ofValue(new Dot(new Actor(true, new byte[1]), 1, 0), timeMs, timeMs + MINUTE_MS, new byte[1]);
+    return Version.ofValue(
+        new Dot(new Actor(true, new byte[1]), 1, 0), timeMs, timeMs + MINUTE_MS, new byte[1]);
   }
 }

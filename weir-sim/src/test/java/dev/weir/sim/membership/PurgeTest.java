@@ -143,12 +143,16 @@ class PurgeTest {
     storeHint(fallback, 1, Version.NEVER_EXPIRES);
     waitUntilPurged();
     if (refillsReplica) {
-      SimulatedHost replica = survivors.stream().filter(cluster.getReplicas(KEY)::contains).findFirst().orElseThrow();
+      SimulatedHost replica =
+          survivors.stream().filter(cluster.getReplicas(KEY)::contains).findFirst().orElseThrow();
       replica.replaceDisk(new DiskImage());
       replica.start();
       int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
-      cluster.runUntil(() -> replica.getStore().getWatermarkMs(partitionIndex) > 0, ClusterDriver.TIMEOUT);
-      survivors.stream().filter(host -> !host.equals(replica) && cluster.getReplicas(KEY).contains(host)).forEach(SimulatedHost::crash);
+      cluster.runUntil(
+          () -> replica.getStore().getWatermarkMs(partitionIndex) > 0, ClusterDriver.TIMEOUT);
+      survivors.stream()
+          .filter(host -> !host.equals(replica) && cluster.getReplicas(KEY).contains(host))
+          .forEach(SimulatedHost::crash);
     }
     zone.stream().filter(host -> !host.equals(fallback)).forEach(SimulatedHost::crash);
     cluster.getNetwork().heal();

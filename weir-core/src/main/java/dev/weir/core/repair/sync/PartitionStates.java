@@ -140,7 +140,10 @@ public final class PartitionStates {
     }
   }
 
-  /** Unlike {@link Store#getPurgeTimeMs}, this includes the purges of earlier processes, and of the sources of its syncs. */
+  /**
+   * Unlike {@link Store#getPurgeTimeMs}, this includes the purges of earlier processes, and of the
+   * sources of its syncs.
+   */
   long getPurgeTimeMs(int partitionIndex) {
     return purgeTimesMs.get(partitionIndex);
   }

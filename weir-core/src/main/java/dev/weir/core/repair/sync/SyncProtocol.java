@@ -338,7 +338,8 @@ final class SyncProtocol {
     BUCKETS.encode(description.buckets(), output);
     boolean hasPurgeTime = description.purgeTimeMs() != 0;
     output.writeLong(description.oldDigest());
-    output.writeByte((description.leaves().length > 0 ? LEAVES_FLAG : 0) | (hasPurgeTime ? PURGE_TIME_FLAG : 0));
+    output.writeByte(
+        (description.leaves().length > 0 ? LEAVES_FLAG : 0) | (hasPurgeTime ? PURGE_TIME_FLAG : 0));
     if (hasPurgeTime) {
       output.writeLong(description.purgeTimeMs());
     }

@@ -73,8 +73,10 @@ final class SyncRun {
                         context
                             .partitions()
                             .raiseCompleteTime(partitionIndex, source.completeTimeMs());
-context.partitions().raisePurgeTime(partitionIndex, description.purgeTimeMs());
- context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
+                        context
+                            .partitions()
+                            .raisePurgeTime(partitionIndex, description.purgeTimeMs());
+                        context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
                         return createResult(source);
                       });
             });

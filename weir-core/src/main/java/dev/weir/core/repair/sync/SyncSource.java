@@ -116,13 +116,14 @@ public final class SyncSource {
         0,
         () -> {
           SourceState state = getState(partitionIndex);
- long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
+          long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
           return store
               .readTree(partitionIndex, tree -> takeSnapshot(tree, request, state.watermarkMs()))
               .thenApply(
                   snapshot ->
                       new Description(
-                          state, purgeTimeMs,
+                          state,
+                          purgeTimeMs,
                           new OverwriteMark(
                               context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
                               snapshot.overwriteSequence()),
