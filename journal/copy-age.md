@@ -72,7 +72,7 @@ The highest, and not the least: two nodes of the timeline can have a hidden paus
 A lag from release 0.3.0 or from a hidden pause never shrinks.
 
 All lags first shared one range and one length. If a longer lag had slow wall clocks, it prolonged the values of a shorter one, and `longerLagOfTwoOtherNodesProlongsNoValue` failed in both forms.
-Each source now has its own range and length, and a read takes the highest among those that contain the version. That adds 57 bytes for each source to a frame that carries a lag.
+Each source now has its own range and length, and a read takes the highest among those that contain the version. That adds 65 bytes for each source to a frame that carries a lag.
 The sources beyond the eighth share one entry, because frames must stay bounded. By reading, so do two hidden pauses of one node while its first report lasts. 150 seeds each of `LAGGING_CLOCKS` and `SUSPENSIONS` pass.
 
 ## Left open
