@@ -42,6 +42,7 @@ The fallbacks give each of the replicas' zones a second holder on another host, 
 
 - Two listed nodes on different hosts that fall silent together may hold a write's only copies. So may one that is silent when another reboots. Both cases wait for a return or an operator, and the purge runs meanwhile.
 - A partition's holders span about 8 ring positions. Below about 16 nodes, nearly any two are therefore listed together, and only successive losses are fenced. With the earlier fallbacks, any 4 peers of the first replica, they spanned up to 22.
+- A restoration relates the absent node to the new holders too: in one run, to 25 nodes instead of 15.
 - A disk that is rolled back to before a release has an old view. If it reaches only the released node, the two can acknowledge a write that the others do not wait for. To both, that equals a reboot
   in an isolated zone, which must write. The write is merged like any old disk's. The search `OLD_VIEW_ACKNOWLEDGES` shows it.
 
@@ -57,11 +58,23 @@ The fallbacks give each of the replicas' zones a second holder on another host, 
 | Not modelled | After an upgrade, all members count as listed until each has delivered its hints. |
 
 **Wrong at first.** A reply from a later epoch made the write wait for that view, as in the model. In 3 of 300 seeds, a write with two or three durable copies then failed.
+In another, the status was healthy 6 ms after a forced removal, because only the voters' record had prevented that. A listed banned node now counts as unconfirmed.
+
+The planner could also make an absent node a fallback or target beside another absent one, which relates the two. It now waits for that node's return or restoration.
+A rebooted node also waited for a dead one that became related only afterwards, which was then never fenced (`--churn 2 120`). It now keeps the related nodes of the first view after its loss.
 
 Two things do not use the fence:
 
 - A context's floor stays at the watermark from before it, until the member returns or is removed. Otherwise it could cover the write in the last limit above, and one rolled-back disk would lose a value.
-- After a reboot of all other hosts, the stamp clocks stay unconfirmed. The fenced node may have kept running, and its return would then hide values early.
+- After a reboot of all other hosts, the stamp clocks stay unconfirmed until each member has reported once or is removed. A fenced node may have kept running, and its return would then hide values early.
+  Requests, the watermark and freeing do not wait for that confirmation. At first any fenced member prevented it, which never ends in a large cluster.
+
+Two further steps were reasoned about, and not built:
+
+| Step | Gain | Cost |
+|---|---|---|
+| An isolated node stops its stamp clock after a lease. | The others could confirm their clocks without it. | One running host would no longer measure a long outage of all others, so wall clocks would. |
+| Drop a holder after seconds of silence, when its replica is excluded. | A related node's failure or reboot would prevent its fence for about 20 s instead of over 10 minutes. | A node that returns without a metadata quorum would be no copy. |
 
 ## Direct writes
 
@@ -72,6 +85,29 @@ needs that copy. The slot table now lists the fallbacks as ranges without slots,
 
 Reasoned: the tree consisted of the unfenced members, so each fence outdated all reports, also the last one of a member that was down. If some member is always down and not yet fenced, no horizon is ever complete.
 In `HorizonTree`, a fenced member keeps its index, and outdates only its ancestors' reports. Collecting the floors in the leader's poll would be simpler, but the tree must stay for the upgrade.
+
+## Measured
+
+18 processes ran on a busy machine, with an absence timeout of 30 s and a grace period of 20 s. The Java clients of this release and of 0.3.0 each wrote 100 keys a second. Two nodes 9 positions apart were killed together.
+Both were fenced within 48 s, the watermark's lag fell from 49 s to 17 s, and both forced removals passed. Both clients had every request of the fault phase accepted, and lost no write. Before that phase, 5 writes of the new client timed out on the cold nodes. This was one run.
+
+`bin/weir-sim --churn SEED NODE_COUNT` keeps 1% of the hosts down, and loses two for good. It spares the nodes that are related to those two until their fence. With seed 1:
+
+| Nodes | Bytes and events per node and second: healthy | Until both are fenced | Time to the fence |
+|---|---|---|---|
+| 120 | 20,788 and 380 | 17,009 and 468 | 26 s |
+| 1,000 | 21,702 and 382 | 18,195 and 465 | 38 s |
+
+A profile of an earlier attempt at 1,000 nodes showed work that grows with the members. Its outages are far more frequent than real ones. The gains were not measured one by one.
+
+| Work | Share | Now |
+|---|---|---|
+| Every cool-down report was sent to all neighbours twice a second. | About 18% | Each is forwarded once, and renewed every 4 s. |
+| Each horizon report visited all members twice. | 9% | The tree is cached. |
+| A changed member rebuilt the whole list. A reboot had also sent that list, and restarted the placement solver. | 9% | An update has only that member, and the goal ignores boot ids. |
+| The next write then assigned all members to hosts again. | 5% | It uses the view's hosts unless a handshake differs. |
+
+Each reboot is still one view for every node, which then groups all members into hosts.
 
 ## Bounds of the model
 

@@ -92,6 +92,21 @@ Still proportional to the cluster: the copy of the placement array per view, two
 leader, one entry of repair times per partition, and `cluster init`, whose node connects to all others once. `weir bench` asks every
 node for `INFO`.
 
+## More partitions by default
+
+A cluster can grow 20-fold if it starts with about 400 replicas per node. The default gives 64 to 128, and stays, because the fleet's load pays for more.
+
+`benchmarks/run fleet-cpu --nodes 5 --duration-factor 0.3` ran alternately, twice each, with 21 to 23% of steal time. That is too noisy to size the cost.
+
+| Partitions | Replicas per node | Event loop, µs per write: healthy | In the fault | Write p99 in the fault, ms |
+|---|---|---|---|---|
+| 256 | 154 | 154, 135 | 177, 178 | 87, 100 |
+| 1,024 | 614 | 159, 159 | 185, 185 | 111, 125 |
+
+Three empty nodes had caught up after 13 s with 256 partitions and after 48 s with 4,096. One then used 114 and 308 ms of CPU time a second, in one run each. With 4,096, choosing a partition to collect was 20% of its Java profile, and sampling
+the sync lag 15%. The first now ends early if no key is due, and the second runs every 2 s instead of every 250 ms. The table includes both changes, whose own gain was not measured. The exchange still sends a cursor and
+a summary for each idle partition every second, and a catch-up still syncs each by itself.
+
 ## Durability on separate machines
 
 A power loss here kills the processes and drops unsynced writes from the data disk.

@@ -113,6 +113,9 @@ public final class LastCopyTracker implements DataLossCheck {
     /** A view of this epoch lists every node that was related at the loss. */
     long minViewEpoch = Long.MAX_VALUE;
 
+    /** Those of the first such view. A node that becomes related later shares no lost copy. */
+    @Nullable Set<NodeId> relatedNodes;
+
     Loss(long id, long nanos, boolean areDisksIntact) {
       this.areDisksIntact = areDisksIntact;
       this.id = id;
@@ -186,7 +189,9 @@ public final class LastCopyTracker implements DataLossCheck {
   }
 
   boolean isUnconfirmed(NodeId node) {
-    return loss != null && !loss.confirmedNodes.contains(node);
+    return loss != null
+        && !loss.confirmedNodes.contains(node)
+        && (loss.relatedNodes == null || loss.relatedNodes.contains(node));
   }
 
   private boolean hasLostDisk() {
@@ -463,15 +468,21 @@ public final class LastCopyTracker implements DataLossCheck {
         && !view.getHolders()
             .findRelatedNodes(selfId)
             .containsAll(view.getFences().requiredNodes())) {
-      return readCommittedEpoch
-          .get()
-          .thenAccept(epoch -> tracked.minViewEpoch = Math.min(tracked.minViewEpoch, epoch));
+      return readCommittedEpoch.get().thenAccept(epoch -> recordCommittedEpoch(tracked, epoch));
     }
     CompletableFuture<FanOut.Result<Unreplicated>> query =
         view.getHolders().areBounded()
             ? callRelatedMembers(view, selfId, LIST_UNREPLICATED, new LossQuery(tracked.id, selfId))
             : callRelatedMembers(view, selfId, LIST_ALL_UNREPLICATED, tracked.id);
     return query.thenAccept(result -> recordResponses(view, tracked, result.responses()));
+  }
+
+  private void recordCommittedEpoch(Loss tracked, long epoch) {
+    tracked.minViewEpoch = Math.min(tracked.minViewEpoch, epoch);
+    ClusterView view = Objects.requireNonNull(membership.getView());
+    if (view.getEpoch() >= tracked.minViewEpoch) {
+      tracked.relatedNodes = view.getHolders().findRelatedNodes(context.selfId());
+    }
   }
 
   private void recordResponses(
