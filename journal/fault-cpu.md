@@ -1,7 +1,7 @@
 # Server CPU at the fleet's rate, healthy and in the triple fault
 
 This entry continues [cpu-per-write.md](cpu-per-write.md). The targets are 65 µs per write when healthy and 100 µs in the triple fault.
-**Both are missed.** The fault's cost fell from 177 to 156 µs, and the healthy cost of about 100 µs did not fall. All figures precede the sorted runs.
+**Both are missed.** The fault's cost fell from 177 to 156 µs, and the healthy cost of about 100 µs did not fall. All figures precede the sorted runs; [history-write-cost.md](history-write-cost.md) has later ones.
 
 ## Problem
 

@@ -115,4 +115,4 @@ Refill, rebalance and catch-up still move keys one by one, and the target compre
 reading and verifying everything is the cost that a receiver would have.
 
 Untried ways to lower the CPU time: a faster codec for flushes that a value merge will rewrite, copying encoded states in merges, and serving
-recently flushed values from the value cache.
+recently flushed values from the value cache. Superseded for the first and the last by [history-write-cost.md](history-write-cost.md).
