@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,20 +95,43 @@ class HealthAnswerTest {
   }
 
   @Test
-  void staysOkWhileOnlyANodeThatSharesNoPartitionCanStoreTheSecondCopy() throws IOException {
+  void staysOkWhileOnlyAHolderThatIsNoPeerCanStoreTheSecondCopy() throws IOException {
     startCluster(SimulatedCluster.builder().nodeCount(24));
     SimulatedHost self = cluster.getHost(0);
     List<NodeId> peers = cluster.getView().getPeers(self.getId());
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> "k" + index)
+            .filter(it -> cluster.getReplicas(it).contains(self))
+            .findFirst()
+            .orElseThrow();
     SimulatedHost survivor =
-        cluster.getHosts().stream()
-            .filter(it -> !it.equals(self) && !peers.contains(it.getId()))
-            .reduce((first, second) -> second)
+        cluster.getFallbacks(key).stream()
+            .filter(it -> !peers.contains(it.getId()))
+            .findFirst()
             .orElseThrow();
     isolateAllExcept(Set.of(self, survivor));
 
     assertStateStaysOk();
     assertThat(getClusterInfo()).contains("cluster_slots_ok:0\r", "cluster_slots_pfail:16384\r");
-    assertThat(client.call("KV.PUT", "k", "v")).isEqualTo("+HINTED");
+    assertThat(client.call("KV.PUT", key, "v")).isEqualTo("+HINTED");
+  }
+
+  @Test
+  void failsIfTheReachableNodesAreUnrelated() throws IOException {
+    startCluster(SimulatedCluster.builder().nodeCount(24));
+    SimulatedHost self = cluster.getHost(0);
+    Set<NodeId> related = cluster.getView().getHolders().findRelatedNodes(self.getId());
+    SimulatedHost survivor =
+        cluster.getHosts().stream()
+            .filter(it -> !related.contains(it.getId()))
+            .findFirst()
+            .orElseThrow();
+    isolateAllExcept(Set.of(self, survivor));
+    cluster.runFor(DETECTION_TIME);
+
+    assertThat(getClusterInfo()).contains("cluster_state:fail");
+    assertThat(client.callForText("KV.PUT", "k", "v")).startsWith("-UNAVAILABLE");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.Placement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,8 +19,8 @@ import java.util.function.Predicate;
 /**
  * Derives the node's {@link Readiness} from evidence; see journal/health-answers.md.
  *
- * <p>Invariant: the node is ready only if two members that together can acknowledge a write have
- * recently reported a sync to it. Any two can, so lost read quorums do not make a node unready.
+ * <p>Invariant: the node is ready only if two holders of one partition have recently reported a
+ * sync to it. They can acknowledge its writes, so lost read quorums do not make a node unready.
  *
  * <p>Thread ownership: the event loop only.
  */
@@ -123,7 +124,20 @@ public final class ReadinessMonitor implements HealthSource {
   private boolean hasWriteQuorum(ClusterView view, long maxAgeNanos) {
     List<NodeId> ids =
         listSyncedNodes(maxAgeNanos).stream().filter(id -> storesWrites(view, id)).toList();
-    return ids.stream().skip(1).anyMatch(id -> !view.sharesHost(ids.get(0), id));
+    return ids.stream()
+        .anyMatch(
+            id ->
+                view.getHolders().findListingPlacements(id).stream()
+                    .anyMatch(placement -> canAcknowledgeWrite(view, placement, ids)));
+  }
+
+  private static boolean canAcknowledgeWrite(
+      ClusterView view, Placement placement, List<NodeId> ids) {
+    List<NodeId> holders =
+        ids.stream()
+            .filter(id -> view.getHolders().countsCopy(placement.partitionIndex(), id))
+            .toList();
+    return holders.stream().skip(1).anyMatch(id -> !view.sharesHost(holders.get(0), id));
   }
 
   private static boolean storesWrites(ClusterView view, NodeId id) {
