@@ -19,6 +19,7 @@ from pathlib import Path
 import scenarios
 from cluster import Cluster, Outage
 from doctor import list_undetected_edits
+from feed_consumer import FeedConsumer
 from generator import Generator, start_process
 from history import Conditions
 from java_bridge import run_java_bridge
@@ -35,6 +36,9 @@ SCENARIOS = {
 }
 RESTORE_PORT_OFFSET = 200
 MAX_GENERATOR_COUNT = 100
+
+# The second consumer scans existing keys during the faults, and its cursor is older than a whole fault.
+CONSUMER_IDLE_SECONDS = (0, 45)
 
 
 def start_fleet_reads(cluster, logs, find_required, command, deadline):
@@ -100,6 +104,8 @@ def record_run(cluster, java_bridge, record, options, directory):
     workload = Workload(cluster, java_bridge, options.instance, options.seed, record.conditions.grace_seconds)
     record.ranges, record.failed_reads, record.outages = workload.ranges, workload.failed_reads, cluster.outages
     record.writes, record.reads, record.rings = workload.writes, workload.reads, workload.rings
+    consumers = [FeedConsumer(workload, options.seed, idle_seconds) for idle_seconds in CONSUMER_IDLE_SECONDS]
+    record.feeds = [consumer.log for consumer in consumers]
     try:
         SCENARIOS[options.scenario](cluster, record, options)
         record.replicas = read_replicas(cluster, generators, workload, record.conditions)
@@ -119,6 +125,8 @@ def record_run(cluster, java_bridge, record, options, directory):
     record.final = read_quorums(
         cluster, record, record.writes, lambda log: log.find_required_sequences(math.inf), math.inf
     )
+    for consumer in consumers:
+        consumer.drain_feed(time.monotonic() + CONVERGENCE_SECONDS)
     scenarios.record_data_loss(cluster, record, "at most one disk lost at a time", False)
     if has_backup:
         backup_start, record.backup_end_time = receive_backup_times()

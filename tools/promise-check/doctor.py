@@ -10,6 +10,7 @@ from history import ACKNOWLEDGED, build_histories
 from readback import CONVERGENCE_SECONDS
 from record import (
     check_backup,
+    check_change_feed,
     check_convergence,
     check_data_loss_reports,
     check_durability,
@@ -93,6 +94,16 @@ def find_page(record):
     return next(page for each in record.ranges if each.is_converged for page in each.pages if len(page) > 3)
 
 
+def drop_feed_entries(record):
+    for page in record.feeds[0].pages[:100]:
+        page.entries.clear()
+
+
+def repeat_old_feed_entries(record):
+    pages = record.feeds[0].pages
+    pages[-1].entries += [entry for page in pages[:100] for entry in page.entries][::-1]
+
+
 def accept_unsafe_removal(record):
     record.unsafe_removals.append((record.unsafe_removals[0][0], 0, ""))
 
@@ -141,6 +152,8 @@ EDITS = [
     (check_ranges, "lost write", lambda record: find_page(record).clear()),
     (check_ranges, "range order", lambda record: find_page(record).reverse()),
     (check_ranges, "failed read", interrupt_final_range),
+    (check_change_feed, "gap", drop_feed_entries),
+    (check_change_feed, "stale final state", repeat_old_feed_entries),
     (check_unsafe_removals, "unguarded removal", accept_unsafe_removal),
     (check_convergence, "invented value", lambda record: edit_copy(record.replica_values, INVALID)),
     (check_convergence, "lost write", lambda record: edit_copy(record.replicas.observations, ABSENT)),

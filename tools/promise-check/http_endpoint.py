@@ -9,11 +9,13 @@ from resp import ErrorReply
 
 
 def format_request(command, key, *arguments):
-    """Returns the method, URL and body of a KV.PUT, KV.DEL, KV.GET or KV.RANGE."""
+    """Returns the method, URL and body of a KV.PUT, KV.DEL, KV.GET, KV.RANGE or KV.CHANGES."""
     body, options = (arguments[0], arguments[1:]) if command == "KV.PUT" else (None, arguments)
     if options == ("STALE",):
         options = ("STALE", "true")
     query = urlencode({name.lower(): value for name, value in zip(options[::2], options[1::2], strict=True)})
+    if command == "KV.CHANGES":
+        return "GET", f"/v1/changes?cursor={quote(key)}&{query}", None
     method = {"KV.PUT": "PUT", "KV.DEL": "DELETE", "KV.GET": "GET", "KV.RANGE": "GET"}[command]
     return method, f"/v1/{'range' if command == 'KV.RANGE' else 'kv'}/{quote(key)}?{query}", body
 
@@ -30,7 +32,9 @@ def convert_reply(body):
     if "error" in body:
         return ErrorReply(body["error"], f"{body['error']} {body['message']}")
     if "entries" in body:
-        return [body["cursor"], [[b64decode(entry["key"]), convert_read(entry)] for entry in body["entries"]]]
+        entries = [[b64decode(entry["key"]), convert_read(entry)] for entry in body["entries"]]
+        # A page of the change feed gets `caught_up` as a third element, which RESP lacks.
+        return [body["cursor"], entries, *([body["caught_up"]] if "caught_up" in body else [])]
     return body["outcome"] if "outcome" in body else convert_read(body)
 
 

@@ -6,8 +6,9 @@ from dataclasses import dataclass, field
 
 from availability import check_failed_reads
 from cluster import SLOT_COUNT, compute_slot
+from feed import check_feed_log
 from fleet import ERROR_DEADLINE_SECONDS, check_deadlines, check_liveness, check_observations, group_by_client
-from history import Conditions, Violation, check_history, check_rings
+from history import Conditions, Violation, build_histories, check_history, check_rings
 from ranges import check_pages, expand_ranges
 from readback import CONVERGENCE_SECONDS
 
@@ -47,6 +48,7 @@ class Record:
     failed_reads: list = field(default_factory=list)
     outages: list = field(default_factory=list)
     ranges: list = field(default_factory=list)
+    feeds: list = field(default_factory=list)
     rings: set = field(default_factory=set)
     logs: list = field(default_factory=list)
     replicas: Readback | None = None
@@ -112,6 +114,12 @@ def check_ranges(record):
     yield from (violation for violation in violations if violation.kind != "false SUPERSEDED")
 
 
+def check_change_feed(record):
+    histories = build_histories(record.writes, record.conditions)
+    for log in record.feeds:
+        yield from check_feed_log(log, histories, record.conditions)
+
+
 def check_read_availability(record):
     yield from check_failed_reads(record.failed_reads, record.outages, record.rings)
 
@@ -173,6 +181,7 @@ def list_checks(record):
         ("promise 6: one owner", check_one_owner, record.final),
         ("read availability", check_read_availability, record.final),
         ("range reads", check_ranges, record.final),
+        ("change feed", check_change_feed, record.feeds),
         ("guarded removals", check_unsafe_removals, record.unsafe_removals),
         ("backup and restore", check_backup, record.restored),
         ("DATA_LOSS", check_data_loss_reports, record.data_loss_reports),

@@ -25,6 +25,11 @@ def print_traffic(record):
     print(f"client reads: {dict(Counter(read.source for read in record.reads))}; rings: {len(record.rings)}")
     print(f"failed reads: {dict(Counter(read.request for read in record.failed_reads))}")
     print(f"range pages: {sum(len(each.pages) for each in record.ranges)}")
+    for log in record.feeds:
+        entry_count, error_counts = sum(len(page.entries) for page in log.pages), Counter(
+            each.code for each in log.errors
+        )
+        print(f"{log.name}: {entry_count} entries in {len(log.pages)} pages; errors: {dict(error_counts)}")
     print(f"writes with an epoch: {dict(Counter(write.outcome for write in record.writes if write.epoch))}")
     if delays := list_restart_delays(record.writes):
         least, median = min(delays), statistics.median(delays)

@@ -93,6 +93,9 @@ class Workload:
     def create_unique_key(self, prefix):
         return f"{prefix}-{self.instance}-{next(self.unique_ids)}"
 
+    def is_own_key(self, key):
+        return key.split("-")[1].lstrip("{") == str(self.instance)
+
     def read_all_ranges(self):
         """Reads every tag of the shared keys through each endpoint, after convergence."""
         prefixes = list({write.key[:-1] for write in self.writes if write.key.startswith("shared-")})
