@@ -55,3 +55,24 @@ Each pair is one generator's write p50 and p99 in ms in the second row, with its
 3. Each I/O thread takes consecutive primaries, which share their replicas.
 
 The question for the next run: does the default client now stay direct on 120 machines through the triple fault, and what is its p99 beside that of 0.3.0?
+
+## Results
+
+A new cluster ran the triple fault once for each row, in this order. The median server lost 7 to 17% of a core, and the worst up to 97%. The changes were not separated.
+**Only 11 of the 20 generators' results were saved**, the same in each row. The others exceeded the size limit, and larger files may hold longer tails. No run read its writes back.
+
+| Build and clients | Direct requests per write | Healthy p50; p99, ms | Fault p50; p99; p99.9, ms | Fault read p99, ms | Socket writes/s per generator | Floor p50; p99, ms |
+|---|---|---|---|---|---|---|
+| `c8bccb6b`, default | 1.05 | 16; 48 | 17; 61; 110 | 148 | 10,500 | 15; 27 |
+| `c8bccb6b`, sharded, 2 ms | 1.1 | 6.5; 18 | 7.1; 22; 41 | 30 | 6,200 | 6.5; 13 |
+| 0.3.0, default, random values | 0.46 | 27; 80 | 27; 89; 136 | 168 | 24,100 | 15; 27 |
+
+A floor is the median generator's. The unsharded probe used batches of 12 ms, and four generators had a p99 of 97 to 1,103 ms.
+In the first row, all 45 million copies of those generators were confirmed 40 s after the fault. Beside that check and the spare's transfers, the write p99 was 145 ms, 0.8 requests per write were direct, and 0.03% of the writes failed.
+
+## Open
+
+- An idle generator has a p99 of 39 ms at a median of 11, so the tail is probably in the servers. They use 1.3 of 2 cores, and their event loop waits for a core for 30% of the time.
+- A direct write that two starved replicas delay has no fallback while all three store copies.
+- The logged `UNAVAILABLE` results of healthy phases were nearly all refused lower sequences with an unknown outcome ([VE-8](bugs/VE-8.md)).
+- On the first cluster, the read-back of 180 s of writes had not ended after 150 s. The storage threads took 0.6 cores, probably for point reads from sorted runs.

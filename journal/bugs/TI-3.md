@@ -20,6 +20,6 @@ A case of `ExchangeTest` required that nobody lists a lagging peer for 90 s. It 
 `busy_nodes_miss_convergence_limit.py` is the six-node case, at 58,000 writes/s. On 8 cores it converged after 30.8, 38.5 and 38.1 s, and after 30.4 s before the change to lagging peers.
 The tester's run of 0.2.0 had 196,852 copies behind at 60 s. This script's only run on 0.2.0 was void, because its generator started late.
 The write p99 in its fault was 342, 258 and 101 ms, and 54 ms in the earlier run. In the first two, the nodes used 85 to 89% of their cores, and the peaks began before the 21st round.
-**The run on 120 machines has not been repeated.**
+On 120 machines, 0.3.0 left 2,567 copies behind. [One run of 0.4.0](../unsharded-clients.md#results) on less busy hosts converged in 40 s, for the 11 of 20 generators whose results were saved.
 
 **Cost.** During a long refill, more hinted values are sent twice. A node that lags for over 21 s lists the keys of its partial buckets for both peers.

@@ -85,3 +85,29 @@ That node lacked 329,000 keys when the fault ended. An earlier build had confirm
 offered, and the full repair that was still queued.
 
 Two runs of 889e9a12 on 12 empty nodes then converged in 39 s with the default settings, and in 42 s without that cool-down. So the cool-down is probably not the cause, and the margin after this fault is small at any size.
+
+## Summary for release 0.2.0
+
+The 120 nodes start empty, and ran twice with 0.2.0 and once with 0.1.0. The 12 nodes start each run from the same 15 GB each, and ran three times with each release.
+
+| Nodes | Measure | Target | Measured | 0.1.0 | Result |
+|---|---|---|---|---|---|
+| 120 | Writes accepted in the fault, % | 99.99 | 99.9999 | 100 | Met |
+| 120 | Healthy write p99, ms | 20 | 17 to 18 | 32 | Met |
+| 120 | Fault write p99, ms | 20 | 15 to 18 | 44 | Met |
+| 120 | Fault write p99.9, ms | 50 | 23 to 29 | 69 | Met |
+| 120 | Healing write p99, ms | 20 | 15 | 44 | Met |
+| 120 | The same over 62 s, beside the convergence check, ms | 20 | 24 | | Missed |
+| 120 | Worst partition's fault p99, ms | 50 | 28 to 47 | 94 | Met |
+| 120 | Fault read p99, ms | 20 | 19 to 22 | 77 | Missed once |
+| 120 | Copies still behind 60 s after the fault, of 84 million | 0 | 6,831 | | **Missed** |
+| 12 | Writes accepted in the fault, % | 99.99 | 99.9999 | 100 | Met |
+| 12 | Healthy write p99, ms | 20 | 11 to 15 | 37 to 49 | Met |
+| 12 | Fault write p99, ms | 20 | 18 to 21 | 41 to 48 | Missed once |
+| 12 | Fault write p99.9, ms | 50 | 28 to 48 | 61 to 77 | Met |
+| 12 | Healing write p99, ms | 20 | 19 to 28 | 55 to 62 | Missed twice |
+| 12 | Worst partition's fault p99, ms | 50 | 29 to 81 | 54 to 81 | Missed once |
+| 12 | Fault read p99, ms | 20 | 18 to 21 | 69 to 82 | Missed once |
+
+**The one convergence check on 120 nodes broke promise 3**, on the node whose disk had been slow. The cause was not isolated. On 12 empty nodes, that check passed after 39 s.
+Both releases rebuilt about as many trees. The 20 clients together used 11.0 cores instead of 9.6, and sent 1,420 MB/s instead of the 495 MB/s of coordinated requests.
