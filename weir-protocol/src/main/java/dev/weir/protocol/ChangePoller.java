@@ -43,6 +43,11 @@ public abstract class ChangePoller<P> {
   /** As {@link CursorFlags#hasBacklog}, for the cursor of {@link #readPage}. */
   protected abstract boolean hasBacklog(@Nullable P previous);
 
+  /** Returns false once the caller may have left, which ends the wait. */
+  protected boolean mayBlock() {
+    return true;
+  }
+
   /** Returns the first page with an entry, or the last one. */
   public final CompletableFuture<P> awaitPage() {
     return pollAfter(null);
@@ -63,6 +68,6 @@ public abstract class ChangePoller<P> {
   }
 
   private long getRemainingMs() {
-    return TimeUnit.NANOSECONDS.toMillis(endNanos - nanoClock.getAsLong());
+    return mayBlock() ? TimeUnit.NANOSECONDS.toMillis(endNanos - nanoClock.getAsLong()) : 0;
   }
 }

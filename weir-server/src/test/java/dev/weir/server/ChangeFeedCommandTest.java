@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +60,25 @@ class ChangeFeedCommandTest extends SharedCluster {
 
     assertThat(client.readReply().toString()).contains("late", "value");
     assertThat(client.readReply()).isEqualTo("+OK");
+  }
+
+  @Test
+  @Timeout(30)
+  void stopsBlockingWhenTheClientClosesItsSide() throws IOException {
+    client.appendCommand("KV.CHANGES", "NOW", "MATCH", "absent", "BLOCK", "0").flush();
+    client.socket.shutdownOutput();
+    assertThat(asList(asList(client.readReply()).get(1))).isEmpty();
+
+    try (var socket = new Socket("127.0.0.1", cluster.getPort(0) + 1)) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET /v1/changes?cursor=NOW&match=absent&block=0 HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .endsWith("\"entries\":[]}");
+    }
   }
 
   /** Returns the id of the first event with {@code value}, which it writes after the first one. */

@@ -1,5 +1,6 @@
 package dev.weir.cli.backup;
 
+import java.util.concurrent.TimeUnit;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.backup.ReplicationState.PendingCopy;
@@ -28,8 +29,8 @@ import java.util.concurrent.Executor;
  * <p>Thread ownership: its own thread, except for {@link #getProgress}.
  */
 final class ReplicationStream {
-  /** Also the lag that an idle stream reports. */
-  private static final long BLOCK_MS = 100;
+  /** Lets the changes of one partition share a request. */
+  private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -95,18 +96,29 @@ final class ReplicationStream {
 
   private void runStep() {
     long startMs = System.currentTimeMillis();
-    boolean isCopying = copy.partitionCount() > 0;
-    ChangedStates changes = source.readChanges(slots, cursor, isCopying ? 0 : BLOCK_MS);
+    long startNanos = System.nanoTime();
+    ChangedStates changes = source.readChanges(slots, cursor, /* blockMs= */ 0);
     restoreEntries(changes.page().entries(), changes.source());
     for (Key key : changes.largeKeys()) {
       KeyEntry entry = new LargeKeySource(source, key).readRemainingParts(KeyState.EMPTY);
       restoreEntries(List.of(entry), changes.source());
     }
     cursor = changes.cursor();
-    if (isCopying) {
-      copyPage(changes.source());
-    } else if (CursorFlags.isCaughtUp(cursor)) {
+    long feedNanos = System.nanoTime() - startNanos;
+    if (copy.partitionCount() > 0) {
+      // The copy gets at least half of the time.
+      long endNanos = System.nanoTime() + Math.max(STEP_INTERVAL_NANOS, feedNanos);
+      do {
+        copyPage(changes.source());
+      } while (copy.partitionCount() > 0 && System.nanoTime() - endNanos < 0);
+      return;
+    }
+    if (CursorFlags.isCaughtUp(cursor)) {
       caughtUpAtMs = startMs;
+    }
+    if (!CursorFlags.hasBacklog(cursor) && feedNanos < STEP_INTERVAL_NANOS) {
+      publishProgress("");
+      Polling.sleep(Duration.ofNanos(STEP_INTERVAL_NANOS - feedNanos));
     }
   }
 

@@ -169,8 +169,8 @@ class ProxyTest {
   @Test
   void waitsForAChangeThroughTheProxyAndTheJavaClient() throws IOException {
     assertThat(
-            sendCommands(proxyPort, "KV.CHANGES START BLOCK 30000 MATCH fed", "KV.PUT fed first"))
-        .matches("(?s).*fed.*first.*" + ACKNOWLEDGED);
+            sendCommands(proxyPort, "KV.PUT fed first", "KV.CHANGES START BLOCK 30000 MATCH fed"))
+        .matches(ACKNOWLEDGED + "(?s).*fed.*first.*");
     try (WeirClient client =
         WeirClient.builder().seeds("127.0.0.1:" + proxyPort).password("secret").build()) {
       ChangeQuery query = ChangeQuery.NOW.match("changed");

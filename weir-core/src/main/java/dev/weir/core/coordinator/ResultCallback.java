@@ -26,6 +26,11 @@ public interface ResultCallback<T> {
    */
   default void onStalled() {}
 
+  /** Returns false once the client has closed its sending side, as it does when it leaves. */
+  default boolean mayBlock() {
+    return true;
+  }
+
   /** Returns whether no client can receive the result, so that a queued read need not start. */
   default boolean isAbandoned() {
     return false;

@@ -19,7 +19,6 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ public final class ChangeCoordinator {
   private final ReadQueue queue;
   private int requestCount;
 
-  /** Follows the time of recent polls. A page that times out would be repeated without end. */
+  /** Halves after a timeout, because that page would otherwise be repeated without end. */
   private int pageKeyLimit = Limits.MAX_RANGE_KEY_COUNT;
 
   public ChangeCoordinator(
@@ -78,7 +77,7 @@ public final class ChangeCoordinator {
       return;
     }
     requestCount++;
-    var request = new Request(query, receivedNanos, callback::isAbandoned);
+    var request = new Request(query, receivedNanos, callback);
     FutureCallback.forwardResult(
         loop,
         () ->
@@ -86,9 +85,9 @@ public final class ChangeCoordinator {
         callback);
   }
 
-  private void adjustPageKeyLimit(long pollNanos) {
+  private void adjustPageKeyLimit(boolean hasTimedOut) {
     pageKeyLimit =
-        pollNanos > timeoutNanos / 2
+        hasTimedOut
             ? Math.max(MIN_PAGE_KEY_LIMIT, pageKeyLimit / 2)
             : Math.min(Limits.MAX_RANGE_KEY_COUNT, pageKeyLimit + MIN_PAGE_KEY_LIMIT);
   }
@@ -96,13 +95,13 @@ public final class ChangeCoordinator {
   private final class Request extends ChangePoller<ChangeResult> {
     private final ChangeQuery query;
     private final long receivedNanos;
-    private final BooleanSupplier isAbandoned;
+    private final ResultCallback<?> callback;
 
-    Request(ChangeQuery query, long receivedNanos, BooleanSupplier isAbandoned) {
+    Request(ChangeQuery query, long receivedNanos, ResultCallback<?> callback) {
       super(query.blockMs(), loop::getNanos, loop::delayMillis);
       this.query = query;
       this.receivedNanos = receivedNanos;
-      this.isAbandoned = isAbandoned;
+      this.callback = callback;
     }
 
     @Override
@@ -119,6 +118,11 @@ public final class ChangeCoordinator {
     protected boolean hasBacklog(@Nullable ChangeResult previous) {
       ChangeCursor cursor = getCursor(previous);
       return cursor == null || cursor.hasBacklog();
+    }
+
+    @Override
+    protected boolean mayBlock() {
+      return callback.mayBlock();
     }
 
     private @Nullable ChangeCursor getCursor(@Nullable ChangeResult previous) {
@@ -150,7 +154,7 @@ public final class ChangeCoordinator {
 
     private CompletableFuture<ChangeResult> runPoll(
         @Nullable ChangeCursor cursor, long startNanos) {
-      if (isAbandoned.getAsBoolean()) {
+      if (callback.isAbandoned()) {
         throw new RangeException(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE);
       }
       if (cursor != null && cursor.scan() != null) {
@@ -173,7 +177,10 @@ public final class ChangeCoordinator {
                         query.withCursor(cursor, 0).limitKeyCount(pageKeyLimit))
                     .readPage()
                     .whenComplete(
-                        (page, failure) -> adjustPageKeyLimit(loop.getNanos() - pollNanos));
+                        (page, failure) ->
+                            adjustPageKeyLimit(
+                                /* hasTimedOut= */ failure != null
+                                    && loop.getNanos() - pollNanos > timeoutNanos / 2));
               })
           .thenCompose(
               page ->

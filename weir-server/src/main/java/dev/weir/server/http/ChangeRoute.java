@@ -67,6 +67,11 @@ record ChangeRoute(DataService service) implements Route {
           }
 
           @Override
+          public boolean mayBlock() {
+            return call.isInputOpen().getAsBoolean();
+          }
+
+          @Override
           public boolean isAbandoned() {
             return !call.isConnected().getAsBoolean();
           }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatedValues the values of the parameter that {@link Router#addListRoute} names
  * @param receivedNanos {@link System#nanoTime} at receipt
  * @param isConnected false once no reply can reach the client; thread-safe
+ * @param isInputOpen false once the client has closed its sending side; thread-safe
  */
 public record HttpCall(
     Map<String, byte[]> parameters,
@@ -26,7 +27,8 @@ public record HttpCall(
     String remoteAddress,
     long receivedNanos,
     long deadlineStartNanos,
-    BooleanSupplier isConnected) {
+    BooleanSupplier isConnected,
+    BooleanSupplier isInputOpen) {
 
   /** Refuses a parameter outside {@code knownNames}, so that a misspelled one is not ignored. */
   public void checkParameterNames(Set<String> knownNames) {

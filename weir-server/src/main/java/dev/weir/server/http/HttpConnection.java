@@ -288,7 +288,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             String.valueOf(context.channel().remoteAddress()),
             startedNanos,
             startedNanos - spentTimeoutNanos,
-            context.channel()::isOpen);
+            context.channel()::isOpen,
+            gate::isInputOpen);
     isRouteRunning = true;
     CompletableFuture.completedFuture(call)
         .thenComposeAsync(route::handle, nodeLoop)
@@ -327,7 +328,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .addListener(
             result -> {
               reservation.release();
-              if (result.isSuccess() && nextEvent != null) {
+              if (result.isSuccess() && nextEvent != null && gate.isInputOpen()) {
                 readNextEvent(context, request, nextEvent);
               } else {
                 context.close();

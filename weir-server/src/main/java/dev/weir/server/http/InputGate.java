@@ -31,7 +31,7 @@ final class InputGate extends ChannelDuplexHandler {
   private boolean mayHaveUnreadInput;
 
   private int undecodedBytes;
-  private boolean isInputEnded;
+  private volatile boolean isInputEnded;
 
   InputGate(ConnectionSlots slots) {
     this.slots = slots;
@@ -88,6 +88,11 @@ final class InputGate extends ChannelDuplexHandler {
   /** Returns the earliest time at which the input that was forwarded last can have arrived. */
   long getReceivedNanos() {
     return receivedNanos;
+  }
+
+  /** Thread-safe. */
+  boolean isInputOpen() {
+    return !isInputEnded;
   }
 
   /** Reports that the codec has produced a message. */

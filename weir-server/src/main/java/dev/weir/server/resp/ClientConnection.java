@@ -61,7 +61,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Input, replies or the close cannot proceed until the reply queue makes progress. */
   private boolean isWaiting;
 
-  private boolean isInputEnded;
   private long lastSentBytes;
   private long lastOutputProgressNanos;
 
@@ -136,7 +135,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (session.isClosing) {
       endInput();
     }
-    boolean isEnding = session.isClosing || isInputEnded;
+    boolean isEnding = session.isClosing || session.isInputEnded;
     isWaiting |= hasInput() || isEnding || replies.isOutputFull();
     updateAutoRead();
     if (isEnding && isIdle()) {
@@ -308,7 +307,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             || (isAuthenticated()
                 && input.getCapacityBytes() < maxBytes
                 && !scheduler.isInputFull());
-    channel.config().setAutoRead(hasCapacity && !isInputEnded);
+    channel.config().setAutoRead(hasCapacity && !session.isInputEnded);
   }
 
   private void resumeIfWaiting() {
@@ -395,7 +394,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      isInputEnded = true;
+      session.isInputEnded = true;
       requestTurn();
     }
   }

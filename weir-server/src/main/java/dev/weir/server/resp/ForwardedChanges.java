@@ -13,7 +13,6 @@ import dev.weir.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ final class ForwardedChanges extends ChangePoller<Reply> {
   private final EventLoop loop;
   private final Upstream upstream;
   private final List<byte[]> arguments;
-  private final BooleanSupplier isAbandoned;
+  private final ResultCallback<?> callback;
 
   /** {@code arguments} has no {@code BLOCK}. */
   ForwardedChanges(
@@ -32,24 +31,24 @@ final class ForwardedChanges extends ChangePoller<Reply> {
       Upstream upstream,
       List<byte[]> arguments,
       long blockMs,
-      BooleanSupplier isAbandoned) {
+      ResultCallback<?> callback) {
     super(blockMs, loop::getNanos, loop::delayMillis);
     this.loop = loop;
     this.upstream = upstream;
     this.arguments = arguments;
-    this.isAbandoned = isAbandoned;
+    this.callback = callback;
   }
 
   @Override
   protected CompletableFuture<Reply> readPage(@Nullable Reply previous) {
-    if (isAbandoned.getAsBoolean()) {
+    if (callback.isAbandoned()) {
       throw new RangeException(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE);
     }
     List<byte[]> next = new ArrayList<>(arguments);
     next.set(1, getCursor(previous));
-    var callback = new FutureCallback<Reply>();
-    upstream.forwardQuery(next, loop.getNanos(), callback);
-    return callback.future;
+    var result = new FutureCallback<Reply>();
+    upstream.forwardQuery(next, loop.getNanos(), result);
+    return result.future;
   }
 
   @Override
@@ -60,6 +59,11 @@ final class ForwardedChanges extends ChangePoller<Reply> {
   @Override
   protected boolean hasBacklog(@Nullable Reply previous) {
     return CursorFlags.hasBacklog(new String(getCursor(previous), US_ASCII));
+  }
+
+  @Override
+  protected boolean mayBlock() {
+    return callback.mayBlock();
   }
 
   private byte[] getCursor(@Nullable Reply previous) {

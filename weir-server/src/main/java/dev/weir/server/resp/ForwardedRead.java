@@ -31,7 +31,7 @@ final class ForwardedRead extends PageRead<Reply> {
     if (blockMs == 0) {
       upstream.forwardQuery(arguments, deadlineStartNanos, this);
     } else {
-      var changes = new ForwardedChanges(loop, upstream, arguments, blockMs, this::isAbandoned);
+      var changes = new ForwardedChanges(loop, upstream, arguments, blockMs, this);
       FutureCallback.forwardResult(loop, changes::awaitPage, this);
     }
   }

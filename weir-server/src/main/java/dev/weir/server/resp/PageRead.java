@@ -45,6 +45,11 @@ abstract class PageRead<T> extends KeySequencer.Operation implements ResultCallb
   }
 
   @Override
+  public boolean mayBlock() {
+    return !session.isInputEnded;
+  }
+
+  @Override
   public boolean isAbandoned() {
     return !session.replies.isOpen();
   }

@@ -61,6 +61,9 @@ final class Session {
   /** No further command is read, and the connection closes after the outstanding replies. */
   boolean isClosing;
 
+  /** The client has closed its sending side. */
+  boolean isInputEnded;
+
   /** The initial value covers a client library's handshake. */
   private int writerCredit = CREDIT_PER_WRITE;
 
