@@ -53,3 +53,24 @@ Delivering only states that two copies hold would close this, but would delay an
 
 ## Measurements
 
+`benchmarks/run change-feed --duration-factor 0.5` at `f5b2a37d`, on an idle 32-core machine: 6 nodes in the triple fault, 20,000 writes/s of JSON, and 4 consumers of all keys.
+Each pair is before and with the consumers. The third run had a profiler, which spoiled its baseline. No run missed a write.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Lag p50 and p99, ms | 33, 64 | 33, 64 | 34, 71 |
+| Write p99, ms | 8.5, 9.5 | 8.0, 9.2 | 57, 10.1 |
+| Server CPU per write, µs | 179, 199 | 179, 200 | 227, 212 |
+| Of that, event loop | 90, 114 | 96, 120 | 106, 119 |
+| Of that, compilers | 38, 22 | 33, 24 | 74, 32 |
+| Repeated entries per new value | 0.61 | 0.58 | 0.59 |
+
+The compilers' share was still falling, so the difference understates the cost. The repeats probably come from the slow node, which lists half of all keys late. Polling was not measured for comparison.
+
+Without a consumer, an append took 42 to 62 ns in a loop with hot caches, or 0.1% of a write of three copies. That excludes the compression, and no whole node was compared. The log took about 10 bytes per change.
+
+**The feed collapsed on an overloaded host**, with a load of 130 on 32 cores: pages of 1,000 keys timed out and were repeated, and replies later than a fixed 60 ms were discarded, so their keys came again.
+The wait now grows with the other replies' time, and the page limit halves after a timeout. In one run that halved it after every slow page, 14 readers of three small nodes
+still fell 100 s behind, and `weir bench` ended before its consumer had caught up. Neither change was measured alone. A consumer behind a checkpoint reads each key from the runs of all three replicas, which is the cost to cut next.
+
+**Departed consumers kept polling.** An independent tester (a model) closed 300 blocked connections, and the node refused the feed for a minute. A closed socket looks like a half-close, so the end of input now ends the wait.

@@ -23,3 +23,10 @@ Two clusters of three small nodes ran `weir bench` at 2,000 writes/s, on an over
 After `replication wait`, both had 46,802 keys. After a load on the standby and the reverse link, both had 53,469, and neither link sent further keys.
 Sixteen keys differed. Those examined differed only in the timestamp of a write that its client had retried.
 
+In a second run at 1,000 writes/s, no key differed.
+
+Two clusters of three nodes and 256 partitions ran on loopback at 3,000 writes/s, with a load of 65 on 32 cores. The lag of `replication status` had a p50 of 493 ms and a p99 of 876 ms.
+It includes up to 200 ms of pacing and saving. With one copied page for each page of the feed, and a load of 120, the first copy had not ended after a minute, so the copy now gets half of the time.
+A standby takes one request and two syncs for each partition of a page, which probably limits its rate.
+
+An increment of 182,231 entries took 17.8 s, and a full backup of the same 142,902 keys 5.6 s.

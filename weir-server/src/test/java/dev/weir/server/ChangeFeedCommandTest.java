@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
@@ -69,7 +70,7 @@ class ChangeFeedCommandTest extends SharedCluster {
     client.socket.shutdownOutput();
     assertThat(asList(asList(client.readReply()).get(1))).isEmpty();
 
-    try (var socket = new Socket("127.0.0.1", cluster.getPort(0) + 1)) {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(0) + 1)) {
       socket
           .getOutputStream()
           .write(

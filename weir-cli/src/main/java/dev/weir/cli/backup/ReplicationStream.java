@@ -1,6 +1,5 @@
 package dev.weir.cli.backup;
 
-import java.util.concurrent.TimeUnit;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.backup.ReplicationState.PendingCopy;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Replicates one range of slots. Merges commute, so the pages of a full copy alternate with those
