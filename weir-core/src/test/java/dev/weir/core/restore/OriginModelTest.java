@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,12 +52,16 @@ class OriginModelTest {
   @ParameterizedTest
   @CsvSource({"6000, false", "2000, true"})
   void clustersShowExactlyTheLiveWritesThatNoKnownWriteReplaced(int seedCount, boolean losesData) {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
-      try {
-        new History(seed, losesData).runSteps();
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("seed=" + seed, e);
-      }
+    LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
+        .parallel()
+        .forEach(seed -> runSeed(seed, losesData));
+  }
+
+  private static void runSeed(long seed, boolean losesData) {
+    try {
+      new History(seed, losesData).runSteps();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed=" + seed, e);
     }
   }
 

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -309,15 +310,19 @@ class RestoreModelTest {
   }
 
   private static void runSeeds(Consumer<Model> scenario) {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      for (boolean hasLegacyContexts : List.of(false, true)) {
-        var model = new Model(seed);
-        model.hasLegacyContexts = hasLegacyContexts;
-        try {
-          scenario.accept(model);
-        } catch (AssertionError | RuntimeException e) {
-          throw new AssertionError("seed=" + seed + ", hasLegacyContexts=" + hasLegacyContexts, e);
-        }
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        .parallel()
+        .forEach(seed -> runSeed(seed, scenario));
+  }
+
+  private static void runSeed(long seed, Consumer<Model> scenario) {
+    for (boolean hasLegacyContexts : List.of(false, true)) {
+      var model = new Model(seed);
+      model.hasLegacyContexts = hasLegacyContexts;
+      try {
+        scenario.accept(model);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed=" + seed + ", hasLegacyContexts=" + hasLegacyContexts, e);
       }
     }
   }
