@@ -98,6 +98,9 @@ Both were fenced within 48 s, the watermark's lag fell from 49 s to 17 s, and bo
 | 120 | 20,788 and 380 | 17,009 and 468 | 26 s |
 | 1,000 | 21,702 and 382 | 18,195 and 465 | 38 s |
 
+Both runs passed, on builds without the in-sync replica set; seed 2 passed at 120 nodes with it. The 1,000 nodes had 107 outages, acknowledged all 240,552 writes, and failed 95 of as many reads. Their last watermark passed the loss
+185 s after the fences. That run took 52 minutes and 13 GB on a busy machine.
+
 A profile of an earlier attempt at 1,000 nodes showed work that grows with the members. Its outages are far more frequent than real ones. The gains were not measured one by one.
 
 | Work | Share | Now |
