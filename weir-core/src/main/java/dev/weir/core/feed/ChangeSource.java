@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Serves the change feed from the local store, also for copies that count for no quorum.
@@ -37,6 +38,9 @@ import java.util.function.IntPredicate;
 public final class ChangeSource {
   /** Bounds the memory of the replies, and the work that can queue ahead of a write. */
   private static final int MAX_RUNNING_COUNT = 4;
+
+  /** Bounds the metadata of one reply to about 6 MB of heap. */
+  private static final int MAX_STEP_COUNT = 16;
 
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -122,13 +126,28 @@ public final class ChangeSource {
     }
     List<PartitionReply> starts = requests.stream().map(this::describeCopy).toList();
     return replica
-        .readKeys(keys, () -> loadStates(partitionIndexes, keys, valueIndexes))
+        .readKeys(
+            keys,
+            () ->
+                loadStates(
+                    partitionIndexes,
+                    keys,
+                    valueIndexes,
+                    ChangeProtocol.MAX_VALUE_BYTES,
+                    MAX_STEP_COUNT))
         .thenApply(states -> createReplies(requests, starts, states));
   }
 
-  /** The states at {@code valueIndexes} have their values, as far as those fit in a reply. */
+  /**
+   * The states at {@code valueIndexes} have their values, as far as those fit in {@code
+   * maxValueBytes}. Each of up to {@code stepCount} reads ends at the store's metadata limit.
+   */
   private CompletableFuture<List<KeyState>> loadStates(
-      int[] partitionIndexes, List<Key> keys, BitSet valueIndexes) {
+      int[] partitionIndexes,
+      List<Key> keys,
+      BitSet valueIndexes,
+      long maxValueBytes,
+      int stepCount) {
     List<KeyState> states = new ArrayList<>(keys.size());
     return context
         .store()
@@ -138,22 +157,34 @@ public final class ChangeSource {
             stored -> {
               states.clear();
               states.addAll(stored);
-              return selectValues(stored, valueIndexes);
+              return selectValues(stored, valueIndexes, maxValueBytes);
             })
-        .thenApply(
+        .thenCompose(
             loaded -> {
+              long remainingBytes = maxValueBytes;
               for (int i = 0; i < loaded.size(); i++) {
                 if (!loaded.get(i).isEmpty()) {
                   states.set(i, loaded.get(i));
+                  remainingBytes -= loaded.get(i).getValueBytes();
                 }
               }
-              return states;
+              if (states.size() == keys.size() || stepCount == 1) {
+                return CompletableFuture.completedFuture(states);
+              }
+              return loadStates(
+                      Arrays.copyOfRange(partitionIndexes, states.size(), keys.size()),
+                      keys.subList(states.size(), keys.size()),
+                      valueIndexes.get(states.size(), keys.size()),
+                      remainingBytes,
+                      stepCount - 1)
+                  .thenApply(later -> Stream.concat(states.stream(), later.stream()).toList());
             });
   }
 
-  private static List<KeyState> selectValues(List<KeyState> states, BitSet valueIndexes) {
+  private static List<KeyState> selectValues(
+      List<KeyState> states, BitSet valueIndexes, long maxValueBytes) {
     List<KeyState> selected = new ArrayList<>(states.size());
-    long remainingBytes = ChangeProtocol.MAX_VALUE_BYTES;
+    long remainingBytes = maxValueBytes;
     for (KeyState state : states) {
       boolean isSelected =
           valueIndexes.get(selected.size()) && state.getValueBytes() <= remainingBytes;

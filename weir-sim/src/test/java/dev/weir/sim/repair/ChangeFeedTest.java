@@ -10,6 +10,7 @@ import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.store.Glob;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
@@ -204,6 +205,20 @@ class ChangeFeedTest {
     assertThat(readEntries())
         .extracting(String::length)
         .containsOnly("large=[, , ]".length() + (3 << 20), "small=[1]".length());
+  }
+
+  @Test
+  void fillsAPageBeyondTheMetadataLimitOfOneStoreRead() {
+    startCluster(RepairFixture.configureThreeNodes());
+    KeyState state = KeyState.EMPTY;
+    for (int i = 0; i < 400; i++) {
+      state = state.merge(RepairFixture.createWrite("writer" + i, 1, fixture.getNowMs()));
+    }
+    for (int i = 0; i < 4; i++) {
+      fixture.storeState("k" + i, state, fixture.first, fixture.second, fixture.third);
+    }
+
+    assertThat(cluster.waitForResponse(submitRead(0)).getResult().entries()).hasSize(4);
   }
 
   @Test
