@@ -62,7 +62,8 @@ class LauncherIT {
 
   @Test
   void givesOnlyForegroundThreadsShortTimeSlice() {
-    List<String> threads = listThreadPolicies("", "a-loop");
+    // The warm-up would add the event loops of its synthetic nodes.
+    List<String> threads = listThreadPolicies("--set jvm.warm_up=false", "a-loop");
     assumeTrue(threads.contains("has time slices"), "needs JDK 22 and Linux 6.12");
 
     assertThat(threads)
