@@ -127,7 +127,7 @@ final class ChangePoll {
         .thenApply(unused -> createPage(cursor));
   }
 
-  /** Returns the keys that lack a value, because its sender had another state or no room. */
+  /** Returns the keys to read again, because their sender had another state or no room. */
   private CompletableFuture<List<Key>> readKeys(List<Key> batch, boolean needsAllValues) {
     if (batch.isEmpty()) {
       return CompletableFuture.completedFuture(batch);
@@ -140,12 +140,16 @@ final class ChangePoll {
               ReadTime time = context.stamps().getReadTime();
               long purgeDelayMs = Absence.getPurgeDelayMs(context.settings());
               List<Key> unloadedKeys = new ArrayList<>();
-              for (Key key : batch) {
+              for (int i = 0; i < batch.size(); i++) {
+                Key key = batch.get(i);
                 Merged merged = states.get(key);
                 if (merged != null) {
                   ReadResult result =
                       query.isBackup() ? null : createResult(key, merged, time, purgeDelayMs);
                   addRead(key, new KeyRead(merged, result), unloadedKeys);
+                } else if (!needsAllValues && i < states.size()) {
+                  // A reply is truncated in partition order, but a page needs a prefix of the logs.
+                  unloadedKeys.add(key);
                 } else if (readFailure == null) {
                   readFailure = rule.createQuorumError(getPlacement(key), read.describeFailures());
                 }

@@ -33,6 +33,7 @@ class ChangeFeedTest {
   private SimulatedCluster cluster;
   private SimulatedHost coordinator;
   private ChangeCursor cursor;
+  private int maxKeyCount = 4;
 
   private void startCluster(SimulatedCluster.Builder builder) {
     fixture = new RepairFixture(builder.setting("tombstone.grace_ms", "5000"));
@@ -43,7 +44,7 @@ class ChangeFeedTest {
 
   private Response<ChangeResult> submitRead(long blockMs) {
     var response = new Response<ChangeResult>();
-    var query = new ChangeQuery(ALL_KEYS, cursor, false, 4, blockMs);
+    var query = new ChangeQuery(ALL_KEYS, cursor, false, maxKeyCount, blockMs);
     SimulatedHost host = coordinator;
     host.getLoop()
         .execute(
@@ -208,17 +209,19 @@ class ChangeFeedTest {
   }
 
   @Test
-  void fillsAPageBeyondTheMetadataLimitOfOneStoreRead() {
+  void fillsAPageBeyondTheMetadataLimitOfOneReply() {
     startCluster(RepairFixture.configureThreeNodes());
     KeyState state = KeyState.EMPTY;
-    for (int i = 0; i < 400; i++) {
+    for (int i = 0; i < 30; i++) {
       state = state.merge(RepairFixture.createWrite("writer" + i, 1, fixture.getNowMs()));
     }
-    for (int i = 0; i < 4; i++) {
+    maxKeyCount = 1_000;
+    for (int i = 0; i < maxKeyCount; i++) {
       fixture.storeState("k" + i, state, fixture.first, fixture.second, fixture.third);
     }
 
-    assertThat(cluster.waitForResponse(submitRead(0)).getResult().entries()).hasSize(4);
+    assertThat(cluster.waitForResponse(submitRead(0)).getResult().entries().size())
+        .isGreaterThan(500);
   }
 
   @Test
