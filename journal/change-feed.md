@@ -74,3 +74,6 @@ The wait now grows with the other replies' time, and the page limit halves after
 still fell 100 s behind, and `weir bench` ended before its consumer had caught up. Neither change was measured alone. A consumer behind a checkpoint reads each key from the runs of all three replicas, which is the cost to cut next.
 
 **Departed consumers kept polling.** An independent tester (a model) closed 300 blocked connections, and the node refused the feed for a minute. A closed socket looks like a half-close, so the end of input now ends the wait.
+
+**Pages shrank to two entries** for keys with 30 writers, which another tester (a model) found. A store read ends at its metadata limit, in partition order, but a cursor needs a prefix of each log.
+A reply now takes up to 16 store reads, and the first keys of a page that is still truncated are read again. This may also explain part of the collapse above, which was not measured again.
