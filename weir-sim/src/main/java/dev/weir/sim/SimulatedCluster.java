@@ -7,6 +7,7 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Settings;
@@ -167,6 +168,10 @@ public final class SimulatedCluster {
 
   public KeyLimits getKeyLimits() {
     return keyLimits;
+  }
+
+  public Duration getAbsenceTimeout() {
+    return Duration.ofMillis(settings.get(Absence.TIMEOUT_MS).orElseThrow());
   }
 
   public Simulator getSimulator() {

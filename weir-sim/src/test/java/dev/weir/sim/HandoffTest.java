@@ -95,18 +95,28 @@ class HandoffTest {
   @Test
   void offersEachHintOnceToLiveReplicasDuringOutage() {
     crashReplicas(1, 2);
+    writeKeys(0, 1_000);
     assertThat(countConfirmationsOfNewHints()).isEqualTo(100);
   }
 
   @Test
   void offersNoSpareCopyUntilTheOutageEnds() {
+    var initialPlacements = cluster.getView().getPlacements();
     crashReplicas(2);
-    // The new placement epoch costs one scan.
+    writeKeys(0, 1_000);
+    cluster.runFor(ONE_SECOND);
+    assertThat(cluster.getView().getPlacements()).isEqualTo(initialPlacements);
+    long countBeforeExclusion = getStatus().confirmedCount();
+
     cluster.runUntil(
         () ->
             cluster.getView().getPlacements().stream()
                 .anyMatch(it -> it.inSync().isExclusionComplete()),
         Duration.ofSeconds(30));
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(getStatus().confirmedCount() - countBeforeExclusion)
+        .as("the exclusion costs at most one scan: 1,000 hints for each of 2 live replicas")
+        .isLessThanOrEqualTo(2 * 1_000);
     assertThat(countConfirmationsOfNewHints()).isZero();
 
     replicas.get(2).start();
@@ -116,7 +126,6 @@ class HandoffTest {
 
   /** Adds 100 hints to 1,000 older ones. */
   private long countConfirmationsOfNewHints() {
-    writeKeys(0, 1_000);
     cluster.runFor(ONE_SECOND);
     long confirmedCount = getStatus().confirmedCount();
     writeKeys(1_000, 1_100);

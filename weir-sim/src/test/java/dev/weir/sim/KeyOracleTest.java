@@ -11,12 +11,15 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeyOracleTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
   private final KeyOracle oracle =
-      new KeyOracle(Duration.ofSeconds(60), /* hasPermanentDeletes= */ true);
+      new KeyOracle(
+          Duration.ofSeconds(60), Duration.ofSeconds(30), /* hasPermanentDeletes= */ true);
   private long nowNanos = 10 * SECOND_NANOS;
 
   @Test
@@ -261,6 +264,37 @@ class KeyOracleTest {
     acknowledgeWrite(sendPut("merged", "second", 1, Set.of("orphan", "later"), 0), WriteOutcome.OK);
     assertThat(checkRead("merged")).isEmpty();
     assertThat(checkRead("merged", "later")).isPresent();
+  }
+
+  /** A TTL of 10 s, the grace period and the absence timeout add up to 100 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "101, 10, HINTED, true, true",
+    "100, 10, HINTED, true, false",
+    "0, 10, HINTED, true, false",
+    "101, 0, HINTED, true, false",
+    "101, 10, OK, true, false",
+    "101, 10, HINTED, false, false"
+  })
+  void acceptsSiblingOfLaggingSuccessorOnlyWithinTheDocumentedLimit(
+      long downtimeSeconds,
+      long ttlSeconds,
+      WriteOutcome outcome,
+      boolean hasOverdueMember,
+      boolean isAccepted) {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    RequestInterval interval = RequestInterval.ofInstant(++nowNanos);
+    interval.recordLag(1_000 * SECOND_NANOS, Long.MAX_VALUE);
+    interval.recordPairDowntime(downtimeSeconds * SECOND_NANOS);
+    WriteAttempt successor =
+        oracle.addAttempt(
+            new WriteRecord("b", false, "first", 0, 2, false, Set.of(), ttlSeconds), interval);
+    if (hasOverdueMember) {
+      oracle.recordOverdueMember();
+    }
+    acknowledgeWrite(successor, outcome);
+
+    assertThat(checkRead("a", "b").isEmpty()).isEqualTo(isAccepted);
   }
 
   private WriteAttempt sendPut(

@@ -46,6 +46,7 @@ public final class KeyOracle {
   private record ShownWrite(WriteRecord write, RequestInterval read) {}
 
   private final long graceNanos;
+  private final long absenceTimeoutNanos;
   private final boolean hasPermanentDeletes;
   private final List<ShownWrite> shownWrites = new ArrayList<>();
   private final List<WriteAttempt> attempts = new ArrayList<>();
@@ -69,8 +70,9 @@ public final class KeyOracle {
   private final Set<String> valuesSeenWithWriter = new HashSet<>();
 
   /** {@code hasPermanentDeletes} is false for the deletes of release 0.2.0. */
-  public KeyOracle(Duration gracePeriod, boolean hasPermanentDeletes) {
+  public KeyOracle(Duration gracePeriod, Duration absenceTimeout, boolean hasPermanentDeletes) {
     this.graceNanos = gracePeriod.toNanos();
+    this.absenceTimeoutNanos = absenceTimeout.toNanos();
     this.hasPermanentDeletes = hasPermanentDeletes;
   }
 
@@ -141,13 +143,13 @@ public final class KeyOracle {
             > getRetentionNanos(successor);
   }
 
-  /** A limit: two overdue nodes stamped {@code attempt} after an outage beyond its retention. */
+  /** The second limit of docs/guarantees.md#absent-nodes, for the successor {@code attempt}. */
   private boolean mayLagBeyondItsBound(WriteAttempt attempt) {
     return writesBeforePurge.contains(attempt.write.name())
         && attempt.outcome != WriteOutcome.OK
         && !isPermanent(attempt.write)
-        && attempt.interval.startNanos <= attempt.interval.lagEndNanos
-        && attempt.interval.maxLagNanos > getRetentionNanos(attempt.write);
+        && attempt.interval.pairDowntimeNanos
+            > getRetentionNanos(attempt.write) + absenceTimeoutNanos;
   }
 
   /** Any read returns only values that were written, and none beside one that replaces it. */

@@ -34,6 +34,9 @@ public final class RequestInterval {
   /** Until when two such hosts may have used the stamps that other writes have. */
   long lagEndNanos = -1;
 
+  /** How long the coordinator and a second host had both been down, if neither has rejoined. */
+  long pairDowntimeNanos;
+
   private @Nullable HiddenPause hiddenPause;
 
   /** The range of errors that the coordinator's wall time may have. */
@@ -75,6 +78,10 @@ public final class RequestInterval {
   public void recordLag(long lagNanos, long endNanos) {
     lagEndNanos = endNanos;
     maxLagNanos = lagNanos;
+  }
+
+  public void recordPairDowntime(long downtimeNanos) {
+    pairDowntimeNanos = Math.max(pairDowntimeNanos, downtimeNanos);
   }
 
   public void recordHiddenPause(HiddenPause pause) {

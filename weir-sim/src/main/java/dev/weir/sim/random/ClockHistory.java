@@ -44,6 +44,12 @@ final class ClockHistory {
   /** Until when each host's stamp clock may have missed time. An absent host has missed none. */
   private final Map<SimulatedHost, Long> stopEndNanos = new LinkedHashMap<>();
 
+  /** Since when each host that is down or suspended has been so. */
+  private final Map<SimulatedHost, Long> stopStartNanos = new LinkedHashMap<>();
+
+  /** The downtime that each host's stamp clock has missed, and that no peer has corrected. */
+  private final Map<SimulatedHost, Long> downtimeNanos = new LinkedHashMap<>();
+
   /** When each wall-clock error, in milliseconds, was corrected. */
   private final Map<Long, Long> errorEndNanos = new LinkedHashMap<>();
 
@@ -142,6 +148,8 @@ final class ClockHistory {
     }
     for (SimulatedHost member : health.listConnectedMembers(host)) {
       stopEndNanos.merge(host, stopEndNanos.getOrDefault(member, -1L), Math::min);
+      downtimeNanos.computeIfPresent(
+          host, (key, nanos) -> Math.min(nanos, getDowntimeNanos(member)));
     }
   }
 
@@ -156,9 +164,28 @@ final class ClockHistory {
       hadRepeatedInterruption |=
           resumedHosts.contains(host) && resumedHosts.stream().anyMatch(other -> other != host);
     }
-    if (host.isRunning() && !isSuspended && interruptedHosts.remove(host)) {
+    if (!host.isRunning() || isSuspended) {
+      stopStartNanos.putIfAbsent(host, simulator.getNanos());
+      return;
+    }
+    long startNanos = Objects.requireNonNullElse(stopStartNanos.remove(host), simulator.getNanos());
+    if (interruptedHosts.remove(host)) {
+      downtimeNanos.merge(host, simulator.getNanos() - startNanos, Long::sum);
       recordResumption(host);
     }
+  }
+
+  private long getDowntimeNanos(SimulatedHost host) {
+    return downtimeNanos.getOrDefault(host, 0L);
+  }
+
+  /** Returns the longest uncorrected downtime of both {@code coordinator} and a running peer. */
+  private long getPairDowntimeNanos(SimulatedHost coordinator) {
+    return cluster.getHosts().stream()
+        .filter(peer -> peer != coordinator && peer.isResponsive())
+        .mapToLong(peer -> Math.min(getDowntimeNanos(coordinator), getDowntimeNanos(peer)))
+        .max()
+        .orElse(0);
   }
 
   /** Records that the wall clock of a host did not step forward at its resumption. */
@@ -193,6 +220,7 @@ final class ClockHistory {
       comparisonNanos = simulator.getNanos();
       hiddenPause = null;
       resumedHosts.clear();
+      downtimeNanos.clear();
     }
     setClockHosts(interval, List.of(coordinator));
     return interval;
@@ -247,6 +275,7 @@ final class ClockHistory {
     }
     // Only a peer that kept running can tell how long the coordinator's clock has stopped.
     adoptPeerClocks(coordinator);
+    interval.recordPairDowntime(getPairDowntimeNanos(coordinator));
     long endNanos = stopEndNanos.getOrDefault(coordinator, -1L);
     if (endNanos >= 0) {
       boolean isOutageMeasured = countsDowntime && !hadWrongWallTime;

@@ -130,9 +130,8 @@ final class HealthHistory {
     Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
     List<SimulatedHost> targets = new ArrayList<>();
     for (SimulatedHost host : members) {
-      NodeId id = host.getId();
-      if (view.getHolders().countsCopy(placement.partitionIndex(), id)
-          && cluster.getView().getHolders().countsCopy(placement.partitionIndex(), id)
+      if (isHolder(host.getId(), placement.partitionIndex(), view)
+          && isHolder(host.getId(), placement.partitionIndex(), cluster.getView())
           && hasRecovered(diskHealthySinceNanos[hosts.indexOf(host)])
           && isActiveMember(host, host.getView())
           && isActiveMember(host, cluster.getView())) {
@@ -140,6 +139,18 @@ final class HealthHistory {
       }
     }
     return targets;
+  }
+
+  /**
+   * Applies docs/membership.md#holders to an active member without calling {@code Holders}, which
+   * is under test. During a rolling upgrade, every member is a holder.
+   */
+  private static boolean isHolder(NodeId node, int partitionIndex, ClusterView view) {
+    Placement placement = view.getPlacement(partitionIndex);
+    return placement.replicas().contains(node)
+        || placement.fallbacks().contains(node)
+        || (placement.transfer() != null && placement.requireTransfer().target().equals(node))
+        || !view.getControl().protocol().isUpgraded();
   }
 
   /** A node that formed the cluster and kept its disk is not excused by its own report. */

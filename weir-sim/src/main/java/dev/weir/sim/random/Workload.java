@@ -281,7 +281,10 @@ final class Workload {
             key,
             cluster.getPlacement(name).partitionIndex(),
             new KeyClients(key, random, faults, !addsKeys),
-            new KeyOracle(gracePeriod, cluster.getKeyLimits().hasPermanentDeletes()));
+            new KeyOracle(
+                gracePeriod,
+                cluster.getAbsenceTimeout(),
+                cluster.getKeyLimits().hasPermanentDeletes()));
     keys.add(tracked);
     return tracked;
   }
