@@ -34,6 +34,31 @@ The load generator also warms up its own code, if `--start-at` leaves it the tim
 A node that restarts under load gets no synthetic load. As one of three replicas it delays no direct write, and warms up on those. As a coordinator it would,
 so the Java client returns its slots over 15 s. That change has a unit test, and **no measurement of its own**. Stock clients, repair and hint offers are not admitted gradually.
 
+## Gain
+
+`benchmarks/run cold-start` at `24d8830b`, on an otherwise idle 32-core EPYC guest. The first two rows alternated. The generator without warm-up is that of `c43f1296`.
+
+| Warm-up of | Write p99 of the first 15 s, ms | Steal time, % | Server CPU per write, µs |
+|---|---|---|---|
+| Neither | 328, 889, 877 | 0.1, 1.2, 10 | 290, 365, 337 |
+| **Nodes and generator** | **42, 92, 35** | 8.1, 1.6, 0.3 | 434, 397, 335 |
+| Nodes alone | 99 | 2.2 | 238 |
+| Generator and its client alone | 309 | 0.3 | 268 |
+| Both, without the ahead-of-time cache | 47 | 2.6 | 446 |
+
+The target was met in two of three runs. The load always arrived before the warm-up had ended, and the first second's p99 was still 113 to 223 ms.
+
+Other targets are missed, each in one run with `--duration-factor 0.4`. The triple fault's healing had a p99 of 20 ms. The p99 of single seconds was 13 to 95 ms with a zone down,
+and 16 to 91 ms after its return. That run had much steal time, and was stopped before its checks ended.
+
+## Cost
+
+- The peak resident memory rises by 75 MiB. On the slow guest, the warm-up took 32 to 37 s, and a cluster formed in 13 s instead of 7.
+- **An interrupted warm-up prolongs the slow period.** Above, seconds 3 to 14 had a p99 of 5 to 53 ms, against 5 to 10 ms in the best run without it.
+  On the slow guest, 99.5 and 97.7% of the writes were accepted instead of 92.4%, but the p99 stayed above 100 ms for 13 s instead of 7. A second peak there coincided with the synthetic nodes' shutdown.
+- A completed warm-up on that guest gave 100% and a p99 of 120 ms, against 94%. In the next 25 s, a write cost 188 µs against 262, at a p99 of 64 ms against 48.
+- The client's classes enter the profiles of shared Netty code. The effect on a warm node's peak rate was not measured.
+
 ## What failed
 
 All on the slow guest, without the cache.
