@@ -94,7 +94,7 @@ class Workload:
         return f"{prefix}-{self.instance}-{next(self.unique_ids)}"
 
     def is_own_key(self, key):
-        return key.split("-")[1].lstrip("{") == str(self.instance)
+        return key.startswith(tuple(f"{prefix}{self.instance}-" for prefix in ("shared-{", "history-", "restart-")))
 
     def read_all_ranges(self):
         """Reads every tag of the shared keys through each endpoint, after convergence."""
