@@ -516,6 +516,46 @@ This review is from the code alone, and found no way to lose an acknowledged wri
 | Can it block writes? | It delays TTL writes and deletes by one save, only while the clock is unconfirmed and the saved range does not cover them. The save and the store's sync used to run in parallel. A stalled save already withheld the acknowledgement. |
 | What happens while a save stalls? | The waiting writes now keep their values in memory, and `Replica` does not limit their number. The scheduler's write latency does not include the wait. No run here stalled only that save. |
 
+## The check of 0.4.0
+
+[The checker's README](../tools/promise-check/README.md#promises-and-their-checks) lists the promises, now with the change feed's. The runs shared one host of 32 cores with builds and other tests,
+at a load average of 20 to 114, and had no control on a quiet host. **They confirm no time limit, and no run passed every check.** Each had 5 small nodes and 1,000 open-loop writes/s.
+
+| Build | Faults | Open-loop writes acknowledged | Last copy read after | Failed checks |
+|---|---|---|---|---|
+| 15b3198c | All 10, seed 9001 | 422,927 | 17 s | **Neither feed consumer caught up**; 4 late answers; 33 failed reads |
+| a7ae4400 | All 10, seed 9001, with a backup | 387,278 | 23 s | 8 late answers; 1,125 failed reads of copies |
+| a7ae4400 | Three partitions of 15 s, then a dead node and a reboot | 228,403 | 41 s | **11 reads lacked one `OK` write**; 567 late answers; 189 failed reads; 48 failed final range reads |
+| a7ae4400 | Triple | 113,239 | 11 s | **p99 106 ms (Java) and 173 ms (RESP)**, baselines 59 and 118; all accepted |
+
+**Quorum reads hid a write that got `OK`.** This is [VE-50](bugs/VE-50.md), which is open.
+
+**A feed consumer with a backlog fell further behind.** With 30 writers for each key, a page had 2 entries, and 1,000 with 2 writers. On a7ae4400 it has 660, and the feed passed all three runs.
+The first run also reported `MOVED` from a removed node as a refused cursor. That answer is documented, so the rule now accepts it. The two new `--doctor` edits were not run.
+
+**Reads of copies timed out** in the nodes' disk reads in all three runs on a7ae4400. The busy host is the likely cause. In the first and third rows, the printed late answers and failed quorum reads came during the ramp, before any fault.
+
+**Reads recovered after a reboot beside a dead node,** about 20 s after the rebooted node first answered. The released 0.3.0 `weir bench` ran meanwhile, and passed promises 1, 2 and 5.
+
+### Standby clusters and incremental backups
+
+These ran once each on 15b3198c, with the closed-loop clients and their rules.
+
+| Promise | Test | Result |
+|---|---|---|
+| The standby has what `replication wait` covered. | Killed links, a dead node in each cluster, an erased disk, a failover and a failback | Nothing was lost, and both clusters ended equal in 2,982 keys. |
+| A backlog past the retention is copied again. | The link stopped for 130 s, with a retention of 10 s. | All 4,863 keys were equal. `backup --since` refused the expired cursor. |
+| A backup that exits with 0 restores. | A full backup and three increments across those faults | The restored cluster equalled the source. |
+| A restore refuses an incomplete chain. | Six missing, damaged or exchanged files and directories | `--dry-run` refused all six, and accepted a copied chain. |
+
+In three keys, a lower sequence got `OK` in one cluster after the other's higher sequence had expired, but within the grace period. The rules for one cluster report that; a merge of two origins counts it as a restart.
+`weir replication run` exits at its start if the node of `--host` is down.
+
+### The upgrade from 0.3.0
+
+`rolling_upgrade.py` **failed on 9ab12d79 and on a7ae4400**: in the first minute of the 0.3.0 `weir bench`, the slowest result took 2,030 and 2,028 ms. That failure ends the fleet load, so the later steps had only the four light clients.
+Every step completed, with no lost write or wrong answer. The mixed cluster was not tested at 5,000 writes/s.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.

@@ -85,6 +85,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-47](VE-47.md) | A clock that starts from an overdue sample records a false lag | fixed |
 | [VE-48](VE-48.md) | A process that is paused at its reboot records a false lag | fixed |
 | [VE-49](VE-49.md) | A missed retry fails the verification | fixed |
+| [VE-50](VE-50.md) | Quorum reads hide a restarted sequence that got `OK` | open |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
