@@ -73,7 +73,20 @@ A lag from release 0.3.0 or from a hidden pause never shrinks.
 
 All lags first shared one range and one length. If a longer lag had slow wall clocks, it prolonged the values of a shorter one, and `longerLagOfTwoOtherNodesProlongsNoValue` failed in both forms.
 Each source now has its own range and length, and a read takes the highest among those that contain the version. That adds 65 bytes for each source to a frame that carries a lag.
-The sources beyond the eighth share one entry, because frames must stay bounded. By reading, so do two hidden pauses of one node while its first report lasts. 150 seeds each of `LAGGING_CLOCKS` and `SUSPENSIONS` pass.
+150 seeds each of `LAGGING_CLOCKS` and `SUSPENSIONS` pass.
+
+## Any number of lags
+
+The sources beyond the eighth first shared one entry, and only eight gaps were kept, because every frame carried the lag.
+
+| Option | Outcome |
+|---|---|
+| No limit | Reasoned. A reboot of 120 nodes could add 10 KB to every frame for a whole TTL. |
+| A bounded summary in frames, and the list in clock samples | Reasoned. A receiver must apply, save and forward the summary until it has the list, and its sender can die first. |
+| The list once per connection | Reasoned. A queue can drop a frame after it was encoded. |
+| **A digest in place of the lag, for a peer that has sent that digest** | Chosen (`FrameStateCodec`). A process that has not sent it, as after a rollback, drops the frame and sends its state, which resets the sender. |
+
+The horizon now drops each source by itself, so the list holds only the lags of writes that are still remembered.
 
 ## Left open
 

@@ -47,7 +47,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-9](VE-9.md) | A restarted sequence made a key's quorum reads fail while any member was down | fixed |
 | [VE-10](VE-10.md) | Past 256 writers, a retry revives a deleted value | partly fixed |
 | [VE-11](VE-11.md) | Fast clocks at a restart of all nodes hide live values | fixed, with a documented limit |
-| [VE-12](VE-12.md) | The lag of two restarted nodes prolongs other nodes' values | partly fixed |
+| [VE-12](VE-12.md) | The lag of two restarted nodes prolongs other nodes' values | fixed |
 | [VE-13](VE-13.md) | After fast clocks are corrected, a key without siblings refuses a 65th | fixed |
 | [VE-14](VE-14.md) | A made-up context hides later writes, or stops nodes | fixed |
 | [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | fixed, with a documented limit |

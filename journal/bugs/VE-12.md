@@ -1,6 +1,6 @@
 # VE-12: The lag of two restarted nodes prolongs other nodes' values
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the promise check, and shown again by the independent history tester (a model): values with a TTL of 5 s were read up to 27 s late.
 
@@ -40,4 +40,4 @@ This supersedes the remainders and expected failures above; see [copy-age.md](..
 A second stop of both nodes is a limit, whose test is `secondStopOfThePairDoesNotCountTowardsItsOwnWrites`. The proof does not cover a second stop of only one, because the other has measured the true lag. That node now [publishes its measurement](../copy-age.md#a-lag-that-shrinks). `secondStopOfOneNodeOfThePairProlongsNoValue` failed without it.
 `nodeThatKeptRunningCorrectsTheLagThatItsPartnerHasPublished` has the other order. `measurementOfOneTimelineShortensNoLagOfAnother` and `measurementErasesNoHiddenPauseOfTwoNodesOfItsTimeline` guard live values.
 
-Concurrent lags have [separate lengths](../copy-age.md#a-lag-that-shrinks). With over nine, some share one: `LagSourceTest.eachOfTenLagsKeepsItsLength` is the expected failure.
+Concurrent lags have [separate lengths](../copy-age.md#a-lag-that-shrinks), [however many there are](../copy-age.md#any-number-of-lags). `LagSourceTest.eachOfTenLagsKeepsItsLength` failed before.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Downtime;
+import dev.weir.core.version.StampLag;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 
@@ -89,8 +90,22 @@ public record StampState(
   }
 
   private void encodeWithExtension(ByteBuf output) {
+    encodeFields(output, /* hasWrites= */ !timeline.equals(timeline.dropWrites()));
+  }
+
+  /** Writes the longest form of {@link #TRAILING_CODEC}, which other bytes may follow. */
+  public void encodeAllFields(ByteBuf output) {
+    encodeFields(output, /* hasWrites= */ true);
+  }
+
+  /** Returns this state for a recipient that knows its lag. */
+  public StampState dropLag() {
+    return withTimeline(
+        new Timeline(timeline.id(), timeline.unconfirmed(), StampLag.NONE), extension);
+  }
+
+  private void encodeFields(ByteBuf output, boolean hasWrites) {
     encodeBase(output);
-    boolean hasWrites = !timeline.equals(timeline.dropWrites());
     if (hasWrites || !extension.equals(StampExtension.NONE)) {
       timeline.encodeExtension(output);
       StampExtension.CODEC.encode(extension, output);

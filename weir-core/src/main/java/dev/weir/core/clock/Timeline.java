@@ -1,11 +1,14 @@
 package dev.weir.core.clock;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Interval;
 import dev.weir.core.version.LagSource;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.WriteRange;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,16 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
   static final Timeline INITIAL = new Timeline(0, Unconfirmed.EMPTY, StampLag.NONE);
   static final Codec<Timeline> CODEC = Codec.of(Timeline::encode, Timeline::decode);
   private static final Codec<List<Interval>> GAPS_CODEC = Codec.listOf(Interval.CODEC);
+
+  /** Returns a hash of all fields of {@link #lag}. */
+  public long computeLagDigest() {
+    Timeline lagOnly = new Timeline(0, null, lag);
+    ByteBuf output = Unpooled.buffer();
+    lagOnly.encode(output);
+    lagOnly.encodeExtension(output);
+    lagOnly.encodeTagsAndGaps(output);
+    return Hashing.xxh3_64().hashBytesToLong(ByteBufUtil.getBytes(output));
+  }
 
   boolean hasUnconfirmedWrites() {
     return unconfirmed != null && unconfirmed.hasWrites();

@@ -118,7 +118,7 @@ public final class Messenger {
               int startIndex = output.writerIndex();
               type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId));
               if (trailer != null) {
-                trailer.writeTrailer(type.safety().stamps(), output);
+                trailer.writeTrailer(destination, type.safety().stamps(), output);
               }
               output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
             });

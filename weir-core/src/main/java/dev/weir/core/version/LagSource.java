@@ -1,7 +1,6 @@
 package dev.weir.core.version;
 
 import dev.weir.core.codec.Codec;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,11 +39,6 @@ public record LagSource(
                       input.readLong(),
                       input.readBoolean())));
 
-  private static final int MAX_COUNT = 8;
-
-  /** Stands for the sources beyond {@link #MAX_COUNT}, and sorts after every timeline. */
-  private static final long OVERFLOW_ID = Long.MAX_VALUE;
-
   /** Returns the source of {@code writes} before any node has measured their lag. */
   public static LagSource ofJump(long timelineId, WriteRange writes, long lagMs) {
     return new LagSource(timelineId, writes, lagMs, 0, false);
@@ -63,18 +57,7 @@ public record LagSource(
     Map<Long, LagSource> sourcesById = new TreeMap<>();
     Stream.concat(left.stream(), right.stream())
         .forEach(source -> sourcesById.merge(source.timelineId, source, LagSource::merge));
-    List<LagSource> sources = new ArrayList<>(sourcesById.values());
-    if (sources.size() > MAX_COUNT) {
-      List<LagSource> excess = sources.subList(MAX_COUNT, sources.size());
-      LagSource overflow =
-          excess.stream()
-              .map(it -> ofJump(OVERFLOW_ID, it.writes, it.maxLagMs))
-              .reduce(LagSource::merge)
-              .orElseThrow();
-      excess.clear();
-      sources.add(overflow);
-    }
-    return List.copyOf(sources);
+    return List.copyOf(sourcesById.values());
   }
 
   /** Returns the highest lag that the writes of this timeline can have. */

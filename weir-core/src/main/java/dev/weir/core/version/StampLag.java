@@ -17,8 +17,6 @@ import java.util.stream.Stream;
  */
 public record StampLag(
     WriteRange writes, long lagMs, long offsetMs, List<Interval> gaps, List<LagSource> sources) {
-  private static final int MAX_GAP_COUNT = 8;
-
   public static final StampLag NONE = new StampLag(WriteRange.EMPTY, 0, Long.MIN_VALUE);
 
   /** Omits {@code gaps} and {@code sources}, and so decodes to a superset. */
@@ -102,7 +100,7 @@ public record StampLag(
     return stamps.stream().filter(it -> it.min() <= it.max());
   }
 
-  /** Returns the widest gaps between {@code stamps}. */
+  /** Returns the gaps between {@code stamps}. */
   private static List<Interval> findGaps(Stream<Interval> stamps) {
     List<Interval> gaps = new ArrayList<>();
     Interval covered = Interval.EMPTY;
@@ -112,15 +110,28 @@ public record StampLag(
       }
       covered = covered.merge(next);
     }
-    return gaps.stream()
-        .sorted(Comparator.comparingLong(gap -> gap.min() - gap.max()))
-        .limit(MAX_GAP_COUNT)
-        .sorted(Comparator.comparingLong(Interval::min))
-        .toList();
+    return List.copyOf(gaps);
   }
 
-  /** Returns {@link #NONE} if {@code horizonMs} has passed the bounds of all the writes. */
+  /** Drops each source for which {@code horizonMs} has passed the bounds of all writes. */
   public StampLag dropIfPassed(long horizonMs) {
-    return writes.maxBoundMs() <= horizonMs ? NONE : this;
+    if (writes.maxBoundMs() <= horizonMs) {
+      return NONE;
+    }
+    List<LagSource> remaining =
+        sources.stream().filter(source -> source.writes().maxBoundMs() > horizonMs).toList();
+    if (remaining.size() == sources.size()) {
+      return this;
+    }
+    WriteRange remainingWrites =
+        remaining.stream()
+            .map(LagSource::writes)
+            .reduce(WriteRange.ofBound(writes.maxBoundMs()), WriteRange::merge);
+    List<Interval> remainingGaps =
+        gaps.stream()
+            .filter(gap -> gap.max() >= remainingWrites.minStampMs())
+            .filter(gap -> gap.min() <= remainingWrites.maxStampMs())
+            .toList();
+    return new StampLag(remainingWrites, lagMs, offsetMs, remainingGaps, remaining);
   }
 }

@@ -4,34 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LagSourceTest {
   private static final long MINUTE_MS = 60_000;
-  private static final long SLOW_CLOCK_OFFSET_MS = 3_600_000;
+  private static final long SLOW_CLOCK_OFFSET_MS = 7_200_000;
 
   @Test
-  void eachOfNineLagsKeepsItsLength() {
-    assertSeparateLengths(9);
+  void eachOfHundredLagsKeepsItsLength() {
+    assertSeparateLengths(100);
   }
 
   @Test
-  @ExpectedToFail("VE-12: the lags beyond the eighth share one length")
   void eachOfTenLagsKeepsItsLength() {
     assertSeparateLengths(10);
   }
 
   @Test
-  void overflowShortensNoLagAndConverges() {
+  void mergeOrderDoesNotChangeTheSources() {
     StampLag lag = mergeLags(IntStream.rangeClosed(1, 20));
 
-    for (int minutes = 1; minutes <= 20; minutes++) {
-      assertThat(lag.getLagMs(createValue(minutes))).isGreaterThanOrEqualTo(minutes * MINUTE_MS);
-    }
     assertThat(lag.sources())
-        .hasSize(9)
+        .hasSize(20)
         .isEqualTo(mergeLags(IntStream.rangeClosed(1, 20).map(it -> 21 - it)).sources())
         .isEqualTo(LagSource.LIST_CODEC.fromBytes(LagSource.LIST_CODEC.toBytes(lag.sources())));
+  }
+
+  @Test
+  void horizonDropsOnlyTheSourcesThatItHasPassed() {
+    StampLag lag = mergeLags(IntStream.rangeClosed(1, 20)).dropIfPassed(16 * MINUTE_MS);
+
+    assertThat(lag).isEqualTo(mergeLags(IntStream.rangeClosed(16, 20)));
   }
 
   private static void assertSeparateLengths(int lagCount) {
@@ -46,7 +48,9 @@ class LagSourceTest {
         .mapToObj(
             it ->
                 new StampLag(
-                    WriteRange.ofWrite(createValue(it), 1), it * MINUTE_MS, SLOW_CLOCK_OFFSET_MS))
+                    WriteRange.ofWrite(createValue(it), (it + 1) * MINUTE_MS),
+                    it * MINUTE_MS,
+                    SLOW_CLOCK_OFFSET_MS))
         .reduce(StampLag.NONE, StampLag::merge);
   }
 

@@ -137,7 +137,7 @@ class MemorySnapshotTest extends SingleKeyScenario {
             .safety()
             .stamps();
     ByteBuf trailer = Unpooled.buffer();
-    new StampTrailer(first.getNode().getContext()).writeTrailer(rule, trailer);
+    new StampTrailer(first.getNode().getContext()).writeTrailer(second.getId(), rule, trailer);
 
     boolean isAccepted =
         new StampTrailer(second.getNode().getContext()).handleTrailer(first.getId(), rule, trailer);

@@ -58,6 +58,7 @@ public final class StampTrailer implements FrameTrailer {
   private final Map<NodeId, Long> delaysMs = new HashMap<>();
 
   private final Set<NodeId> pendingPeers = new HashSet<>();
+  private final FrameStateCodec codec = new FrameStateCodec();
   private final NodeContext context;
   private final StampClock stamps;
   private final Messenger messenger;
@@ -69,33 +70,44 @@ public final class StampTrailer implements FrameTrailer {
   }
 
   public void start() {
-    messenger.register(STATE, (sender, state) -> stamps.adoptState(state));
+    messenger.register(
+        STATE,
+        (sender, state) -> {
+          codec.resetPeer(sender);
+          stamps.adoptState(state);
+        });
     messenger.setTrailer(this);
 
     messenger.addPeerUnreachableListener(delaysMs::remove);
+    messenger.addPeerUnreachableListener(codec::resetPeer);
     context
         .rpc()
         .register(CHECK_DELAY, (sender, unused) -> CompletableFuture.completedFuture(true));
   }
 
   @Override
-  public void writeTrailer(StampRule rule, ByteBuf output) {
+  public void writeTrailer(NodeId destination, StampRule rule, ByteBuf output) {
     StampState state =
         stamps.isStarted() && rule != StampRule.EXEMPT && rule != StampRule.CHECKED
             ? stamps.getState()
             : stamps.getStateIfLagging();
     if (state != null) {
-      StampState.TRAILING_CODEC.encode(state, output);
+      codec.encodeState(destination, state, output);
     }
   }
 
   /** Only a sample starts a clock, because its sender checks that this node is a member. */
   @Override
   public boolean handleTrailer(NodeId sender, StampRule rule, ByteBuf input) {
-    StampState state = StampState.TRAILING_CODEC.decode(input);
-    if (!stamps.isStarted()) {
+    StampState state = codec.decodeState(sender, input);
+    if (!stamps.isStarted() || (state != null && tryAdoptState(sender, rule, state))) {
       return true;
     }
+    messenger.send(sender, STATE, stamps.getState());
+    return false;
+  }
+
+  private boolean tryAdoptState(NodeId sender, StampRule rule, StampState state) {
     long ageMs = Math.max(0, stamps.getMillis() - state.stampMs());
     boolean isOutdated =
         switch (rule) {
@@ -103,11 +115,7 @@ public final class StampTrailer implements FrameTrailer {
           case QUORUM -> ageMs > StampClock.FLOOR_LAG_MS;
           case CONTROL_QUORUM -> !tryAcceptDelay(sender, ageMs);
         };
-    if ((stamps.adoptState(state) && !isOutdated) || rule == StampRule.EXEMPT) {
-      return true;
-    }
-    messenger.send(sender, STATE, stamps.getState());
-    return false;
+    return (stamps.adoptState(state) && !isOutdated) || rule == StampRule.EXEMPT;
   }
 
   private boolean tryAcceptDelay(NodeId sender, long ageMs) {
