@@ -1,8 +1,15 @@
 package dev.weir.core.clock;
 
+import dev.weir.core.clock.JumpHistory.LaggingRange;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.LagSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.version.Interval;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
@@ -20,12 +27,13 @@ import java.util.Map;
  * with that of every member. A second one that covers the stamp makes the jump a {@link StampLag},
  * so one paused host prolongs no value.
  *
- * <p>A lag cannot be withdrawn once it has spread. While the {@link JumpCheck} is pending, the node
- * therefore only saves it and applies it to its own reads, and no peer uses its versions.
+ * <p>The node first asks its peers which writes do not lag ({@link JumpCheck}). While that check is
+ * pending, it only saves the lag and applies it to its own reads, and no peer uses its versions. A
+ * later answer replaces the published ranges.
  *
  * <p>Thread ownership: the event loop.
  */
-final class HiddenPauseTracker {
+public final class HiddenPauseTracker {
   /** The stamps that the process {@code reporterId} may have used or accepted while it lagged. */
   record Report(long reporterId, long minStampMs, long maxStampMs) {
     static final Report NONE = new Report(0, Long.MAX_VALUE, 0);
@@ -55,129 +63,165 @@ final class HiddenPauseTracker {
 
   private final NodeId selfId;
   private final long reporterId;
-  private final JumpCheck check = new JumpCheck();
-
-  /** In each map of writes, the key of a direct write is {@link #selfId}. */
-  private final Map<NodeId, WriteRange> reportedWritesByCoordinator = new HashMap<>();
-
+  private final ReceiptLog log = new ReceiptLog();
   private final Map<Long, Report> peerReportsById = new HashMap<>();
 
-  private Map<NodeId, WriteRange> currentRoundWrites = new HashMap<>();
-  private Map<NodeId, WriteRange> previousRoundWrites = new HashMap<>();
+  /** The stamp at the request of each peer's last sample since {@link #continuousSinceMs}. */
+  private final Map<NodeId, Long> requestStampsMs = new HashMap<>();
 
-  /** The writes of all reported jumps, with the gaps between those jumps. */
-  private StampLag reported = StampLag.NONE;
+  private JumpHistory jumps;
+
+  /** The {@link LagSource#timelineId} of each range that is published and not withdrawn. */
+  private Map<LaggingRange, Long> sourceIdsByRange = Map.of();
+
+  private long sourceCount;
+  private boolean isPublishedLagOutdated;
+
+  /** The clock after its last start or jump. Monotonic time has measured all time since. */
+  private long continuousSinceMs;
 
   private long currentRoundStartMs;
   private long previousRoundStartMs;
   private Report ownReport = Report.NONE;
-  private long totalJumpMs;
-
-  /** The clock after the last reported jump, and after the one before it; or 0. */
-  private long lastJumpStampMs;
-
-  private long previousJumpStampMs;
   private long reportBoundMs;
-
-  /** Whether another node's report has stamps in common with this one. */
-  private boolean hasSecondReport;
-
-  private StampLag sharedLag = StampLag.NONE;
 
   /** The stamp at which the pending check times out, or 0 without one. */
   private long checkDeadlineMs;
 
+  /** Whether a write may lag, and a member has not said since the last jump what it knows. */
+  private boolean lacksEvidence;
+
   HiddenPauseTracker(NodeId selfId, long reporterId) {
     this.selfId = selfId;
     this.reporterId = reporterId;
+    jumps = new JumpHistory(selfId);
   }
 
-  void recordWrite(NodeId coordinator, Version version, long boundMs) {
-    currentRoundWrites.merge(coordinator, WriteRange.ofWrite(version, boundMs), WriteRange::merge);
+  public long getContinuousSinceMs() {
+    return continuousSinceMs;
+  }
+
+  void recordWrite(
+      @Nullable NodeId coordinator, Key key, Version version, long boundMs, long nowMs) {
+    var issuer = new WriteSeries.Issuer(coordinator, version.timelineTag());
+    log.recordWrite(issuer, version, version.getHash(key), boundMs, nowMs);
+  }
+
+  /** Returns the nonce for a heartbeat to {@code peers}, which follows all writes so far. */
+  public StampNonce createNonce(Set<NodeId> peers, long stampMs, long monotonicNanos) {
+    var nonce = new StampNonce(stampMs, Key.HASHER.hashLongLongToLong(reporterId, monotonicNanos));
+    log.closeSegment(nonce, peers, previousRoundStartMs);
+    return nonce;
+  }
+
+  public void recordPeerNonce(NodeId peer, StampNonce nonce, long stampMs) {
+    log.recordPeerNonce(peer, nonce, stampMs);
   }
 
   /** Every clock source has answered, though maybe to a request from before the round's writes. */
   void finishSampleRound(long stampMs) {
     previousRoundStartMs = currentRoundStartMs;
     currentRoundStartMs = stampMs;
-    previousRoundWrites = currentRoundWrites;
-    currentRoundWrites = new HashMap<>();
   }
 
   /**
-   * For a jump after a start or a detected suspension, whose lagging writes {@link LagTracker} has.
+   * Records a start or a jump of the clock, and returns the writes that may lag. After a start or a
+   * detected suspension, {@link LagTracker} has them too.
    */
-  void dropRecentWrites(long stampMs) {
+  List<ReceiptLog.Segment> takeRecentWrites(long stampMs) {
+    List<ReceiptLog.Segment> segments = log.takeSegments(previousRoundStartMs, stampMs);
+    continuousSinceMs = stampMs;
     previousRoundStartMs = stampMs;
     currentRoundStartMs = stampMs;
-    previousRoundWrites.clear();
-    currentRoundWrites.clear();
+    requestStampsMs.clear();
+    return segments;
   }
 
   /** Returns a lag without writes, which delays freeing and the horizon, and changes no read. */
   StampLag recordJump(long jumpMs, long newStampMs) {
-    // Queued frames deliver the jump of one pause in parts.
-    if (newStampMs - jumpMs - lastJumpStampMs > StampClock.FLOOR_LAG_MS) {
-      reported = excludeCheckedStamps(reported);
-      previousJumpStampMs = totalJumpMs == 0 ? 0 : lastJumpStampMs;
-      check.recordJump();
-    }
-    lastJumpStampMs = newStampMs;
-    previousRoundWrites.forEach(this::addReportedWrites);
-    currentRoundWrites.forEach(this::addReportedWrites);
     ownReport =
         new Report(reporterId, previousRoundStartMs - StampClock.FLOOR_LAG_MS, newStampMs)
             .merge(ownReport);
-    dropRecentWrites(newStampMs);
-    reportBoundMs = newStampMs - jumpMs - totalJumpMs + REPORT_LIFETIME_MS;
-    check.discardAnswers();
-    if (reported.writes().equals(WriteRange.EMPTY)) {
+    reportBoundMs = newStampMs - jumpMs - jumps.getUpperBound().lagMs() + REPORT_LIFETIME_MS;
+    Map<NodeId, Long> sampledMs = Map.copyOf(requestStampsMs);
+    jumps.addJump(jumpMs, takeRecentWrites(newStampMs), sampledMs);
+    if (!jumps.hasWrites()) {
       return StampLag.NONE;
     }
-    totalJumpMs += jumpMs;
     checkDeadlineMs = newStampMs + CHECK_TIMEOUT_MS;
-    updateSharedLag();
-    return createLag(WriteRange.ofBound(reportBoundMs));
-  }
-
-  private void addReportedWrites(NodeId coordinator, WriteRange writes) {
-    reportedWritesByCoordinator.merge(coordinator, writes, WriteRange::merge);
-    reported = reported.merge(new StampLag(writes, 0, 0));
+    lacksEvidence = true;
+    isPublishedLagOutdated = true;
+    peerReportsById.values().forEach(this::compareReport);
+    return createUpperBoundLag(WriteRange.ofBound(reportBoundMs));
   }
 
   /**
-   * @param continuousSinceMs see {@link StampExtension}; 0 if unknown
+   * @param peerSinceMs see {@link StampExtension#continuousSinceMs}; 0 if unknown
    */
-  void recordSample(NodeId peer, long requestStampMs, boolean answersJump, long continuousSinceMs) {
-    check.recordSample(peer, requestStampMs);
-    if (totalJumpMs == 0) {
-      check.recordSampleBeforeJump(peer, requestStampMs);
+  void recordSample(NodeId peer, long requestStampMs, boolean isClockEqual, long peerSinceMs) {
+    // Only a request from after the jump has given the peer this node's report and lag.
+    if (requestStampMs < continuousSinceMs) {
+      return;
     }
-    if (hasReport() && answersJump && !check.hasAnswer(peer)) {
-      check.recordAnswer(peer, continuousSinceMs == 0 ? Long.MAX_VALUE : continuousSinceMs);
-      updateSharedLag();
-      if (check.isComplete(reportedWritesByCoordinator, selfId)) {
-        checkDeadlineMs = 0;
-      }
+    requestStampsMs.put(peer, requestStampMs);
+    if (isClockEqual && awaitsAnswer(peer)) {
+      jumps.recordAnswer(peer, peerSinceMs == 0 ? JumpEvidence.UNKNOWN_MS : peerSinceMs);
+      isPublishedLagOutdated = true;
     }
   }
 
   /** Returns whether {@code member} may have a report that has not been compared with this one. */
   boolean awaitsAnswer(NodeId member) {
-    return hasReport() && !member.equals(selfId) && !check.hasAnswer(member);
+    return hasReport() && !member.equals(selfId) && !jumps.getEvidence().hasAnswer(member);
+  }
+
+  public boolean awaitsReceipts(NodeId member) {
+    return jumps.getEvidence().hasAnswer(member) && !jumps.getEvidence().hasFinalReceiptsOf(member);
+  }
+
+  /** Selects this node's writes that may lag. */
+  public List<Receipts.Filter> listReceiptFilters() {
+    return jumps.listReceiptFilters();
+  }
+
+  public Receipts listReceipts(List<Receipts.Filter> filters) {
+    Map<Integer, Receipts.Filter> filtersByTag = new HashMap<>();
+    filters.forEach(filter -> filtersByTag.put(filter.timelineTag(), filter));
+    LongStream hashes =
+        LongStream.concat(
+            log.streamPeerNonces().mapToLong(StampNonce::value),
+            JumpHistory.streamHashes(log.streamSegments(), filtersByTag, Map.of()));
+    // A jump that a suspension explains is not in the history, and outdates its evidence.
+    if (continuousSinceMs == ownReport.maxStampMs) {
+      hashes = LongStream.concat(hashes, jumps.streamReceipts(filtersByTag));
+    }
+    return new Receipts(continuousSinceMs, !lacksEvidence, hashes.boxed().toList());
+  }
+
+  public void recordReceipts(NodeId peer, Receipts receipts) {
+    jumps.recordReceipts(peer, receipts);
+    isPublishedLagOutdated = true;
   }
 
   boolean isCheckPending() {
     return checkDeadlineMs != 0;
   }
 
-  void expireCheck(long stampMs) {
-    if (stampMs >= checkDeadlineMs) {
+  /** Ends a pending check that needs nothing more from {@code members}, or has timed out. */
+  void advanceCheck(List<NodeId> members, boolean needsReceipts, long stampMs) {
+    JumpEvidence evidence = jumps.getEvidence();
+    lacksEvidence =
+        lacksEvidence
+            && !members.stream()
+                .filter(member -> !member.equals(selfId))
+                .allMatch(needsReceipts ? evidence::hasReceiptsOf : evidence::hasAnswer)
+            && !listReceiptFilters().isEmpty();
+    if (!lacksEvidence || stampMs >= checkDeadlineMs) {
       checkDeadlineMs = 0;
     }
   }
 
-  boolean hasReport() {
+  public boolean hasReport() {
     return !ownReport.equals(Report.NONE);
   }
 
@@ -198,59 +242,74 @@ final class HiddenPauseTracker {
   }
 
   void compareReport(Report other) {
-    if (!hasSecondReport
-        && other.reporterId != reporterId
-        && other.minStampMs <= reported.writes().maxStampMs()
-        && other.maxStampMs >= reported.writes().minStampMs()) {
-      hasSecondReport = true;
-      updateSharedLag();
-    }
+    isPublishedLagOutdated |= other.reporterId != reporterId && jumps.compareReport(other);
+  }
+
+  /** Returns the lag for this node's own reads while its check is pending. */
+  StampLag getPendingLag() {
+    return jumps.hasSecondReport()
+        ? createUpperBoundLag(jumps.getUpperBound().writes())
+        : StampLag.NONE;
   }
 
   /**
-   * Returns the lag of the writes that this node and another reporter may both have stored. It can
-   * shrink while the check is pending.
+   * Returns the lag of the writes that this node and another reporter may both have stored, or
+   * {@link StampLag#NONE} if it has not changed. A final measurement of 0 withdraws each range of
+   * the previous result that no longer applies.
    */
-  StampLag getSharedLag() {
-    return sharedLag;
+  StampLag takeLagUpdate() {
+    if (!isPublishedLagOutdated) {
+      return StampLag.NONE;
+    }
+    isPublishedLagOutdated = false;
+    Map<LaggingRange, Long> allIds = new HashMap<>(sourceIdsByRange);
+    sourceIdsByRange = new HashMap<>();
+    for (LaggingRange range : jumps.listSharedRanges()) {
+      sourceIdsByRange.put(range, allIds.computeIfAbsent(range, this::createSourceId));
+    }
+    List<LagSource> sources = new ArrayList<>();
+    WriteRange writes = WriteRange.EMPTY;
+    long lagMs = 0;
+    long offsetMs = Long.MIN_VALUE;
+    for (Map.Entry<LaggingRange, Long> entry : allIds.entrySet()) {
+      LaggingRange range = entry.getKey();
+      boolean isWithdrawn = !sourceIdsByRange.containsKey(range);
+      sources.add(new LagSource(entry.getValue(), range.writes(), range.lagMs(), 0, isWithdrawn));
+      writes = writes.merge(range.writes());
+      lagMs = Math.max(lagMs, range.lagMs());
+      offsetMs = Math.max(offsetMs, range.writes().maxOffsetMs() + range.lagMs());
+    }
+    sources.sort(Comparator.comparingLong(LagSource::timelineId));
+    return new StampLag(writes, lagMs, offsetMs, List.of(), sources);
   }
 
-  private void updateSharedLag() {
-    WriteRange writes =
-        hasSecondReport ? check.selectLaggingWrites(reportedWritesByCoordinator) : WriteRange.EMPTY;
-    sharedLag =
-        writes.equals(WriteRange.EMPTY) ? StampLag.NONE : excludeCheckedStamps(createLag(writes));
-  }
-
-  /** Excludes the writes that followed the previous jump, and preceded the last pause. */
-  private StampLag excludeCheckedStamps(StampLag lag) {
-    long endStampMs = check.getLastJumpMinStampMs();
-    return previousJumpStampMs == 0 || endStampMs <= previousJumpStampMs
-        ? lag
-        : lag.addGap(new Interval(previousJumpStampMs, endStampMs - 1));
+  /** Returns a negative id, which no timeline has. A withdrawn id is never used again. */
+  private long createSourceId(LaggingRange range) {
+    long rangeHash = Key.HASHER.hashLongLongToLong(range.hashCode(), sourceCount++);
+    return Key.HASHER.hashLongLongLongToLong(reporterId, continuousSinceMs, rangeHash)
+        | Long.MIN_VALUE;
   }
 
   void dropPassedReport(long horizonMs) {
     peerReportsById
         .values()
         .removeIf(report -> report.maxStampMs + REPORT_LIFETIME_MS <= horizonMs);
-    if (reportBoundMs <= horizonMs && !isCheckPending()) {
-      reportedWritesByCoordinator.clear();
-      reported = StampLag.NONE;
+    if (hasReport() && reportBoundMs <= horizonMs && !isCheckPending() && !mayShrinkLag(horizonMs)) {
+      jumps = new JumpHistory(selfId);
+      sourceIdsByRange = Map.of();
       ownReport = Report.NONE;
-      totalJumpMs = 0;
-      previousJumpStampMs = 0;
-      hasSecondReport = false;
-      sharedLag = StampLag.NONE;
+      lacksEvidence = false;
     }
   }
 
-  private StampLag createLag(WriteRange writes) {
-    return new StampLag(
-        writes,
-        totalJumpMs,
-        reported.writes().maxOffsetMs() + totalJumpMs,
-        reported.gaps(),
-        /* sources= */ List.of());
+  private boolean mayShrinkLag(long horizonMs) {
+    return lacksEvidence
+        && !sourceIdsByRange.isEmpty()
+        && jumps.getUpperBound().writes().maxBoundMs() > horizonMs;
+  }
+
+  private StampLag createUpperBoundLag(WriteRange writes) {
+    LaggingRange bound = jumps.getUpperBound();
+    return new StampLag(writes, bound.lagMs(), bound.writes().maxOffsetMs() + bound.lagMs());
   }
 }

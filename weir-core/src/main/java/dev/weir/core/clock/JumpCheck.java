@@ -1,97 +1,155 @@
 package dev.weir.core.clock;
 
+import dev.weir.core.clock.ReceiptLog.Segment;
+import dev.weir.core.clock.WriteSeries.Issuer;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.version.Interval;
 import dev.weir.core.version.WriteRange;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
- * Finds the writes that do not lag although the stamp clock has jumped since they were stored.
+ * Finds those writes before one jump of the stamp clock that may lag.
  *
  * <p>Invariant: a write is excluded only if a peer's clock has reached this one without a jump
- * since the write. That peer either stamped the write, or was sampled after it was stored.
- *
- * <p>Thread ownership: the event loop.
+ * since the write. That peer stamped the write, or was sampled after it, or has a receipt for the
+ * write, for a later one of the same coordinator, or for a later heartbeat of a node that stored it.
  */
 final class JumpCheck {
-  /** The stamp at the request of each peer's last sample before the first reported jump. */
-  private final Map<NodeId, Long> requestStampsMs = new HashMap<>();
+  private final NodeId selfId;
+  private final List<JumpEvidence> evidence;
+  private final List<Segment> segments;
 
-  /** The peers whose clocks have equalled this one since its last jump. */
-  private final Map<NodeId, Long> continuousSinceMsByPeer = new HashMap<>();
+  /** No write with a lower stamp lags; 0 if no sample has shown such a limit. */
+  private final long minLaggingStampMs;
 
-  /** No stored write with a lower stamp lags; 0 if no peer has shown such a limit. */
-  private long minLaggingStampMs;
+  /** The segments before this index preceded a heartbeat that has a receipt. */
+  private final int firstSegmentIndex;
 
-  /** As {@link #requestStampsMs}, for all samples and for those before the last jump. */
-  private final Map<NodeId, Long> latestRequestStampsMs = new HashMap<>();
-
-  private Map<NodeId, Long> lastJumpRequestStampsMs = Map.of();
-
-  /** The last jump is no lag of a stored write with a lower stamp; 0 without such a limit. */
-  private long lastJumpMinStampMs;
-
-  void recordSample(NodeId peer, long requestStampMs) {
-    latestRequestStampsMs.put(peer, requestStampMs);
-  }
-
-  long getLastJumpMinStampMs() {
-    return lastJumpMinStampMs;
-  }
-
-  void recordSampleBeforeJump(NodeId peer, long requestStampMs) {
-    requestStampsMs.put(peer, requestStampMs);
-  }
-
-  void recordJump() {
-    lastJumpRequestStampsMs = Map.copyOf(latestRequestStampsMs);
-  }
-
-  void discardAnswers() {
-    lastJumpMinStampMs = 0;
-    continuousSinceMsByPeer.clear();
-    minLaggingStampMs = 0;
-  }
-
-  /** The clock of {@code peer} equals this one, and has not jumped since {@code sinceMs}. */
-  void recordAnswer(NodeId peer, long sinceMs) {
-    continuousSinceMsByPeer.put(peer, sinceMs);
+  /**
+   * @param requestStampsMs the stamp at the request of each peer's last sample before the jump
+   */
+  JumpCheck(
+      NodeId selfId,
+      List<Segment> segments,
+      Map<NodeId, Long> requestStampsMs,
+      List<JumpEvidence> evidence) {
+    this.selfId = selfId;
+    this.segments = segments;
+    this.evidence = evidence;
     minLaggingStampMs =
-        Math.max(
-            minLaggingStampMs, computeLimitMs(requestStampsMs.getOrDefault(peer, 0L), sinceMs));
-    lastJumpMinStampMs =
-        Math.max(
-            lastJumpMinStampMs,
-            computeLimitMs(lastJumpRequestStampsMs.getOrDefault(peer, 0L), sinceMs));
+        requestStampsMs.entrySet().stream()
+            .filter(entry -> getContinuousSinceMs(entry.getKey()) <= entry.getValue())
+            .mapToLong(entry -> entry.getValue() - StampClock.FLOOR_LAG_MS)
+            .max()
+            .orElse(0);
+    int index = segments.size();
+    while (index > 0 && !hasHeartbeatReceipt(segments.get(index - 1))) {
+      index--;
+    }
+    firstSegmentIndex = index;
   }
 
-  private static long computeLimitMs(long requestStampMs, long continuousSinceMs) {
-    return continuousSinceMs <= requestStampMs ? requestStampMs - StampClock.FLOOR_LAG_MS : 0;
+  /** Returns whether the clock did not lag at some time between the previous jump and this one. */
+  boolean wasClockCorrect() {
+    return minLaggingStampMs != 0 || firstSegmentIndex != 0;
   }
 
-  boolean hasAnswer(NodeId peer) {
-    return continuousSinceMsByPeer.containsKey(peer);
+  Map<Issuer, List<WriteRange>> selectLaggingWrites() {
+    Map<Issuer, List<WriteSeries>> seriesByIssuer = new LinkedHashMap<>();
+    for (int i = segments.size() - 1; i >= firstSegmentIndex; i--) {
+      segments
+          .get(i)
+          .seriesByIssuer
+          .forEach(
+              (issuer, series) ->
+                  seriesByIssuer.computeIfAbsent(issuer, unused -> new ArrayList<>()).add(series));
+    }
+    Map<Issuer, List<WriteRange>> rangesByIssuer = new LinkedHashMap<>();
+    seriesByIssuer.forEach(
+        (issuer, series) -> rangesByIssuer.put(issuer, selectRanges(issuer, series)));
+    rangesByIssuer.values().removeIf(List::isEmpty);
+    return rangesByIssuer;
   }
 
-  /** Returns the range of the writes that may lag. */
-  WriteRange selectLaggingWrites(Map<NodeId, WriteRange> writesByCoordinator) {
-    return writesByCoordinator.entrySet().stream()
-        .filter(entry -> mayLag(entry.getKey(), entry.getValue()))
-        .map(entry -> entry.getValue().raiseMinStamp(minLaggingStampMs))
-        .reduce(WriteRange.EMPTY, WriteRange::merge);
+  private List<WriteRange> selectRanges(Issuer issuer, List<WriteSeries> newestFirst) {
+    NodeId coordinator = issuer.coordinator();
+    long sinceMs =
+        coordinator == null ? JumpEvidence.UNKNOWN_MS : getContinuousSinceMs(coordinator);
+    // Direct writes have the clocks of many clients, and a moved peer may be two processes.
+    boolean hasOneClock = selfId.equals(coordinator) || sinceMs != JumpEvidence.UNKNOWN_MS;
+    long minStampMs = minLaggingStampMs;
+    WriteRange allWrites = WriteRange.EMPTY;
+    List<Interval> laggingStamps = new ArrayList<>();
+    LongStream.Builder excludedStamps = LongStream.builder();
+    for (WriteSeries series : newestFirst) {
+      WriteRange range = series.getRange().raiseMinStamp(minStampMs).limitStamps(sinceMs - 1);
+      if (range.minStampMs() > range.maxStampMs()) {
+        continue;
+      }
+      allWrites = allWrites.merge(range);
+      if (series.getEntryCount() == 0) {
+        laggingStamps.add(new Interval(range.minStampMs(), range.maxStampMs()));
+      }
+      for (int i = series.getEntryCount() - 1; i >= 0; i--) {
+        long stampMs = series.getStampMs(i);
+        boolean hasReceipt = hasReceipt(series.getHash(i));
+        if (hasReceipt && hasOneClock && stampMs < sinceMs) {
+          minStampMs = Math.max(minStampMs, stampMs);
+        }
+        if (hasReceipt || stampMs < minStampMs || stampMs >= sinceMs) {
+          excludedStamps.add(stampMs);
+        } else {
+          laggingStamps.add(new Interval(stampMs, stampMs));
+        }
+      }
+    }
+    return laggingStamps.isEmpty()
+        ? List.of()
+        : splitRange(allWrites, laggingStamps, excludedStamps.build().sorted().toArray());
   }
 
-  /** Returns whether each write that may lag has had the answer that could have excluded it. */
-  boolean isComplete(Map<NodeId, WriteRange> writesByCoordinator, NodeId selfId) {
-    return writesByCoordinator.entrySet().stream()
-        .filter(entry -> mayLag(entry.getKey(), entry.getValue()))
-        .map(Map.Entry::getKey)
-        .allMatch(node -> minLaggingStampMs != 0 && (node.equals(selfId) || hasAnswer(node)));
+  /** Returns the fewest ranges that have all lagging stamps, and no stamp that is only excluded. */
+  private static List<WriteRange> splitRange(
+      WriteRange writes, List<Interval> laggingStamps, long[] sortedExcludedMs) {
+    laggingStamps.sort(Comparator.comparingLong(Interval::min));
+    List<WriteRange> ranges = new ArrayList<>();
+    long startMs = laggingStamps.get(0).min();
+    long endMs = startMs;
+    int excludedIndex = 0;
+    for (Interval next : laggingStamps) {
+      while (excludedIndex < sortedExcludedMs.length && sortedExcludedMs[excludedIndex] <= endMs) {
+        excludedIndex++;
+      }
+      if (excludedIndex < sortedExcludedMs.length && sortedExcludedMs[excludedIndex] < next.min()) {
+        ranges.add(writes.raiseMinStamp(startMs).limitStamps(endMs));
+        startMs = next.min();
+      }
+      endMs = Math.max(endMs, next.max());
+    }
+    ranges.add(writes.raiseMinStamp(startMs).limitStamps(endMs));
+    return ranges;
   }
 
-  private boolean mayLag(NodeId coordinator, WriteRange writes) {
-    return writes.maxStampMs() >= minLaggingStampMs
-        && Math.max(writes.minStampMs(), minLaggingStampMs)
-            < continuousSinceMsByPeer.getOrDefault(coordinator, Long.MAX_VALUE);
+  private boolean hasHeartbeatReceipt(Segment segment) {
+    StampNonce nonce = segment.endNonce;
+    return nonce != null && hasReceipt(nonce.value());
+  }
+
+  private boolean hasReceipt(long hash) {
+    for (JumpEvidence item : evidence) {
+      if (item.hasReceipt(hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long getContinuousSinceMs(NodeId peer) {
+    return evidence.stream().mapToLong(it -> it.getContinuousSinceMs(peer)).min().orElseThrow();
   }
 }

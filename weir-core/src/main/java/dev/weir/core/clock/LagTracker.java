@@ -140,7 +140,9 @@ final class LagTracker {
       if (unconfirmed.earlierLagMs() != 0) {
         // The writes before the earlier jumps lag by this one too.
         for (LagSource source : lag.sources()) {
+          if (source.timelineId() >= 0) {
           sources.add(LagSource.ofJump(source.timelineId(), source.writes(), lagMs));
+}
         }
       }
       if (!unconfirmed.writes().equals(WriteRange.EMPTY)) {

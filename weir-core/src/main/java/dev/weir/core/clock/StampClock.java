@@ -2,6 +2,7 @@ package dev.weir.core.clock;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.weir.core.version.Key;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
@@ -83,9 +84,6 @@ public final class StampClock {
 
   private long baseNanos;
 
-  /** The clock after its last start or jump. Monotonic time has measured all time since. */
-  private long continuousSinceMs;
-
   private long horizonMs;
   private long horizonFloorMs;
 
@@ -161,8 +159,7 @@ public final class StampClock {
             now.wallMs() - NANOSECONDS.toMillis(now.monotonicNanos()));
     hiddenPauses = new HiddenPauseTracker(selfId, lineage.id());
     setMillis(saved.stampMs());
-    continuousSinceMs = saved.stampMs();
-    hiddenPauses.dropRecentWrites(saved.stampMs());
+    hiddenPauses.takeRecentWrites(saved.stampMs());
 
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
@@ -209,6 +206,10 @@ public final class StampClock {
     return ages;
   }
 
+  public HiddenPauseTracker getHiddenPauses() {
+    return hiddenPauses;
+  }
+
   public OffsetHistory getOffsets() {
     return downtimes.getOffsets();
   }
@@ -232,12 +233,13 @@ public final class StampClock {
   }
 
   /**
-   * Returns 0 unless the clock is unconfirmed and has met another such clock, which accepts its
-   * stamps, or has met none. In a large cluster, a write can be the first frame between the two.
+   * Returns an even tag from {@code issuerHash}, or the timeline's odd one if the clock is
+   * unconfirmed and has met another such clock, which accepts its stamps, or has met none. In a
+   * large cluster, a write can be the first frame between the two.
    */
-  public int getTimelineTag() {
+  public int getTimelineTag(long issuerHash) {
     boolean mayLag = lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer);
-    return mayLag ? (int) (lags.getTimeline().id() >> RANDOM_ID_BITS) | 1 : 0;
+    return mayLag ? (int) (lags.getTimeline().id() >> RANDOM_ID_BITS) | 1 : ((int) issuerHash << 2) | 2;
   }
 
   /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
@@ -254,7 +256,7 @@ public final class StampClock {
 
   /** Includes a lag that {@link #getState} does not publish yet. */
   public StampLag getLag() {
-    return isJumpCheckPending() ? lags.getLag().merge(hiddenPauses.getSharedLag()) : lags.getLag();
+    return isJumpCheckPending() ? lags.getLag().merge(hiddenPauses.getPendingLag()) : lags.getLag();
   }
 
   /** Returns whether samples may still show which recent writes preceded an unexplained jump. */
@@ -264,20 +266,25 @@ public final class StampClock {
 
   /** Returns those {@code members} that have not been sampled since an unexplained jump. */
   public List<NodeId> listUnsampledAfterJump(List<NodeId> members) {
-    return hiddenPauses.hasReport()
-        ? members.stream().filter(hiddenPauses::awaitsAnswer).toList()
-        : List.of();
+    return members.stream().filter(hiddenPauses::awaitsAnswer).toList();
   }
 
-  /** Ends a pending check whose timeout has passed, and publishes its lag. */
-  public void expireJumpCheck() {
-    hiddenPauses.expireCheck(getMillis());
-    publishSharedLag();
+  /**
+   * Publishes the lag of an unexplained jump once {@code members} have answered or timed out.
+   *
+   * @param needsReceipts false while a member may run a release without {@link Receipts}
+   */
+  public void advanceJumpCheck(List<NodeId> members, boolean needsReceipts) {
+      StampLag previousLag = getLag();
+      hiddenPauses.advanceCheck(members, needsReceipts, getMillis());
+      publishSharedLag();
+      reportLagChange(previousLag);
+      saveIfChanged();
   }
 
   private void publishSharedLag() {
     if (hiddenPauses.hasReport() && !isJumpCheckPending()) {
-      lags.addLag(hiddenPauses.getSharedLag().dropIfPassed(horizonMs));
+      lags.addLag(hiddenPauses.takeLagUpdate().dropIfPassed(horizonMs));
       hiddenPauses.dropPassedReport(horizonMs);
     }
   }
@@ -389,7 +396,7 @@ public final class StampClock {
             downtimes.getRestores(),
             hiddenPauses.getReport(),
             lags.getPreviousTimelineId(),
-            timeline.lag().lagMs() == 0 ? 0 : continuousSinceMs,
+            timeline.lag().lagMs() == 0 ? 0 : hiddenPauses.getContinuousSinceMs(),
             isJumpCheckPending(),
             relayedReports));
   }
@@ -454,16 +461,16 @@ public final class StampClock {
   /**
    * Returns what must complete before an accepted write is stored, or null.
    *
-   * @param coordinator the node that stamped the write; this node for a direct write
+   * @param coordinator the node that stamped the write; null for a direct write
    */
-  public @Nullable CompletableFuture<?> trackWrite(NodeId coordinator, Version version) {
+  public @Nullable CompletableFuture<?> trackWrite(@Nullable NodeId coordinator, Key key, Version version) {
     long boundMs = Bounds.computeBoundMs(version, version.timestampMs(), graceMs);
     // The trailer of an unconfirmed coordinator would have raised the clock to its stamp.
     if (boundMs == Bounds.PERMANENT
         || version.timestampMs() - getMillis() > LagTracker.TOLERANCE_MS) {
       return null;
     }
-    hiddenPauses.recordWrite(coordinator, version, boundMs);
+    hiddenPauses.recordWrite(coordinator, key, version, boundMs, getMillis());
     if (!lags.tracksWrites()) {
       return null;
     }
@@ -543,9 +550,7 @@ public final class StampClock {
     downtimes.recordSample(state, getMillis());
     boolean isClockEqual = getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS;
     long peerSinceMs = hasMoved ? 0 : state.extension().continuousSinceMs();
-    // Only a request from after the jump has given the peer this node's report and lag.
-    boolean answersJump = isClockEqual && requestStampMs >= continuousSinceMs;
-    hiddenPauses.recordSample(peer, requestStampMs, answersJump, peerSinceMs);
+    hiddenPauses.recordSample(peer, requestStampMs, isClockEqual, peerSinceMs);
     publishSharedLag();
     if (isClockEqual) {
       lags.joinTimeline(state.timeline());
@@ -663,7 +668,6 @@ public final class StampClock {
     long jumpMs = lagJumps.recordLead(leadMs, baseNanos);
     if (jumpMs > 0) {
       long maxUsedMs = Math.max(timeMs - leadMs + FLOOR_LAG_MS, store.getEndStampMs());
-      continuousSinceMs = timeMs;
       StampLag previousLag = getLag();
       boolean isUnexplained =
           lags.isConfirmed()
@@ -675,7 +679,7 @@ public final class StampClock {
         lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));
         publishSharedLag();
       } else {
-        hiddenPauses.dropRecentWrites(timeMs);
+        hiddenPauses.takeRecentWrites(timeMs);
       }
       reportLagChange(previousLag);
     }

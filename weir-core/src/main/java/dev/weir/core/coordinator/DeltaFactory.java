@@ -1,5 +1,8 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.net.NodeId;
+import java.util.List;
+import dev.weir.core.version.Key;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.ring.Topology;
@@ -33,11 +36,17 @@ final class DeltaFactory {
   private final NodeContext context;
   private final Topology topology;
   private final long graceMs;
+  private final long selfHash;
 
   DeltaFactory(NodeContext context, Topology topology) {
     this.context = context;
     this.topology = topology;
     this.graceMs = context.settings().get(StampClock.GRACE);
+    this.selfHash = hashNode(context.selfId());
+  }
+
+  private static long hashNode(NodeId node) {
+    return Key.HASHER.hashCharsToLong(node.name());
   }
 
   /**
@@ -51,16 +60,28 @@ final class DeltaFactory {
     return token == null ? NO_CONTEXT : decodeContext(clusterId, request.key(), token);
   }
 
-  /** For a request with a writer. Every node builds the same delta from the same {@code time}. */
+  /** For a request with a writer. */
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time) {
-    Dot dot =
-        DotGenerator.createWriterDot(
+    return createDelta(request, replaced, time, createWriterDot(request));
+  }
+
+  /** Every recipient builds the same delta, so the lag that one of them reports covers all copies. */
+  KeyState createDirectDelta(
+      WriteRequest request, WriteTime time, List<NodeId> replicas, long fallbackHash) {
+    long issuerHash = fallbackHash;
+    for (int i = 0; i < replicas.size(); i++) {
+      issuerHash += hashNode(replicas.get(i));
+    }
+    return createTaggedDelta(request, VersionVector.EMPTY, time, createWriterDot(request), issuerHash);
+  }
+
+  private static Dot createWriterDot(WriteRequest request) {
+    return DotGenerator.createWriterDot(
             Objects.requireNonNull(request.writer()),
             request.epoch(),
             request.sequence(),
             request.value(),
             request.context());
-    return createDelta(request, replaced, time, dot);
   }
 
   /**
@@ -94,6 +115,10 @@ final class DeltaFactory {
    * @throws RefusedException if {@code replaced} covers a generated {@code dot}
    */
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time, Dot dot) {
+    return createTaggedDelta(request, replaced, time, dot, selfHash);
+  }
+
+  private KeyState createTaggedDelta(WriteRequest request, VersionVector replaced, WriteTime time, Dot dot, long issuerHash) {
     byte[] value = request.value();
     long ttlMs = getTtlMs(request);
     boolean hasTtl = ttlMs != Version.NEVER_EXPIRES;
@@ -104,7 +129,7 @@ final class DeltaFactory {
                 : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
             .withStamp(time.stampMs(), time.horizonMs())
             .withTimelineTag(
-                hasTtl && context.features().isOpen() ? context.stamps().getTimelineTag() : 0);
+                hasTtl && context.features().isOpen() ? context.stamps().getTimelineTag(issuerHash) : 0);
     if (findRefusal(replaced, version) != null) {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;

@@ -9,7 +9,6 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
@@ -96,7 +95,9 @@ public final class DirectService {
         throw createRefusal("its disk is slow");
       }
       DeltaFactory.validateRequest(request);
-      delta = coordinator.deltaFactory.createDelta(request, VersionVector.EMPTY, acceptTime(time));
+      ClusterView view = start.view();
+      Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
+      delta = coordinator.deltaFactory.createDirectDelta(request, acceptTime(time), placement.replicas(), recipients.fallbackHash());
     } catch (RefusedException e) {
       callback.onFailure(e.code, e.reason);
       return;

@@ -297,11 +297,11 @@ public final class Replica {
       KeyState delta,
       boolean isSpare,
       Consumer<ApplyResult> callback) {
-    trackAndStoreWrite(context.selfId(), placement, key, delta, isSpare, callback);
+    trackAndStoreWrite(/* coordinator= */ null, placement, key, delta, isSpare, callback);
   }
 
   private void trackAndStoreWrite(
-      NodeId coordinator,
+      @Nullable NodeId coordinator,
       Placement placement,
       Key key,
       KeyState delta,
@@ -309,7 +309,7 @@ public final class Replica {
       Consumer<ApplyResult> callback) {
     // Even an unacknowledged copy would pass its lagging stamp on to the write's other copies.
     CompletableFuture<?> clockSave =
-        context.stamps().trackWrite(coordinator, delta.versions().get(0));
+        context.stamps().trackWrite(coordinator, key, delta.versions().get(0));
     if (clockSave == null) {
       checkAndStoreWrite(placement, key, delta, isSpare, callback);
     } else if (waitingBytes >= MAX_WAITING_BYTES) {

@@ -794,7 +794,6 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-41: no clock sample separates the pair's last writes from its pause")
   void hiddenPauseOfTwoNodesProlongsNoEarlierValueOfTheirOwn() {
     putSequence(first, 1, TTL_SECONDS).getResult();
     checkExpiryAfterHiddenPauseOfThePair();

@@ -86,6 +86,7 @@ public final class ClockSampler {
   private final EventLoop loop;
   private final Topology topology;
   private final Format1Guard format1Guard;
+  private final ReceiptExchange receipts;
   private final Set<NodeId> pendingSources = new HashSet<>();
 
   /** The sources that the current round has no sample of. */
@@ -119,6 +120,7 @@ public final class ClockSampler {
     this.loop = context.loop();
     this.topology = topology;
     this.format1Guard = new Format1Guard(context, topology.getView());
+    this.receipts = new ReceiptExchange(context);
   }
 
   public static CompletableFuture<StampState> fetchStampState(NodeContext context, NodeId peer) {
@@ -136,6 +138,7 @@ public final class ClockSampler {
   }
 
   public void start() {
+    receipts.start();
     readFormat1Time();
     context
         .rpc()
@@ -150,17 +153,13 @@ public final class ClockSampler {
         () -> {
           if (++tickCount % VERIFIED_INTERVAL_TICKS == 0) {
             sampleSources();
-            sampleMembersAfterJump();
           } else {
             sampleIfUnverified();
           }
           if (tickCount % HISTORY_INTERVAL_TICKS == 0) {
             peersWithHistory.clear();
           }
-          if (context.stamps().isJumpCheckPending()) {
-            sampleMembersAfterJump();
-            context.stamps().expireJumpCheck();
-          }
+          advanceJumpCheck();
         });
     sampleSources();
   }
@@ -255,14 +254,21 @@ public final class ClockSampler {
   }
 
   /** Any member can stamp a write, also one that otherwise exchanges no frames with this one. */
-  private void sampleMembersAfterJump() {
+  private void advanceJumpCheck() {
     ClusterView view = topology.getView();
-    if (view != null) {
-      context.stamps().listUnsampledAfterJump(view.getFences().requiredNodes()).stream()
+    StampClock stamps = context.stamps();
+    if (!stamps.getHiddenPauses().hasReport()) {
+      return;
+    }
+    List<NodeId> members = view == null ? List.of() : view.getFences().requiredNodes();
+    if (stamps.isJumpCheckPending() || tickCount % VERIFIED_INTERVAL_TICKS == 0) {
+      stamps.listUnsampledAfterJump(members).stream()
           .filter(pendingSources::add)
           .toList()
           .forEach(this::sampleSource);
+      receipts.fetchReceipts(members);
     }
+    stamps.advanceJumpCheck(members, context.features().isOpen());
   }
 
   /** Selects the replication peers, and this node's successors on the ring if those are few. */

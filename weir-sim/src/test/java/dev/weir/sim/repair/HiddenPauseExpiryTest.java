@@ -1,0 +1,272 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.StampNonce;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
+import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hidden pause of two replicas prolongs no value that a running node can date (VE-41). */
+class HiddenPauseExpiryTest extends SingleKeyScenario {
+  private static final int TTL_SECONDS = 30;
+  private static final int PAUSE_SECONDS = 40;
+  private static final int HEARTBEAT_MESSAGE_ID = 6;
+  private static final int RECEIPTS_MESSAGE_ID = 124;
+
+  private final List<SimulatedHost> pair = List.of(first, second);
+
+  HiddenPauseExpiryTest() {
+    super(5);
+    fixture.runSeconds(15);
+  }
+
+  @Test
+  void directWriteThatARunningReplicaReceivedExpires() {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(replicas, "earlier");
+    pausePair();
+    rejoinPair();
+
+    assertExpired("earlier");
+  }
+
+  @Test
+  void directWriteBetweenTwoWithoutAReceiptExpires() {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(pair, "undated");
+    writeDirectly(replicas, "earlier");
+    pausePair();
+    writeDirectly(pair, "lagging");
+    rejoinPair();
+
+    assertExpired("earlier");
+    assertLive("lagging");
+  }
+
+  @Test
+  void receiptOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator() {
+    restrictFramesOfThePair(Set.of());
+    writeThrough(first, "earlier");
+    restrictFramesOfThePair(Set.of(WRITE_MESSAGE_ID));
+    writeThrough(first, "later");
+    pausePair();
+    writeThrough(first, "lagging");
+    rejoinPair();
+
+    assertExpired("earlier");
+    assertExpired("later");
+    assertLive("lagging");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void heartbeatOfEitherNodeDatesAWriteThatOnlyThePairStored(int senderIndex) {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                !pair.contains(cluster.getHost(from))
+                    || pair.contains(cluster.getHost(to))
+                    || (id == HEARTBEAT_MESSAGE_ID && from.equals(pair.get(senderIndex).getId())));
+    writeDirectly(pair, "earlier");
+    fixture.runSeconds(0.35);
+    pausePair();
+    rejoinPair();
+
+    assertExpired("earlier");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void valuesOfRunningNodesWithTheStampsOfLaggingOnesExpire(boolean isDirect) {
+    List<String> keys = new ArrayList<>();
+    suspendPair();
+    fixture.runSeconds(2);
+    for (int index = 0; keys.size() < 3; index++) {
+      String key = "other" + index;
+      List<SimulatedHost> running =
+          cluster.getReplicas(key).stream().filter(host -> !pair.contains(host)).toList();
+      if (running.size() >= 2) {
+        keys.add(key);
+        if (isDirect) {
+          submitDirectWrite(running, key);
+        } else {
+          cluster.waitForResponse(cluster.submitWrite(third, createRequest(key))).getResult();
+        }
+      }
+    }
+    resumePair();
+    for (int index = 0; index < 5; index++) {
+      writeDirectly(pair, "direct" + index);
+      writeThrough(first, "lagging" + index);
+      fixture.runSeconds(1);
+    }
+    rejoinPair();
+
+    assertThat(keys).allMatch(key -> cluster.readValues(third, key).isEmpty());
+    assertLive("direct2");
+    assertLive("lagging2");
+  }
+
+  @Test
+  void lateReceiptWithdrawsAPublishedLag() {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(replicas, "earlier");
+    pausePair();
+    writeDirectly(pair, "lagging");
+    cluster.getNetwork().heal();
+    dropMessages(RECEIPTS_MESSAGE_ID);
+    fixture.runSeconds(12);
+    assertLive("earlier");
+
+    rejoinPair();
+
+    assertExpired("earlier");
+    assertLive("lagging");
+  }
+
+  @Test
+  void eachOfTwoPausesHasItsOwnLength() {
+    fallbacks.get(0).cutPower();
+    pausePair();
+    writeThrough(first, "first");
+    rejoinPair();
+    assertLive("first");
+    pausePair();
+    writeThrough(first, "second");
+    rejoinPair();
+
+    assertExpired("first");
+    assertLive("second");
+    fixture.runSeconds(TTL_SECONDS - 8);
+    assertExpired("second");
+  }
+
+  /** The running node has heartbeats from after the snapshots, whose stamps are issued again. */
+  @Test
+  void heartbeatsThatMemorySnapshotsUndidDateNoWrite() {
+    suspendPair();
+    fixture.runSeconds(5);
+    StampClock stamps = getStamps(third);
+    for (SimulatedHost host : pair) {
+      var nonce = new StampNonce(stamps.getMillis(), /* value= */ 1);
+      stamps.getHiddenPauses().recordPeerNonce(host.getId(), nonce, stamps.getMillis());
+    }
+    resumePair();
+    writeThrough(first, "lagging");
+    fixture.runSeconds(6);
+    rejoinPair();
+
+    assertLive("lagging");
+  }
+
+  /** A limit: both orders leave all nodes in the same state (journal/bugs/VE-41.md). */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatNoRunningNodeCanDateIsShownAndStored(boolean precedesPause) {
+    separateHosts(pair);
+    if (!precedesPause) {
+      pausePair();
+    }
+    writeThrough(first, "undated");
+    if (precedesPause) {
+      pausePair();
+    }
+    rejoinPair();
+    fixture.runSeconds(TTL_SECONDS - 12);
+
+    assertLive("undated");
+    assertThat(pair).allMatch(host -> cluster.getDurableValues(host, findKey("undated")).size() == 1);
+    fixture.runSeconds(4);
+    assertExpired("undated");
+  }
+
+  private void restrictFramesOfThePair(Set<Integer> messageIds) {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                !pair.contains(cluster.getHost(from))
+                    || pair.contains(cluster.getHost(to))
+                    || messageIds.contains(id));
+  }
+
+  /** Leaves the pair cut off from the other hosts. */
+  private void pausePair() {
+    suspendPair();
+    resumePair();
+  }
+
+  private void suspendPair() {
+    pair.forEach(host -> host.getLoop().suspend());
+    separateHosts(pair);
+  }
+
+  private void resumePair() {
+    fixture.runSeconds(PAUSE_SECONDS);
+    long pauseMs = getStamps(third).getMillis() - getStamps(first).getMillis();
+    pair.forEach(host -> host.setClockSkewMs(-pauseMs));
+    pair.forEach(host -> host.getLoop().resume());
+  }
+
+  private void rejoinPair() {
+    cluster.getNetwork().heal();
+    fixture.runSeconds(6);
+    pair.forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(4);
+  }
+
+  /** Returns a key with {@code prefix} in the partition of {@link #KEY}. */
+  private String findKey(String prefix) {
+    int index = 0;
+    while (fixture.getPartitionIndex(prefix + ":" + index) != fixture.getPartitionIndex(KEY)) {
+      index++;
+    }
+    return prefix + ":" + index;
+  }
+
+  private static WriteRequest createRequest(String key) {
+    return new WriteRequest(Key.of(key), new byte[1], new byte[1], 1, null, TTL_SECONDS);
+  }
+
+  private void writeThrough(SimulatedHost coordinator, String prefix) {
+    cluster.waitForResponse(cluster.submitWrite(coordinator, createRequest(findKey(prefix)))).getResult();
+    fixture.runSeconds(0.005);
+  }
+
+  private void writeDirectly(List<SimulatedHost> recipients, String prefix) {
+    submitDirectWrite(recipients, findKey(prefix));
+  }
+
+  private void submitDirectWrite(List<SimulatedHost> recipients, String key) {
+    var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
+    client.pollClocks(recipients);
+    fixture.runSeconds(0.005);
+    var response = new Response<WriteOutcome>();
+    client.write(recipients, createRequest(key), response);
+    cluster.waitForResponse(response).getResult();
+  }
+
+  private void assertLive(String prefix) {
+    for (SimulatedHost host : replicas) {
+      assertThat(cluster.readValues(host, findKey(prefix))).as(prefix).hasSize(1);
+    }
+  }
+
+  private void assertExpired(String prefix) {
+    for (SimulatedHost host : replicas) {
+      assertThat(cluster.readValues(host, findKey(prefix))).as(prefix).isEmpty();
+    }
+  }
+}
