@@ -221,10 +221,10 @@ def run_hidden_pause_and_broken_link(cluster):
     return check_values(cluster, expiry_time)
 
 
-def run_write_before_hidden_pause(cluster):
-    """A healthy node writes the values just before both clocks of the pair pause for longer than the TTL."""
+def run_write_before_hidden_pause(cluster, coordinator_index=0):
+    """One node writes the values just before both clocks of the pair pause for longer than the TTL."""
     time.sleep(10)
-    expiry_time = write_values(cluster, 0, 35)
+    expiry_time = write_values(cluster, coordinator_index, 35)
     for index in PAIR:
         cluster.suspend_host(index)
     time.sleep(45)
@@ -238,6 +238,7 @@ def run_write_before_hidden_pause(cluster):
 
 SCENARIOS = {
     "write-before-hidden-pause": run_write_before_hidden_pause,
+    "own-write-before-hidden-pause": lambda cluster: run_write_before_hidden_pause(cluster, PAIR[0]),
     "overlapping-suspensions": run_overlapping_suspensions,
     "staggered-outage": run_staggered_outage,
     "slow-clocks-after-outage": run_slow_clocks_after_outage,

@@ -1,21 +1,21 @@
 package dev.weir.core.clock;
 
 import dev.weir.core.clock.JumpHistory.LaggingRange;
-import dev.weir.core.version.Key;
-import dev.weir.core.version.LagSource;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Set;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.LagSource;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a pause of both host clocks from counting as the age of a write. Only an unexplained jump
@@ -294,7 +294,10 @@ public final class HiddenPauseTracker {
     peerReportsById
         .values()
         .removeIf(report -> report.maxStampMs + REPORT_LIFETIME_MS <= horizonMs);
-    if (hasReport() && reportBoundMs <= horizonMs && !isCheckPending() && !mayShrinkLag(horizonMs)) {
+    if (hasReport()
+        && reportBoundMs <= horizonMs
+        && !isCheckPending()
+        && !mayShrinkLag(horizonMs)) {
       jumps = new JumpHistory(selfId);
       sourceIdsByRange = Map.of();
       ownReport = Report.NONE;

@@ -17,7 +17,8 @@ import java.util.stream.LongStream;
  *
  * <p>Invariant: a write is excluded only if a peer's clock has reached this one without a jump
  * since the write. That peer stamped the write, or was sampled after it, or has a receipt for the
- * write, for a later one of the same coordinator, or for a later heartbeat of a node that stored it.
+ * write, for a later one of the same coordinator, or for a later heartbeat of a node that stored
+ * it.
  */
 final class JumpCheck {
   private final NodeId selfId;

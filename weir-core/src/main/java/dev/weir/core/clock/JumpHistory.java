@@ -191,7 +191,7 @@ final class JumpHistory {
   LongStream streamReceipts(Map<Integer, Receipts.Filter> filtersByTag) {
     updateSelection();
     return jumps.stream()
-            .flatMapToLong(it -> streamHashes(it.segments.stream(), filtersByTag, it.laggingWrites));
+        .flatMapToLong(it -> streamHashes(it.segments.stream(), filtersByTag, it.laggingWrites));
   }
 
   static LongStream streamHashes(

@@ -141,8 +141,8 @@ final class LagTracker {
         // The writes before the earlier jumps lag by this one too.
         for (LagSource source : lag.sources()) {
           if (source.timelineId() >= 0) {
-          sources.add(LagSource.ofJump(source.timelineId(), source.writes(), lagMs));
-}
+            sources.add(LagSource.ofJump(source.timelineId(), source.writes(), lagMs));
+          }
         }
       }
       if (!unconfirmed.writes().equals(WriteRange.EMPTY)) {

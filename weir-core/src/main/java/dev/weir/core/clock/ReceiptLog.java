@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The deletes, writes with a TTL and heartbeats that this node has received since its stamp clock
- * last started or jumped. One is <i>on time</i> if its stamp was within the tolerance of that clock.
+ * last started or jumped. One is <i>on time</i> if its stamp was within the tolerance of that
+ * clock.
  *
  * <p>The log has the ranges of all writes that may lag. It has single entries for the last seconds,
  * and around the time at which each peer became silent, since either node may have paused then.

@@ -2,7 +2,6 @@ package dev.weir.core.clock;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.weir.core.version.Key;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
@@ -14,6 +13,7 @@ import dev.weir.core.store.Store;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Downtime;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.RestorePeriod;
@@ -239,7 +239,9 @@ public final class StampClock {
    */
   public int getTimelineTag(long issuerHash) {
     boolean mayLag = lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer);
-    return mayLag ? (int) (lags.getTimeline().id() >> RANDOM_ID_BITS) | 1 : ((int) issuerHash << 2) | 2;
+    return mayLag
+        ? (int) (lags.getTimeline().id() >> RANDOM_ID_BITS) | 1
+        : ((int) issuerHash << 2) | 2;
   }
 
   /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
@@ -275,11 +277,11 @@ public final class StampClock {
    * @param needsReceipts false while a member may run a release without {@link Receipts}
    */
   public void advanceJumpCheck(List<NodeId> members, boolean needsReceipts) {
-      StampLag previousLag = getLag();
-      hiddenPauses.advanceCheck(members, needsReceipts, getMillis());
-      publishSharedLag();
-      reportLagChange(previousLag);
-      saveIfChanged();
+    StampLag previousLag = getLag();
+    hiddenPauses.advanceCheck(members, needsReceipts, getMillis());
+    publishSharedLag();
+    reportLagChange(previousLag);
+    saveIfChanged();
   }
 
   private void publishSharedLag() {
@@ -463,7 +465,8 @@ public final class StampClock {
    *
    * @param coordinator the node that stamped the write; null for a direct write
    */
-  public @Nullable CompletableFuture<?> trackWrite(@Nullable NodeId coordinator, Key key, Version version) {
+  public @Nullable CompletableFuture<?> trackWrite(
+      @Nullable NodeId coordinator, Key key, Version version) {
     long boundMs = Bounds.computeBoundMs(version, version.timestampMs(), graceMs);
     // The trailer of an unconfirmed coordinator would have raised the clock to its stamp.
     if (boundMs == Bounds.PERMANENT

@@ -1,10 +1,8 @@
 package dev.weir.core.coordinator;
 
-import dev.weir.core.net.NodeId;
-import java.util.List;
-import dev.weir.core.version.Key;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.WriteRule;
@@ -65,23 +63,26 @@ final class DeltaFactory {
     return createDelta(request, replaced, time, createWriterDot(request));
   }
 
-  /** Every recipient builds the same delta, so the lag that one of them reports covers all copies. */
+  /**
+   * Every recipient builds the same delta, so the lag that one of them reports covers all copies.
+   */
   KeyState createDirectDelta(
       WriteRequest request, WriteTime time, List<NodeId> replicas, long fallbackHash) {
     long issuerHash = fallbackHash;
     for (int i = 0; i < replicas.size(); i++) {
       issuerHash += hashNode(replicas.get(i));
     }
-    return createTaggedDelta(request, VersionVector.EMPTY, time, createWriterDot(request), issuerHash);
+    return createTaggedDelta(
+        request, VersionVector.EMPTY, time, createWriterDot(request), issuerHash);
   }
 
   private static Dot createWriterDot(WriteRequest request) {
     return DotGenerator.createWriterDot(
-            Objects.requireNonNull(request.writer()),
-            request.epoch(),
-            request.sequence(),
-            request.value(),
-            request.context());
+        Objects.requireNonNull(request.writer()),
+        request.epoch(),
+        request.sequence(),
+        request.value(),
+        request.context());
   }
 
   /**
@@ -118,7 +119,8 @@ final class DeltaFactory {
     return createTaggedDelta(request, replaced, time, dot, selfHash);
   }
 
-  private KeyState createTaggedDelta(WriteRequest request, VersionVector replaced, WriteTime time, Dot dot, long issuerHash) {
+  private KeyState createTaggedDelta(
+      WriteRequest request, VersionVector replaced, WriteTime time, Dot dot, long issuerHash) {
     byte[] value = request.value();
     long ttlMs = getTtlMs(request);
     boolean hasTtl = ttlMs != Version.NEVER_EXPIRES;
@@ -129,7 +131,9 @@ final class DeltaFactory {
                 : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
             .withStamp(time.stampMs(), time.horizonMs())
             .withTimelineTag(
-                hasTtl && context.features().isOpen() ? context.stamps().getTimelineTag(issuerHash) : 0);
+                hasTtl && context.features().isOpen()
+                    ? context.stamps().getTimelineTag(issuerHash)
+                    : 0);
     if (findRefusal(replaced, version) != null) {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;

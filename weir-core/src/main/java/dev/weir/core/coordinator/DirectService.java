@@ -97,7 +97,9 @@ public final class DirectService {
       DeltaFactory.validateRequest(request);
       ClusterView view = start.view();
       Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
-      delta = coordinator.deltaFactory.createDirectDelta(request, acceptTime(time), placement.replicas(), recipients.fallbackHash());
+      delta =
+          coordinator.deltaFactory.createDirectDelta(
+              request, acceptTime(time), placement.replicas(), recipients.fallbackHash());
     } catch (RefusedException e) {
       callback.onFailure(e.code, e.reason);
       return;

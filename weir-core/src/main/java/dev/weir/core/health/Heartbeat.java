@@ -1,11 +1,11 @@
 package dev.weir.core.health;
 
 import dev.weir.core.clock.StampNonce;
-import org.jspecify.annotations.Nullable;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.TrafficClass;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's report on itself, sent to its replication peers.
@@ -20,13 +20,17 @@ record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError, @Nullable Stamp
           MessageSafety.CONTROL,
           Codec.of(
               (heartbeat, output) -> {
-                  output
-                      .writeLong(heartbeat.oldestPendingSyncMs)
-                      .writeBoolean(heartbeat.hasDiskError)
-                      .writeBoolean(heartbeat.nonce != null);
-                  if (heartbeat.nonce != null) {
-                    StampNonce.CODEC.encode(heartbeat.nonce, output);
-                  }
+                output
+                    .writeLong(heartbeat.oldestPendingSyncMs)
+                    .writeBoolean(heartbeat.hasDiskError)
+                    .writeBoolean(heartbeat.nonce != null);
+                if (heartbeat.nonce != null) {
+                  StampNonce.CODEC.encode(heartbeat.nonce, output);
+                }
               },
-              input -> new Heartbeat(input.readLong(), input.readBoolean(), input.readBoolean() ? StampNonce.CODEC.decode(input) : null)));
+              input ->
+                  new Heartbeat(
+                      input.readLong(),
+                      input.readBoolean(),
+                      input.readBoolean() ? StampNonce.CODEC.decode(input) : null)));
 }

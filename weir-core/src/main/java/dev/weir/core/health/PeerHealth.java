@@ -3,8 +3,8 @@ package dev.weir.core.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.weir.core.clock.StampNonce;
 import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.StampNonce;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.MessageSafety;
@@ -318,14 +318,18 @@ public final class PeerHealth {
 
   private void sendHeartbeats() {
     StoreStatus store = context.store().getStatus();
-    var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null, /* nonce= */ null);
+    var heartbeat =
+        new Heartbeat(store.oldestPendingSyncMs(), store.error() != null, /* nonce= */ null);
     Peer self = getPeer(context.selfId());
     if (!isHealthy(heartbeat)
         || !isHealthy(self.lastHeartbeat)
         || ++skippedHeartbeatCount >= HEALTHY_HEARTBEAT_INTERVAL_COUNT) {
       skippedHeartbeatCount = 0;
       StampClock stamps = context.stamps();
-      StampNonce nonce = stamps.getHiddenPauses().createNonce(replicationPeers, stamps.getMillis(), context.loop().getNanos());
+      StampNonce nonce =
+          stamps
+              .getHiddenPauses()
+              .createNonce(replicationPeers, stamps.getMillis(), context.loop().getNanos());
       if (context.features().isOpen() && stamps.isStarted()) {
         heartbeat = new Heartbeat(heartbeat.oldestPendingSyncMs(), heartbeat.hasDiskError(), nonce);
       }

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param valueLength 0 unless {@code kind} is {@link Kind#VALUE}
  * @param value null unless {@code kind} is {@link Kind#VALUE} and the value has been loaded
  * @param location where the local store keeps the value, or 0; never sent to another node
- * @param timelineTag names the coordinator, the recipients of a direct write, or their timeline while it is unconfirmed; 0 without a TTL. It separates a
- *     lagging write from those that got the same times from another clock. The tag of any copy will
- *     do, so equality and the hash ignore it.
+ * @param timelineTag names the coordinator, the recipients of a direct write, or their timeline
+ *     while it is unconfirmed; 0 without a TTL. It separates a lagging write from those that got
+ *     the same times from another clock. The tag of any copy will do, so equality and the hash
+ *     ignore it.
  */
 public record Version(
     Dot dot,

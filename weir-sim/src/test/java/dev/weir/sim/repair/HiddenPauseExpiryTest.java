@@ -16,6 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hidden pause of two replicas prolongs no value that a running node can date (VE-41). */
 class HiddenPauseExpiryTest extends SingleKeyScenario {
@@ -187,9 +188,28 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     fixture.runSeconds(TTL_SECONDS - 12);
 
     assertLive("undated");
-    assertThat(pair).allMatch(host -> cluster.getDurableValues(host, findKey("undated")).size() == 1);
+    assertThat(pair)
+        .allMatch(host -> cluster.getDurableValues(host, findKey("undated")).size() == 1);
     fixture.runSeconds(4);
     assertExpired("undated");
+  }
+
+  @Test
+  @ExpectedToFail("VE-41: a lag names ranges of stamps, and no single writes")
+  void valueWithTheStampAndTagOfAnUndatedOneExpires() {
+    restrictFramesOfThePair(Set.of());
+    var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
+    client.pollClocks(replicas);
+    for (int index = 0; index < 5; index++) {
+      fixture.runSeconds(0.001);
+      client.write(pair, createRequest(findKey("undated" + index)), new Response<>());
+      client.write(replicas, createRequest(findKey("earlier" + index)), new Response<>());
+    }
+    fixture.runSeconds(0.1);
+    pausePair();
+    rejoinPair();
+
+    assertExpired("earlier2");
   }
 
   private void restrictFramesOfThePair(Set<Integer> messageIds) {
@@ -241,7 +261,9 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
   }
 
   private void writeThrough(SimulatedHost coordinator, String prefix) {
-    cluster.waitForResponse(cluster.submitWrite(coordinator, createRequest(findKey(prefix)))).getResult();
+    cluster
+        .waitForResponse(cluster.submitWrite(coordinator, createRequest(findKey(prefix))))
+        .getResult();
     fixture.runSeconds(0.005);
   }
 

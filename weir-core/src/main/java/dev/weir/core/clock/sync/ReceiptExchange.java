@@ -1,6 +1,5 @@
 package dev.weir.core.clock.sync;
 
-import java.util.concurrent.CompletableFuture;
 import dev.weir.core.clock.ClusterClock;
 import dev.weir.core.clock.HiddenPauseTracker;
 import dev.weir.core.clock.Receipts;
@@ -15,6 +14,7 @@ import dev.weir.core.runtime.Futures;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Fetches the members' {@link Receipts} after an unexplained jump of the stamp clock.
