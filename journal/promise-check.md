@@ -528,7 +528,7 @@ at a load average of 20 to 114, and had no control on a quiet host. **They confi
 | a7ae4400 | Three partitions of 15 s, then a dead node and a reboot | 228,403 | 41 s | **11 reads lacked one `OK` write**; 567 late answers; 189 failed reads; 48 failed final range reads |
 | a7ae4400 | Triple | 113,239 | 11 s | **p99 106 ms (Java) and 173 ms (RESP)**, baselines 59 and 118; all accepted |
 
-**Quorum reads hid a write that got `OK`.** This is [VE-50](bugs/VE-50.md), which is open.
+**Quorum reads hid a write that got `OK`.** This is [VE-50](bugs/VE-50.md), which was fixed afterwards.
 
 **A feed consumer with a backlog fell further behind.** With 30 writers for each key, a page had 2 entries, and 1,000 with 2 writers. On a7ae4400 it has 660, and the feed passed all three runs.
 The first run also reported `MOVED` from a removed node as a refused cursor. That answer is documented, so the rule now accepts it. The two new `--doctor` edits were not run.

@@ -48,7 +48,7 @@ A context does not cover a hidden value. `STALE` reads and backups still have it
 
 **Cost.** Such a restart and its successors get `HINTED` and stay hidden for as long as the key remembers the higher sequence, and so while a member is down. 0.3.0 showed them.
 The higher sequence can still replace them in that time, as it does any lower sequence that a fallback acknowledges.
-If the higher sequence itself reached no quorum for a whole grace period, a restart can get `OK` first. The late sequence then hides it until the watermark passes.
+If the higher sequence itself reached no quorum for a whole grace period, a restart can get `OK` first. The late sequence then hid it until the watermark passed, which [VE-50](bugs/VE-50.md) supersedes.
 
 ## Copies that the coordinator does not see
 

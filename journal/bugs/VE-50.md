@@ -1,6 +1,6 @@
-# VE-50: Quorum reads hide a restarted sequence that got `OK`
+# VE-50: Quorum reads hid a restarted sequence that got `OK`
 
-Status: open
+Status: fixed
 
 **Found by** [the promise check](../promise-check.md#the-check-of-040) on a7ae4400, in one key of one run with `tombstone.grace_ms=20000`.
 
@@ -11,7 +11,40 @@ Status: open
 | 36 to 165 | Eleven quorum reads return no value. The change feed shows it with the source `STALE`. Sequences 5 and 9 get `HINTED`. |
 | 271 | The final quorum read returns sequence 9, so no value was destroyed. |
 
-**Likely cause,** from the code. Two replicas that lack the hinted sequence accept the restart. Once a read also sees the higher sequence, `EarlyRestarts` hides the restart
-until the watermark passes. Its invariant covers only a restart that got `OK` beside the higher sequence.
+**Cause.** The horizon passes the higher sequence's bound before its hint is delivered. Two replicas that lack it accept the restart. Once a read also saw the higher sequence, `EarlyRestarts` hid the restart
+until the watermark passed. The merged state was the same as for a restart that only fallbacks had stored.
 
-**Test.** `RefusedWriteTest.restartThatGotOkIsReadAfterAHintOfTheHigherSequenceArrives` is expected to fail.
+**Fix.** Invariant: no merge hides a value that a replica's copy shows, or the write that replaces it. Whoever merges such a copy with the higher sequence adds a *flag*, a tombstone derived from the marker.
+A flagged marker hides nothing. The flag has the marker's bound, and needs no new format.
+
+| The two meet in | Flagged by |
+|---|---|
+| A store, by handoff, repair, transfer, restore or a write's context | `WriteRule`, in the same step and in every replay |
+| A quorum read, range, feed page or backup | The coordinator, from the copies |
+| A sync, where only the source lacks the higher sequence | `EntryFetcher`, before a refilled replica or a transfer target counts |
+
+Three related cases follow from the invariant. A restart whose context replaced another writer's value is shown, and so is a restored one. A marker of 0.3.0 hides nothing, because replicas of that release add no flags.
+A restart whose own context brings the higher sequence gets `HINTED`.
+
+| Rejected by reasoning | Reason |
+|---|---|
+| No `OK` while the complete time lags the horizon by a grace period | After every long outage, all first writes of a key would get `HINTED`. |
+| A flag on the restart | Its hidden successor would replace it. |
+| No hiding | That reopens [VE-9](VE-9.md). |
+
+**Cost.** A replica that missed the higher sequence, or is being refilled, can flag a restart that got only `HINTED`. It is then shown, as in 0.3.0.
+By reading, one window remains after a disk loss: a hint stores the higher sequence between a refill's comparison of the key and its fetch. The flag then waits for the next exchange with the other replica that answered `OK`.
+
+**Tests.** `LateSequenceTest` and `EarlyRestartsTest`.
+
+## A lower sequence during the same partition
+
+The first expected-failure test did not reproduce this bug. It wrote sequence 2 while the fallbacks were still cut off. No horizon advances then, so that write's horizon was 11 s below the bound.
+The hint *replaced* it, and no read hid anything. That is the order of sequences: the key remembers the higher one until the watermark passes it, and promise 1 says that a node without the key's state can acknowledge a lower one.
+`LateSequenceTest.higherSequenceReplacesALowerOneThatWasWrittenDuringTheSamePartition` has this history. The promise check would report it as a lost write, because it takes any `OK` after the TTL and grace period for the end of that period.
+
+| Way to keep that write, rejected by reasoning | Reason |
+|---|---|
+| Refuse it | The replicas cannot tell it from a key's first write, which must succeed while two fallbacks are unreachable. |
+| Compare the bound with its stamp | Two fallbacks whose clocks lag by a grace period give the same stamps to a higher sequence that is written *after* it. That one must replace it. |
+| Keep it without a writer, as `LateMarkers` does | A marker does not say what replaced its value. A replica that missed a later delete by context would revive the value. |

@@ -1,6 +1,7 @@
 package dev.weir.core.replica;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
 import java.util.List;
@@ -19,7 +20,7 @@ public record ReplicaCopy(NodeId node, KeyState state, long watermarkMs) {
   public static KeyState mergeCopies(List<ReplicaCopy> copies, long nowMs) {
     KeyState merged = KeyState.EMPTY;
     for (ReplicaCopy copy : copies) {
-      merged = merged.merge(copy.state);
+      merged = EarlyRestarts.mergeCopies(merged, copy.state);
     }
     for (ReplicaCopy copy : copies) {
       KeyState preserved = LateMarkers.preserveValues(copy.state, copy.watermarkMs, nowMs, merged);

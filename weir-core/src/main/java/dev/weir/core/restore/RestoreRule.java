@@ -9,6 +9,7 @@ import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Floor;
 import dev.weir.core.version.Floors;
 import dev.weir.core.version.KeyState;
@@ -38,7 +39,7 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
    */
   public KeyState createDelta(KeyState backup, KeyState current) {
     KeyState imported = reuseLocalBounds(importBackup(backup, current), current);
-    return addRepairTombstone(selectPart(imported, backup), current);
+    return addDerivedTombstones(selectPart(imported, backup), current);
   }
 
   /**
@@ -117,10 +118,15 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
         .applyFloors(new Floors(writerFloors));
   }
 
-  /** Repair finds a change only through a version above the watermark. */
-  private KeyState addRepairTombstone(KeyState delta, KeyState current) {
-    WriteTime time = stateImport.time();
+  private KeyState addDerivedTombstones(KeyState delta, KeyState current) {
     KeyState merged = WriteRule.mergeUnchecked(current, delta);
+    KeyState flags = EarlyRestarts.createRestoreFlags(current, merged);
+    return addRepairTombstone(flags.isEmpty() ? delta : delta.merge(flags), current, merged);
+  }
+
+  /** Repair finds a change only through a version above the watermark. */
+  private KeyState addRepairTombstone(KeyState delta, KeyState current, KeyState merged) {
+    WriteTime time = stateImport.time();
     if (merged.equals(current)
         || merged.versions().stream().anyMatch(it -> it.timestampMs() >= time.stampMs())) {
       return delta;

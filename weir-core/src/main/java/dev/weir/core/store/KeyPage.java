@@ -1,6 +1,7 @@
 package dev.weir.core.store;
 
 import dev.weir.core.codec.Codec;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import io.netty.buffer.ByteBuf;
@@ -39,7 +40,7 @@ public record KeyPage(List<KeyEntry> entries, @Nullable Key lastKey) {
     for (KeyPage page : pages) {
       for (KeyEntry entry : page.entries) {
         if (lastKey == null || scanOrder.compare(entry.key(), lastKey) <= 0) {
-          statesByKey.merge(entry.key(), entry.state(), KeyState::merge);
+          statesByKey.merge(entry.key(), entry.state(), EarlyRestarts::mergeCopies);
         }
       }
     }

@@ -4,6 +4,7 @@ import dev.weir.core.version.Bounds;
 import dev.weir.core.version.CrossOriginRule;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Marker;
@@ -63,7 +64,8 @@ public final class WriteRule {
    * @return {@code current} if {@code delta} adds nothing
    */
   public static KeyState mergeUnchecked(KeyState current, KeyState delta) {
-    KeyState merged = CrossOriginRule.freeVersions(current.merge(delta));
+    KeyState merged =
+        EarlyRestarts.addFlags(current, CrossOriginRule.freeVersions(current.merge(delta)));
     Version superseded = findSupersededWrite(delta, current, merged);
     if (superseded == null) {
       superseded = findSupersededWrite(current, delta, merged);
@@ -187,7 +189,9 @@ public final class WriteRule {
     if (crossOriginRefusal != null) {
       return new Decision(crossOriginRefusal, current, null);
     }
-    Decision decision = acceptDelta(base, write, CrossOriginRule.freeVersions(joined));
+    Decision decision =
+        acceptDelta(
+            base, write, EarlyRestarts.addFlags(base, CrossOriginRule.freeVersions(joined)));
     KeyState merged = decision.state();
     Dot coveringDot =
         merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;
@@ -205,7 +209,10 @@ public final class WriteRule {
     if (new LimitRule(current, merged, version, limits, readTime).hasTooManySiblings()) {
       return new Decision(ApplyResult.TOO_MANY_SIBLINGS, current, null);
     }
-    long restartBoundMs = current.getReplacingBoundMs(version.dot());
+    // The context of the write can bring the higher sequence too.
+    long restartBoundMs =
+        Math.max(
+            current.getReplacingBoundMs(version.dot()), write.getReplacingBoundMs(version.dot()));
     ApplyResult durable =
         restartBoundMs < watermarkMs ? ApplyResult.DURABLE : ApplyResult.ofRestart(restartBoundMs);
     if (merged.countMetadataEntries() <= limits.maxEntryCount() || decision.loggedDelta() == null) {

@@ -348,12 +348,9 @@ class OldWriteTest extends SingleKeyScenario {
     }
   }
 
-  /** Hands the replicas sequence 1 before their watermarks have passed the delete of 100. */
+  /** Hands the replicas sequence 1 before their watermarks have passed sequence 100. */
   private void restartSequenceOnFallbacks() {
-    fixture.storeExpiringDelete(KEY, 100, replicas);
-    long boundMs = getState(first).getCollectionTimeMs();
-    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
-    fixture.waitUntil(() -> getStamps(first).getState().horizonMs() > boundMs, TIMEOUT);
+    waitUntilHorizonPassesHighSequence(RepairFixture.DESCRIBE_MESSAGE_ID);
     replicas.forEach(host -> host.getDisk().setCondition(Condition.FULL));
     assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
     replicas.forEach(host -> host.getDisk().setCondition(Condition.HEALTHY));

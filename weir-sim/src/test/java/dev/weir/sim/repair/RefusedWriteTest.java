@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a write can still do after replicas have refused it. */
 class RefusedWriteTest extends SingleKeyScenario {
@@ -77,29 +76,6 @@ class RefusedWriteTest extends SingleKeyScenario {
     assertThat(putSequence(first, 50, 1).getErrorMessage())
         .startsWith("SUPERSEDED " + SupersededTerm.QUORUM_PREFIX)
         .endsWith(SupersededTerm.TEMPORARY.getMessageSuffix());
-  }
-
-  @Test
-  @ExpectedToFail("VE-50: replicas that lack the higher sequence accept an early restart")
-  void restartThatGotOkIsReadAfterAHintOfTheHigherSequenceArrives() {
-    fixture.runSeconds(5);
-    for (SimulatedHost replica : replicas) {
-      for (SimulatedHost fallback : fallbacks) {
-        cluster.getNetwork().blockLink(replica.getId(), fallback.getId());
-        cluster.getNetwork().blockLink(fallback.getId(), replica.getId());
-      }
-    }
-    fixture.runSeconds(1);
-    assertThat(putSequence(fallbacks.get(0), 100, 1).getResult()).isEqualTo(WriteOutcome.HINTED);
-    fixture.runSeconds(20);
-    assertThat(putSequence(first, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
-
-    // The stopped fallback keeps the watermark below the higher sequence's bound.
-    fallbacks.get(1).crash();
-    cluster.getNetwork().heal();
-    fixture.runSeconds(30);
-
-    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:2");
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.weir.core.store.PurgeRule;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyTransfer;
@@ -93,6 +94,31 @@ final class EntryFetcher {
                     (local, i) -> visitor.accept(entries.get(i), local)));
   }
 
+  /**
+   * As {@link #visitLocalStates}, and stores the flags of {@link EarlyRestarts} that a replica's
+   * entries call for. An entry that adds nothing can call for one, because of what it lacks.
+   */
+  CompletableFuture<Void> compareEntries(
+      Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> visitor) {
+    if (target.workClass() == WorkClass.HANDOFF) {
+      return visitLocalStates(target, entries, visitor);
+    }
+    List<KeyEntry> deltas = new ArrayList<>();
+    BiConsumer<KeyEntry, KeyState> collectFlags =
+        (entry, local) -> {
+          if (local.isEmpty() || local.equals(entry.state())) {
+            return;
+          }
+          KeyState flags = EarlyRestarts.createFlags(entry.state(), local.merge(entry.state()));
+          if (!flags.isEmpty()
+              && !flags.collect(store.getWatermarkMs(target.partitionIndex())).isEmpty()) {
+            deltas.add(new KeyEntry(entry.key(), flags));
+          }
+        };
+    return visitLocalStates(target, entries, visitor.andThen(collectFlags))
+        .thenCompose(visited -> applyEntries(target, deltas));
+  }
+
   /** Completes when all the deltas are durable. */
   CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas) {
     var durable = new CompletableFuture<Void>();
@@ -130,7 +156,7 @@ final class EntryFetcher {
   private CompletableFuture<List<KeyEntry>> findMissing(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
     List<KeyEntry> missing = new ArrayList<>();
-    return visitLocalStates(
+    return compareEntries(
             target,
             entries,
             (entry, local) -> {

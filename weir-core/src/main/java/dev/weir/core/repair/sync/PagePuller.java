@@ -88,7 +88,7 @@ final class PagePuller {
     return CompletableFuture.allOf(
         fetcher.applyEntries(target, absent.loaded),
         fetcher
-            .visitLocalStates(target, unknown, others::compareEntry)
+            .compareEntries(target, unknown, others::compareEntry)
             .thenCompose(
                 visited -> {
                   predictMissingKeys(

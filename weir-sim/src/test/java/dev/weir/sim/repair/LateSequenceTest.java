@@ -1,0 +1,139 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.DESCRIBE_MESSAGE_ID;
+import static dev.weir.sim.repair.RepairFixture.FETCH_MESSAGE_ID;
+import static dev.weir.sim.repair.RepairFixture.HINT_OFFER_MESSAGE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A hinted higher sequence reaches the replicas after they have answered OK to a lower one. */
+class LateSequenceTest extends SingleKeyScenario {
+  LateSequenceTest() {
+    super(5);
+  }
+
+  @Test
+  void restartThatGotOkIsReadAfterAHintOfTheHigherSequenceArrives() {
+    restartBeforeHandoff();
+    deliverHigherSequence();
+    assertReadsReturn("writer:2", replicas);
+
+    assertThat(putSequence(first, 5, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertReadsReturn("writer:5", replicas);
+  }
+
+  @Test
+  void restartThatGotOkIsReadAfterEachReplicaIsRebootedOrRefilled() {
+    restartBeforeHandoff();
+    deliverHigherSequence();
+
+    for (SimulatedHost replica : replicas) {
+      if (replica == first) {
+        replica.cutPower();
+      } else {
+        replica.replaceDisk(new DiskImage());
+      }
+      replica.start();
+      fixture.waitUntil(() -> fixture.isCaughtUp(replica, KEY), TIMEOUT);
+      assertReadsReturn("writer:2", replicas);
+    }
+  }
+
+  @Test
+  void restartThatGotOkIsReadFromAQuorumInWhichOneReplicaHasTheHigherSequence() {
+    KeyState higher = restartBeforeHandoff();
+    dropMessages(HINT_OFFER_MESSAGE_ID, FETCH_MESSAGE_ID);
+    storeRestartAfterHigherSequence(higher, third);
+    second.crash();
+    assertThat(getState(first).vector().countMarkers()).isOne();
+
+    assertReadsReturn("writer:2", List.of(first, third));
+  }
+
+  @Test
+  void refilledReplicaShowsARestartThatOnlyOneOfItsSourcesShows() {
+    KeyState higher = restartBeforeHandoff();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != HINT_OFFER_MESSAGE_ID
+                    && (from.equals(first.getId())
+                        || (id != FETCH_MESSAGE_ID && id != DESCRIBE_MESSAGE_ID)));
+    storeRestartAfterHigherSequence(higher, third);
+    first.replaceDisk(new DiskImage());
+    first.start();
+    fixture.storeState(KEY, getState(third), first);
+    fixture.waitUntil(() -> fixture.isCaughtUp(first, KEY), TIMEOUT);
+    assertThat(getState(second).vector().countMarkers()).isOne();
+    second.crash();
+
+    assertReadsReturn("writer:2", List.of(third, first));
+  }
+
+  /** No period ends while a member is cut off, so the lower sequence is a late write. */
+  @Test
+  void higherSequenceReplacesALowerOneThatWasWrittenDuringTheSamePartition() {
+    writeHigherSequenceToFallbacks();
+    fixture.runSeconds(20);
+    assertThat(putSequence(first, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    deliverHigherSequence();
+
+    assertThat(replicas).allMatch(host -> fixture.getValues(host, KEY).isEmpty());
+    assertThat(putSequence(first, 3, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+  }
+
+  private KeyState writeHigherSequenceToFallbacks() {
+    fixture.runSeconds(5);
+    separateFallbacks();
+    fixture.runSeconds(1);
+    assertThat(putSequence(fallbacks.get(0), 100, 1).getResult()).isEqualTo(WriteOutcome.HINTED);
+    return getState(fallbacks.get(0));
+  }
+
+  /** Returns the higher sequence, whose bound is below the horizon of the restart. */
+  private KeyState restartBeforeHandoff() {
+    KeyState higher = writeHigherSequenceToFallbacks();
+    cluster.getNetwork().heal();
+    dropMessages(HINT_OFFER_MESSAGE_ID);
+    fixture.waitUntil(
+        () -> getStamps(first).getState().horizonMs() > higher.getCollectionTimeMs(), TIMEOUT);
+    assertThat(putSequence(first, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    fixture.runSeconds(0.1);
+    return higher;
+  }
+
+  /** The stopped fallback keeps the complete times below the higher sequence's bound. */
+  private void deliverHigherSequence() {
+    fallbacks.get(1).crash();
+    cluster.getNetwork().heal();
+    fixture.waitUntil(
+        () -> replicas.stream().allMatch(it -> getState(it).vector().countMarkers() == 2), TIMEOUT);
+    fixture.runSeconds(1);
+  }
+
+  /** Leaves the state of a replica that got the writes in the opposite order. */
+  private void storeRestartAfterHigherSequence(KeyState higher, SimulatedHost host) {
+    KeyState restart = getState(host);
+    List<KeyEntry> entries = List.of(new KeyEntry(Key.of(KEY), restart));
+    cluster.callNode(
+        host, node -> host.getStore().removeIfUnchanged(fixture.getPartitionIndex(KEY), entries));
+    fixture.storeState(KEY, higher.merge(restart), host);
+    assertThat(getState(host)).isEqualTo(higher.merge(restart));
+  }
+
+  private void assertReadsReturn(String expectedValue, List<SimulatedHost> hosts) {
+    for (ReadPath path : List.of(ReadPath.RANGE, ReadPath.DIRECT, ReadPath.COORDINATOR)) {
+      assertThat(readValues(path, hosts)).as(path.name()).containsExactly(expectedValue);
+    }
+  }
+}
