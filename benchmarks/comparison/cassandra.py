@@ -1,159 +1,153 @@
-"""Measures Cassandra through benchmarks/cassandra/cluster."""
+"""Cassandra with a synced commit log. CassandraAdapter.java has the schema."""
 
 import json
 import re
-import subprocess
-import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-from . import common
-from .common import Measurement, Phase, Trial, log_progress, run_command
+from .common import run_command
+from .system import System
 
-CLUSTER_SCRIPT = common.REPOSITORY_DIRECTORY / "benchmarks/cassandra/cluster"
-NODE_INDEXES = range(1, common.NODE_COUNT + 1)
-WARMUP_SECONDS = 150
-SLOW_NODE_INDEX = 3
-SLOW_SYNC_DELAY_MS = 20
 # 32 write threads, the peak configuration, limit a node with 20 ms syncs to 1,600 writes/s.
-TIMELINE_WRITE_THREADS = 128
-COMPACTION_TIMEOUT_SECONDS = 60
+SLOW_DISK_WRITE_THREADS = 128
+OPENED_PACKAGES = {
+    "java.base": [
+        *("java.io", "java.lang", "java.lang.module", "java.lang.reflect", "java.math", "java.net", "java.nio"),
+        *("java.util", "java.util.concurrent", "java.util.concurrent.atomic", "sun.nio.ch"),
+        *(f"jdk.internal.{name}" for name in ("loader", "math", "misc", "module", "ref", "reflect", "util.jar")),
+    ],
+    "java.management": ["com.sun.jmx.remote.security"],
+    "java.management.rmi": ["com.sun.jmx.remote.internal.rmi"],
+    "java.rmi": ["sun.rmi.registry", "sun.rmi.server"],
+    "java.sql": ["java.sql"],
+    "jdk.management": ["com.sun.management.internal"],
+}
+SERVER_OPTIONS = [
+    *("-Xss256k", "-XX:MaxDirectMemorySize=4G", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages", "-XX:+UseG1GC"),
+    *("-XX:+ParallelRefProcEnabled", "-XX:MaxTenuringThreshold=2", "-XX:G1HeapRegionSize=16m"),
+    *("-XX:MaxGCPauseMillis=300", "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=50"),
+    *("-XX:InitiatingHeapOccupancyPercent=70", "-Djdk.attach.allowAttachSelf=true"),
+    *("-Dio.netty.tryReflectionSetAccessible=true", "-Djava.net.preferIPv4Stack=true"),
+    *("-Djava.rmi.server.hostname=127.0.0.1", "-Dcassandra-foreground=yes"),
+    "-Dcassandra.skip_wait_for_gossip_to_settle=0",
+]
+SETTINGS = {
+    "cluster_name": "comparison",
+    "partitioner": "org.apache.cassandra.dht.Murmur3Partitioner",
+    "endpoint_snitch": "SimpleSnitch",
+    "num_tokens": 1,
+    "auto_bootstrap": False,
+    "crypto_provider": {"class_name": "org.apache.cassandra.security.JREProvider"},
+    "storage_compatibility_mode": "NONE",
+    "commitlog_sync": "batch",
+    "commitlog_disk_access_mode": "direct",
+    "commitlog_total_space": "1024MiB",
+    "memtable": {"configurations": {"trie": {"class_name": "TrieMemtable"}, "default": {"inherits": "trie"}}},
+    "memtable_allocation_type": "offheap_objects",
+    "memtable_offheap_space": "2048MiB",
+    "flush_compression": "table",
+    "sstable": {"selected_format": "bti"},
+    "default_compaction": {"class_name": "UnifiedCompactionStrategy", "parameters": {"scaling_parameters": "T4"}},
+    "uuid_sstable_identifiers_enabled": True,
+    "column_index_size": "4KiB",
+    "key_cache_size": "0MiB",
+    "trickle_fsync": True,
+    "auto_snapshot": False,
+    "internode_compression": "none",
+    "concurrent_writes": 32,
+    "native_transport_max_threads": 256,
+}
+LOG_SETTINGS = """<configuration>
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder><pattern>%date{ISO8601} %level [%thread] %logger{0} %msg%n</pattern></encoder>
+  </appender>
+  <root level="INFO"><appender-ref ref="console"/></root>
+</configuration>
+"""
 
 
-def create_phase(name, workload, seconds, **load):
-    return {"name": name, "workload": workload.upper(), "seconds": seconds, **load}
+class Cassandra(System):
+    initial_concurrency = 384
+    # The preceding reports take about two minutes, and compile the same code.
+    warmup_seconds = 20
 
+    def list_addresses(self):
+        return [(f"127.0.0.{101 + index}", self.get_port(0)) for index in self.node_indexes]
 
-def convert_result(result):
-    return Measurement(
-        seconds=result["seconds"],
-        server_cpu_seconds=result["server_cpu_seconds"],
-        client_cpu_seconds=result["client_cpu_seconds"],
-        **result["writes"],
-    )
+    def get_java_command(self):
+        return [
+            *("java", "-XX:-UsePerfData", "-cp", f"{self.options.cache_directory}/cassandra/*"),
+            *(
+                f"--add-opens={module}/{name}=ALL-UNNAMED"
+                for module, names in OPENED_PACKAGES.items()
+                for name in names
+            ),
+            *(f"-D{name}={self.directory}" for name in ("java.io.tmpdir", "jna.tmpdir", "user.home")),
+            f"-Dlogback.configurationFile={self.directory}/logback.xml",
+        ]
 
-
-class Cassandra:
-    fault_description = "full repair, one slow disk"
-
-    def __init__(self, options, data_directory, output_directory):
-        self.options = options
-        self.data_directory = data_directory
-        self.output_directory = output_directory
+    def write_settings(self, index):
+        hosts = [host for host, _ in self.list_addresses()]
+        seed_provider = {
+            "class_name": "org.apache.cassandra.locator.SimpleSeedProvider",
+            "parameters": [{"seeds": ",".join(hosts[:2])}],
+        }
+        settings = {
+            **SETTINGS,
+            "initial_token": str(1 - 2**63 + index * (2**64 // len(hosts))),
+            "listen_address": hosts[index],
+            "rpc_address": hosts[index],
+            "native_transport_port": self.get_port(0),
+            "storage_port": self.get_port(0, 1),
+            "seed_provider": [seed_provider],
+        }
+        settings_file = self.directory / f"output/n{index}.yaml"
+        settings_file.write_text(json.dumps(settings, indent=2))
+        return settings_file
 
     def start_cluster(self):
-        cache_directory = self.data_directory / "cache"
-        library = self.data_directory / "disk_delay.so"
-        run_command(CLUSTER_SCRIPT, "setup", "--cache", cache_directory)
-        source = common.REPOSITORY_DIRECTORY / "tools/disk-delay/disk_delay.c"
-        run_command("gcc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl", "-lpthread")
-        run_command(
-            *self.get_command("start"),
-            *("--cache", cache_directory, "--disk-delay-library", library),
-            *("--nodes", common.NODE_COUNT, "--cpus-per-node", common.CPUS_PER_NODE),
-            *("--first-cpu", self.options.first_cpu),
+        (self.directory / "logback.xml").write_text(LOG_SETTINGS)
+        heap_size = "1g" if self.options.small else "4g"
+        (agent_file,) = (self.options.cache_directory / "cassandra").glob("jamm-*.jar")
+        for index, address in enumerate(self.list_addresses()):
+            directory = self.get_node_directory(index)
+            (directory / "triggers").mkdir()
+            command = [
+                *(*self.get_java_command(), *SERVER_OPTIONS, f"-Xms{heap_size}", f"-Xmx{heap_size}"),
+                *(f"-javaagent:{agent_file}", f"-Dcassandra.config={self.write_settings(index).as_uri()}"),
+                *(f"-Dcassandra.storagedir={directory}", f"-Dcassandra.triggers_dir={directory}/triggers"),
+                f"-Dcassandra.jmx.local.port={self.get_port(index, 2)}",
+                "org.apache.cassandra.service.CassandraDaemon",
+            ]
+            self.start_process(index, f"n{index}", command, address)
+        self.wait_for_ports()
+        self.wait_for_condition(
+            "gossip", lambda: all(text.count("\nUN ") == len(self.node_cpus) for text in self.run_nodetool("status"))
         )
 
-    def close(self):
-        if (self.data_directory / "settings").exists():
-            run_command(*self.get_command("stop"))
+    def run_nodetool(self, *arguments, check=True):
+        """Runs on every node at once, and returns the outputs."""
 
-    def get_command(self, subcommand):
-        return [CLUSTER_SCRIPT, subcommand, "--directory", self.data_directory, "--cpus", self.options.client_cpus]
+        def run_on_node(index):
+            command = ["nice", *self.get_java_command(), "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+            command += ["org.apache.cassandra.tools.NodeTool", "-h", "127.0.0.1", "-p", self.get_port(index, 2)]
+            return run_command(*command, *arguments, check=check, capture_output=True, text=True).stdout
 
-    def run_nodetool(self, node_index, *arguments):
-        command = ["nice", *self.get_command("nodetool"), "--node", node_index, "--", *arguments]
-        return run_command(*command, capture_output=True, text=True).stdout
+        with ThreadPoolExecutor(len(self.node_cpus)) as pool:
+            return list(pool.map(run_on_node, self.node_indexes))
 
-    def run_on_every_node(self, *arguments):
-        with ThreadPoolExecutor(common.NODE_COUNT) as pool:
-            return list(pool.map(lambda index: self.run_nodetool(index, *arguments), NODE_INDEXES))
+    def compact_data(self):
+        def are_compactions_done():
+            return all(re.search(r"^pending tasks\s+0\b", text, re.M) for text in self.run_nodetool("compactionstats"))
 
-    def run_plan(self, name, phases, on_phase_start=lambda phase_name: None):
-        """Returns the load generator's results by phase name."""
-        plan_file = self.output_directory / f"{name}.plan.json"
-        result_file = self.output_directory / f"{name}.json"
-        plan = {"key_count": common.KEY_COUNT, "value_bytes": common.VALUE_BYTES, "phases": phases}
-        plan_file.write_text(json.dumps(plan, indent=2))
-        command = [*self.get_command("load"), "--", plan_file, result_file]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as generator:
-            try:
-                for line in generator.stdout:
-                    log_progress(f"cassandra: {line.strip()}")
-                    on_phase_start(line.strip().removeprefix("phase "))
-            except BaseException:
-                generator.kill()
-                raise
-        if generator.returncode:
-            raise subprocess.CalledProcessError(generator.returncode, command)
-        return {result["phase"]["name"]: result for result in json.loads(result_file.read_text())}
+        self.run_nodetool("flush", "fleet")
+        self.wait_for_condition("the compactions", are_compactions_done)
 
-    def measure_peaks(self, workloads):
-        """Starts and warms up the cluster, also if `workloads` is empty."""
-        self.start_cluster()
-        # The warm-up shares a process with the trials, so that the client is compiled too.
-        # It includes reads, which the timeline run needs compiled.
-        phases = [
-            create_phase("preload", "preload", 0, concurrency=1024),
-            create_phase("warmup", "latest", WARMUP_SECONDS, concurrency=1024, writes_per_read=common.WRITES_PER_READ),
-        ]
-        trials = [(workload, level) for workload in workloads for level in self.options.cassandra_concurrency]
-        for workload, level in trials:
-            phases.append(create_phase(f"{workload}-{level}-ramp", workload, 1, concurrency=level))
-            phases.append(create_phase(f"{workload}-{level}", workload, self.options.trial_seconds, concurrency=level))
-        results = self.run_plan("peak", phases)
-        return [Trial(workload, level, convert_result(results[f"{workload}-{level}"])) for workload, level in trials]
+    def list_fixed_files(self):
+        return self.directory.glob("data/*/commitlog/*")
 
-    def wait_for_compactions(self):
-        """Keeps the flushes and compactions of the peak trials out of the timeline."""
-        self.run_on_every_node("flush", "fleet")
-        deadline = time.monotonic() + COMPACTION_TIMEOUT_SECONDS
-        while not all(
-            re.search(r"^pending tasks\s+0\b", text, re.M) for text in self.run_on_every_node("compactionstats")
-        ):
-            if time.monotonic() > deadline:
-                log_progress(f"cassandra: compactions still pending after {COMPACTION_TIMEOUT_SECONDS} s")
-                return
+    def prepare_slow_disk(self):
+        self.run_nodetool("setconcurrency", "MutationStage", SLOW_DISK_WRITE_THREADS)
 
-    def repeat_repair(self, node_index, healed):
-        with open(self.output_directory / f"repair-node{node_index}.log", "w") as log_file:
-            while not healed.is_set():
-                try:
-                    log_file.write(self.run_nodetool(node_index, "repair", "--full", "-pr", "fleet", "latest"))
-                except subprocess.CalledProcessError as error:
-                    # Repair sessions time out under overload; that is a result, and the run goes on.
-                    log_file.write(error.stdout + error.stderr)
-                    healed.wait(1)
-
-    def measure_timeline(self):
-        self.wait_for_compactions()
-        self.run_on_every_node("setconcurrency", "MutationStage", TIMELINE_WRITE_THREADS)
-        load = {"write_rate": self.options.timeline_rate, "writes_per_read": common.WRITES_PER_READ}
-        schedule = {"warmup": 20, "healthy": common.HEALTHY_SECONDS, "fault": common.FAULT_SECONDS, "healed": 30}
-        phases = [create_phase(name, "latest", seconds, **load) for name, seconds in schedule.items()]
-        control_file = self.data_directory / f"node{SLOW_NODE_INDEX}.disk-delay"
-        healed = threading.Event()
-        repairs = []
-
-        def change_faults(phase_name):
-            if phase_name == "fault":
-                temporary_file = control_file.with_suffix(".tmp")
-                temporary_file.write_text(f"sync_delay_us={SLOW_SYNC_DELAY_MS * 1000}")
-                temporary_file.replace(control_file)
-                repairs.extend(pool.submit(self.repeat_repair, index, healed) for index in NODE_INDEXES)
-            elif phase_name == "healed":
-                healed.set()
-                control_file.unlink()
-
-        with ThreadPoolExecutor(common.NODE_COUNT) as pool:
-            try:
-                results = self.run_plan("timeline", phases, change_faults)
-            finally:
-                healed.set()
-        for repair in repairs:
-            repair.result()
-        return [
-            Phase(name, convert_result(results[name]), [Measurement(1, **row) for row in results[name]["timeline"]])
-            for name in schedule
-            if name != "warmup"
-        ]
+    def run_repair(self):
+        # Repair sessions time out under overload; that is a result, and the run goes on.
+        self.run_nodetool("repair", "--full", "-pr", "fleet", "latest", check=False)

@@ -1,7 +1,10 @@
-"""Draws write latency over time as SVG: one panel per system, all on the same scales."""
+"""Draws write latency over time as SVG: one panel per result, all on the same scales."""
 
 import math
+from dataclasses import replace
 from xml.sax.saxutils import escape
+
+from .results import WORKLOADS
 
 WIDTH = 900
 LEFT_MARGIN = 75
@@ -11,7 +14,7 @@ PLOT_HEIGHT = 190
 PANEL_HEIGHT = TITLE_HEIGHT + PLOT_HEIGHT + 30
 LEGEND_HEIGHT = 25
 MIN_LATENCY_MS = 0.5
-# Above both clients' 2 s timeout. A percentile that falls on a miss is drawn here.
+# Above the clients' 2 s timeout. A percentile that falls on a miss is drawn here.
 MAX_LATENCY_MS = 3000
 LATENCY_TICKS_MS = (1, 10, 100, 1000)
 TIME_TICK_SECONDS = 30
@@ -44,21 +47,22 @@ def describe_phase(phase):
     return f"{phase.name}: p99 " + ("miss" if phase.writes.p99_ms is None else f"{phase.writes.p99_ms:,.1f} ms")
 
 
-def draw_panel(system, timeline, axis_seconds):
+def draw_panel(timeline, axis_seconds):
     second_width = (WIDTH - LEFT_MARGIN - RIGHT_MARGIN) / axis_seconds
 
     def get_x(second):
         return LEFT_MARGIN + second * second_width
 
-    title = f"{system.title()}, {timeline.write_rate:,} writes/s. Fault: {timeline.fault_description}"
+    title = (
+        f"{timeline.system.title()}, {timeline.payload}, {timeline.write_rate:,}/s. Fault: {timeline.fault_description}"
+    )
     yield draw_text(LEFT_MARGIN, 22, title, attributes='font-size="15" font-weight="bold"')
     start_second = 0
     for phase in timeline.phases:
         phase_width = len(phase.writes_by_second) * second_width
         if phase.name == "fault":
             yield draw_rectangle(get_x(start_second), TITLE_HEIGHT, phase_width, PLOT_HEIGHT, FAULT_COLOR)
-        if phase.name in ("healthy", "fault"):
-            yield draw_text(get_x(start_second) + phase_width / 2, TITLE_HEIGHT - 6, describe_phase(phase), "middle")
+        yield draw_text(get_x(start_second) + phase_width / 2, TITLE_HEIGHT - 6, describe_phase(phase), "middle")
         start_second += len(phase.writes_by_second)
     for latency_ms in LATENCY_TICKS_MS:
         yield draw_line([(get_x(0), get_y(latency_ms)), (get_x(axis_seconds), get_y(latency_ms))], GRID_COLOR)
@@ -80,17 +84,20 @@ def draw_legend(y):
         yield draw_text(LEFT_MARGIN + 190 * index + 26, y, label)
 
 
-def draw_timelines(timelines):
-    """Returns an SVG document of `timelines`, which maps a system's name to its timeline."""
-    axis_seconds = max(len(list_seconds(timeline)) for timeline in timelines.values())
+def draw_timelines(results):
+    """Returns an SVG document of the open-loop phases of `results`."""
+    timelines = [
+        replace(each, phases=[phase for phase in each.phases if phase.name not in WORKLOADS]) for each in results
+    ]
+    axis_seconds = max(len(list_seconds(timeline)) for timeline in timelines)
     height = len(timelines) * PANEL_HEIGHT + LEGEND_HEIGHT
     elements = [
         f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {height}" width="{WIDTH}" height="{height}"'
         ' font-family="sans-serif" font-size="12">',
         draw_rectangle(0, 0, WIDTH, height, "white"),
     ]
-    for index, (system, timeline) in enumerate(timelines.items()):
+    for index, timeline in enumerate(timelines):
         elements.append(f'<g transform="translate(0 {index * PANEL_HEIGHT})">')
-        elements.extend(draw_panel(system, timeline, axis_seconds))
+        elements.extend(draw_panel(timeline, axis_seconds))
         elements.append("</g>")
     return "\n".join([*elements, *draw_legend(height - 12), "</svg>", ""])

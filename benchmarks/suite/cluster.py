@@ -86,8 +86,9 @@ class Node:
 class Cluster:
     """One node per list in node_cpus. The first options.nodes are members, and a further one is the spare."""
 
-    def __init__(self, options, directory, node_cpus, zone_count, settings):
+    def __init__(self, options, directory, node_cpus, zone_count, settings, node_variables=None):
         self.options = options
+        self.node_variables = node_variables or {}
         self.log_file = directory / "output/cluster-init.log"
         self.zone_count = zone_count
         self.settings = [*(SMALL_SETTINGS if options.small else []), *settings, *options.settings]
@@ -121,6 +122,7 @@ class Cluster:
             WEIR_FOOTPRINT="small" if self.options.small else "",
             # A killed JVM leaves its unpacked native libraries behind.
             WEIR_JAVA_OPTS=f"-Djava.io.tmpdir={node.data_directory.parent} {self.options.java_options}",
+            **self.node_variables,
         )
         node.process = Process(command, node.cpus, node.log_file, environment)
 
