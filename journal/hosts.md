@@ -41,3 +41,11 @@ Two cores per node is the best of the three. Six nodes and pinning were not trie
 - Each node of a large run had seen half as many writes after the short warm-up, and had smaller batches.
 
 Separate machines would remove the first two. On a machine with 25 to 50% steal time, one host of 8 cores took 92,000 writes/s at 52 µs, and each of three hosts of 2 cores 18,000 at 59 µs. Those single runs prove no ratio.
+
+## Question for separate hosts
+
+On one machine, the hosts share a disk, a kernel and the generators' cores, so the ratio above may measure the machine.
+Six hosts of 8 cores at 400,000 writes/s have the rate per host of 30 at 2 million, and six are the fewest that give each zone two.
+
+1. What is the peak of six 8-core hosts over that of six 2-core hosts?
+2. Which rate holds through the triple fault with a whole host sick, and what limits it?
