@@ -1,6 +1,6 @@
 # BK-13: A floor of the target covers a restored value that it never saw
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **In 0.4.0.** [Origins](../origins.md) and loss epochs replace the import entries, pins and synced times below. A floor covers one epoch of one cluster, which ends the cases of a standby's delete and of over 16 ranges. Their tests pass.
 The two proofs below still hold. After an undetected loss, `weir restore --new-origin` brings the value back. After a restore by 0.2.0, Weir keeps it: `RestoreRuleTest.valueThatWasRestoredWithoutImportEntryCountsAsUnseen`.
@@ -13,7 +13,7 @@ Each foreign range now has that time, `RangeCoverage.copiedAtMs`, in 6 bytes. Th
 
 **An undetected loss** needs the loss of two disks, and leaves the same key as a replacement ([proof](#why-no-fix-is-possible)). A restore skips the value, which stays in the backup, and reports the count and the remedy.
 That is a limit: `RestoreRuleTest.valueBelowFloorOfItsOwnClusterIsReportedAndStaysRestorable`.
-It is open in a standby, which frees its copy when it restores a later backup. `RestoreRuleTest.standbyKeepsValueAfterUndetectedLossOfPrimary` is the expected failure.
+A standby freed its copy when it restored a later backup, and so did one that followed a replication link, which has no earlier backup. Both now [save it first](#saved-values).
 
 The restore now counts that value too, and the earlier backup brings it back with `--new-origin`.
 `standbyReportsValueThatOnlyAFloorRemovesAndCanRestoreIt` builds both histories from real contexts. Their backups have the same bytes, so the standby must treat the fault-free one alike:
@@ -29,6 +29,31 @@ The restore now counts that value too, and the earlier backup brings it back wit
 
 Keeping such values by default was rejected. Of the 300 histories of `RestoreModelTest.restoreIntoItsOwnClusterChangesNoValue`, which have no fault, 266 restore a replaced value below a floor. Each would revive it.
 A floor with a lower limit would recognize a key that was lost whole, but no rollback, and was not built.
+
+## Saved values
+
+Every alternative above keeps the value inside the cluster, where reads and metadata limits pay for it. A file has neither cost.
+Invariant: before any replica gets a page, each value that the page removes without an exact marker or range is durable in a backup that `weir restore` accepts.
+
+- `RestoreTarget`, which serves `weir restore` and `weir replication`, sends the metadata of the keys with a floor to `/v1/restore/check`. A quorum returns the affected values, 2 MiB at a time, until none is unsaved.
+- The check is a round of its own. If each replica refused the page by itself, one that lacked the value would store the floor, and repair would free the other copies before they were read.
+- The rule also covers what `LegacyProofs` infers from the records of earlier releases, and values that a wall clock shows as expired.
+- Saved values get a derived origin, which has no floor. They need no `--new-origin`, and a link that still runs does not remove them again.
+- A page without floors, such as any of keys with a `WRITER`, takes no further request.
+
+| Option | Why not |
+|---|---|
+| Receipts that prove a later backup's descent | Backups of released formats have none, so each would revive replaced values. A receipt and a value need not be on the same two disks, so a receipt can survive the value. |
+| A quorum read of each key with a floor | One request and 2 MiB of scheduler budget for each key, also in an empty cluster. |
+| Files on the replicas | Up to three copies on disks that may be full, spread over all nodes. |
+
+**The limit.** Reads of the standby, like those of the primary, lack the value until the operator restores the saved backup: two disks were lost, and the [histories have the same bytes](#why-no-fix-is-possible).
+The saved backup grows in a fault-free history too, by at most the values that the standby held, until the operator deletes it.
+A value that a concurrent restore of an earlier backup delivers between the check and the page is not saved. It is in that backup, as if it had arrived after the page.
+
+**Tests.** `RestoreRuleTest.standbySavesValueAfterUndetectedLossOfPrimary` replaces the expected failure, which demanded the first alternative above.
+`StandbyTest.restoreAndLinkSaveValuesThatThePrimaryLostUndetected` uses two real clusters, values beyond one reply and an unwritable directory.
+`BackupTest.checkFindsValueBelowFloorThatOneReplicaLacksWhileAnotherIsDown` covers the quorum.
 
 ## Up to 0.3.0
 

@@ -98,7 +98,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-10](BK-10.md) | A node with an unfinished refill exits at every start after the upgrade | fixed |
 | [BK-11](BK-11.md) | One bad restore page stops all replicas | fixed |
 | [BK-12](BK-12.md) | Smaller defects of the commands | fixed |
-| [BK-13](BK-13.md) | A floor of the target covers a restored value that it never saw | partly fixed |
+| [BK-13](BK-13.md) | A floor of the target covers a restored value that it never saw | fixed, with a documented limit |
 | [BK-14](BK-14.md) | A sequence that restarted between two restored backups can be lost | fixed |
 | [BK-15](BK-15.md) | One hand-built restore page exhausts the heap | fixed |
 | [BK-16](BK-16.md) | A replica that is down during a restore never gets a restored delete | fixed |

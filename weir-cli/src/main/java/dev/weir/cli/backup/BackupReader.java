@@ -38,6 +38,7 @@ public final class BackupReader {
             "%s and %s come from different clusters"
                 .formatted(shards.get(0).directory(), shard.directory()));
       }
+      files.addAll(shard.listAddedFiles());
       List<Shard> chain = shard.readChain();
       for (int partitionIndex : shard.listPartitions()) {
         if (selectedPartitions.contains(partitionIndex)) {
@@ -67,7 +68,8 @@ public final class BackupReader {
   /** {@code presumedReplacedCount} values were skipped because a floor covers them. */
   public record RestoreResult(BackupResult backup, long presumedReplacedCount) {}
 
-  public RestoreResult restoreFiles(ParallelPass pass, PageClient cluster, boolean hasNewOrigin) {
+  public RestoreResult restoreFiles(
+      ParallelPass pass, RestoreTarget cluster, boolean hasNewOrigin) {
     var presumedReplacedCount = new LongAdder();
     BiConsumer<Integer, RestorePage> sender =
         (partitionIndex, body) ->

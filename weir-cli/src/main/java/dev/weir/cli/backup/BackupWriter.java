@@ -1,27 +1,20 @@
 package dev.weir.cli.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.PartitionFileWriter;
 import dev.weir.server.backup.SlotRange;
-import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link Shard}, or continues an incomplete one. */
 public record BackupWriter(PageClient cluster, ParallelPass pass) {
-  private static final String LOCK_NAME = "lock";
-
   /** With {@code previousDirectory}, it writes only the changes since that backup. */
   public BackupResult writeBackup(
       Path backupDirectory, SlotRange slots, boolean resumes, @Nullable Path previousDirectory) {
@@ -30,15 +23,7 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     Path directory = BackupManifest.getDirectory(backupDirectory, slots);
     try {
       Shard previous = previousDirectory == null ? null : readPrevious(previousDirectory, slots);
-      if (!Files.isDirectory(directory)) {
-        DurableFiles.createDirectories(backupDirectory);
-        // The files hold every value in the clear.
-        Files.createDirectory(
-            directory,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        DurableFiles.syncDirectory(backupDirectory);
-      }
-      try (FileChannel lock = FileChannel.open(directory.resolve(LOCK_NAME), CREATE, WRITE)) {
+      try (FileChannel lock = Shard.openLockFile(backupDirectory, slots)) {
         if (lock.tryLock() == null) {
           throw new CommandException("another `weir backup` is writing " + directory);
         }

@@ -7,6 +7,7 @@ import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.version.Key;
@@ -137,6 +138,17 @@ public final class PageClient {
     } catch (IllegalArgumentException e) {
       throw new CommandException("reply of " + client.address() + ": " + e.getMessage(), e);
     }
+  }
+
+  BackupPage checkRestore(int partitionIndex, RestoreCheck check) {
+    byte[] body = check.toBytes();
+    return callWithRetries(
+        partitionIndex,
+        client ->
+            decodeReply(
+                client,
+                client.exchangeBytes("/v1/restore/check", createParameters(partitionIndex), body),
+                BackupPage::fromBytes));
   }
 
   /** Returns once the entries are durable on a quorum, with the count of values below a floor. */

@@ -83,9 +83,10 @@ public record Replication(PageClient source, PageClient target, Path directory, 
   private void runFrom(ReplicationState saved) throws IOException {
     ExecutorService threads = Executors.newFixedThreadPool(saved.streams().size() + SENDER_COUNT);
     try {
+      var standby = new RestoreTarget(target, directory, log);
       List<ReplicationStream> streams =
           saved.streams().stream()
-              .map(stream -> new ReplicationStream(source, target, threads, log, stream))
+              .map(stream -> new ReplicationStream(source, standby, threads, log, stream))
               .toList();
       CompletableFuture<?> failure =
           CompletableFuture.anyOf(

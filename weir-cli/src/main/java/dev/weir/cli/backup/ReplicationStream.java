@@ -35,7 +35,7 @@ final class ReplicationStream {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final PageClient source;
-  private final PageClient target;
+  private final RestoreTarget target;
   private final Executor senders;
   private final PrintWriter log;
   private final SlotRange slots;
@@ -48,7 +48,7 @@ final class ReplicationStream {
 
   ReplicationStream(
       PageClient source,
-      PageClient target,
+      RestoreTarget target,
       Executor senders,
       PrintWriter log,
       ReplicationState.Stream saved) {

@@ -6,10 +6,14 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -25,6 +29,21 @@ import org.jspecify.annotations.Nullable;
  */
 record Shard(Path directory, BackupManifest manifest) {
   static final String INCOMPLETE_NAME = "incomplete.json";
+
+  private static final String LOCK_NAME = "lock";
+
+  /** Creates the directory of {@code slots} if it is absent. */
+  static FileChannel openLockFile(Path backupDirectory, SlotRange slots) throws IOException {
+    Path directory = BackupManifest.getDirectory(backupDirectory, slots);
+    DurableFiles.createDirectories(backupDirectory);
+    // The files hold every value in the clear.
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    DurableFiles.syncDirectory(backupDirectory);
+    return FileChannel.open(
+        directory.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
 
   static Shard create(Path directory, BackupManifest manifest) throws IOException {
     DurableFiles.replaceFile(directory.resolve(INCOMPLETE_NAME), manifest.toBytes());
@@ -101,6 +120,22 @@ record Shard(Path directory, BackupManifest manifest) {
 
   List<Integer> listPartitions() {
     return manifest.slots().listPartitions(manifest.partitionCount());
+  }
+
+  /** Returns a further file of partition 0, as {@link SavedValues} adds them. */
+  PartitionFile getAddedFile(long fileId) {
+    return new PartitionFile(directory.resolve("values-%016x.weir".formatted(fileId)), 0, manifest);
+  }
+
+  List<PartitionFile> listAddedFiles() {
+    try {
+      return DurableFiles.listFiles(directory).stream()
+          .filter(path -> path.getFileName().toString().matches("values-[0-9a-f]{16}\\.weir"))
+          .map(path -> new PartitionFile(path, 0, manifest))
+          .toList();
+    } catch (IOException e) {
+      throw new CommandException("cannot read " + directory + ": " + e, e);
+    }
   }
 
   PartitionFile getFile(int partitionIndex) {

@@ -8,6 +8,7 @@ import dev.weir.cli.backup.BackupWriter;
 import dev.weir.cli.backup.CollectionHold;
 import dev.weir.cli.backup.PageClient;
 import dev.weir.cli.backup.ParallelPass;
+import dev.weir.cli.backup.RestoreTarget;
 import dev.weir.server.backup.SlotRange;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -124,6 +125,13 @@ public final class BackupCommands {
             "Treat the backup as another cluster's, after a loss that raised no DATA_LOSS. Replaced values can return.")
     boolean hasNewOrigin;
 
+    @Option(
+        names = "--save-dir",
+        paramLabel = "DIR",
+        description =
+            "Where values that are presumed replaced are saved before their removal. Default: --dir.")
+    @Nullable Path saveDirectory;
+
     @Override
     public void run() {
       ParallelPass pass = createPass();
@@ -133,23 +141,35 @@ public final class BackupCommands {
         return;
       }
       PageClient cluster = connectToCluster();
+      var target =
+          new RestoreTarget(
+              cluster, saveDirectory == null ? directory : saveDirectory, pass.progressOutput());
       var hold = new CollectionHold(cluster);
       try (hold) {
         reader.verifyFiles(pass);
-        printRestoreResult(reader.restoreFiles(pass, cluster, hasNewOrigin));
+        printRestoreResult(
+            reader.restoreFiles(pass, target, hasNewOrigin), target.findSavedDirectory());
       }
     }
 
-    private void printRestoreResult(BackupReader.RestoreResult result) {
+    private void printRestoreResult(
+        BackupReader.RestoreResult result, @Nullable Path savedDirectory) {
       long count = result.presumedReplacedCount();
       ObjectNode json =
-          describeResult("restored", result.backup()).put("presumed_replaced_count", count);
+          describeResult("restored", result.backup())
+              .put("presumed_replaced_count", count)
+              .put("saved_directory", savedDirectory == null ? null : savedDirectory.toString());
+      String message = json.path("message").asText();
       if (count > 0) {
-        json.put(
-            "message",
-            "%s; skipped or removed %,d values as replaced by later writes. After a loss that raised no DATA_LOSS, restore the last backup before it with --new-origin"
-                .formatted(json.path("message").asText(), count));
+        message +=
+            "; skipped or removed %,d values as replaced by later writes. After a loss that raised no DATA_LOSS, restore the last backup before it with --new-origin"
+                .formatted(count);
       }
+      if (savedDirectory != null) {
+        message +=
+            "; `weir restore --dir %s` brings the removed values back".formatted(savedDirectory);
+      }
+      json.put("message", message);
       host.printMessage(json);
     }
   }

@@ -12,7 +12,16 @@ import dev.weir.cli.local.Ports;
 import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.store.ChangeLog;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Floors;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
 import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
 import dev.weir.server.backup.SlotRange;
@@ -24,11 +33,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -171,7 +182,7 @@ class StandbyTest {
     Path last = directory.resolve("second");
     assertThat(writeBackup(last, directory.resolve("first"))).isBetween(1L, 2L);
 
-    new BackupReader(last, ALL_SLOTS).restoreFiles(pass, standby.pages, false);
+    restoreBackup(last, standby, last);
     assertEqualKey("kept", 1);
     assertEqualKey("replaced", 1);
     assertEqualKey("deleted", 0);
@@ -186,6 +197,77 @@ class StandbyTest {
     writeBackup(directory.resolve("first"), null);
     assertThatThrownBy(() -> new BackupReader(last, ALL_SLOTS))
         .hasMessageContaining("holds another backup");
+  }
+
+  private Path restoreBackup(Path backup, Cluster cluster, Path saveDirectory) {
+    var target = new RestoreTarget(cluster.pages, saveDirectory, new PrintWriter(log));
+    new BackupReader(backup, ALL_SLOTS).restoreFiles(pass, target, false);
+    return target.findSavedDirectory();
+  }
+
+  private List<Sibling> writeSiblingsWithoutWriter(String key, int valueLength) {
+    List.of("a", "b", "c")
+        .forEach(it -> primary.putValue(key, it.repeat(valueLength), WriteOptions.NONE));
+    return primary.readSiblings(key);
+  }
+
+  /** Leaves a floor and no range of the key's values, as contexts after an undetected loss do. */
+  private void loseValuesInPrimary(String key) {
+    Supplier<WriteTime> clock =
+        () ->
+            primary.nodes.stream()
+                .map(
+                    it ->
+                        it.queryNode(
+                                node -> completedFuture(node.getContext().stamps().getWriteTime()))
+                            .join())
+                .min(Comparator.comparingLong(WriteTime::horizonMs))
+                .orElseThrow();
+    long floorMs = clock.get().stampMs();
+    assertThat(Polling.waitUntil(TIMEOUT, () -> clock.get().horizonMs() >= floorMs)).isTrue();
+    var state =
+        new KeyState(
+            new VersionVector(List.of(), new Floors(floorMs, 0, Bounds.PERMANENT)), List.of());
+    primary.pages.restorePage(
+        SlotRange.getPartitionIndex(Key.of(key).getSlot(), primary.pages.getPartitionCount()),
+        new RestorePage(
+            new BackupPage(List.of(new KeyEntry(Key.of(key), state)), null),
+            primary.pages.readChanges(ALL_SLOTS, PageClient.NOW_CURSOR, 0).source()));
+    assertThat(primary.readSiblings(key)).isEmpty();
+  }
+
+  @Test
+  void restoreAndLinkSaveValuesThatThePrimaryLostUndetected(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    Path link = directory.resolve("link");
+    Path later = directory.resolve("later");
+    // These exceed one reply of a restore check.
+    List<Sibling> restoredSiblings = writeSiblingsWithoutWriter("lost before backup", 800_000);
+    List<Sibling> linkedSiblings = writeSiblingsWithoutWriter("lost after backup", 1);
+    replicateUntilCaughtUp(primary, standby, link);
+    loseValuesInPrimary("lost before backup");
+    writeBackup(later, null);
+    loseValuesInPrimary("lost after backup");
+
+    Path regularFile = Files.createFile(directory.resolve("file"));
+    assertThatThrownBy(() -> restoreBackup(later, standby, regularFile))
+        .hasMessageContaining("--save-dir");
+    assertThat(standby.readSiblings("lost before backup")).hasSize(3);
+
+    Path saved = restoreBackup(later, standby, later);
+    replicateUntilCaughtUp(primary, standby, link);
+    assertEqualKey("lost before backup", 0);
+    assertEqualKey("lost after backup", 0);
+
+    restoreBackup(saved, standby, directory);
+    restoreBackup(link.resolve(saved.getFileName()), primary, directory);
+    replicateUntilCaughtUp(primary, standby, link);
+    assertThat(restoreBackup(later, standby, later)).isNull();
+    assertThat(standby.readSiblings("lost before backup"))
+        .containsExactlyInAnyOrderElementsOf(restoredSiblings);
+    assertThat(primary.readSiblings("lost after backup"))
+        .containsExactlyInAnyOrderElementsOf(linkedSiblings);
+    assertEqualKey("lost after backup", 3);
   }
 
   private void replicateUntilCaughtUp(Cluster source, Cluster target, Path directory)

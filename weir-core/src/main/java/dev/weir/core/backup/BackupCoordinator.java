@@ -108,6 +108,18 @@ public final class BackupCoordinator {
   }
 
   /**
+   * Returns some of the values that {@code check} asks for, and changes nothing. An empty page
+   * means that a quorum has no others.
+   */
+  public CompletableFuture<BackupPage> checkRestore(
+      ClusterView view, int partitionIndex, RestoreCheck check) {
+    var body = new RestorePage(new BackupPage(check.entries(), null), check.source());
+    return CompletableFuture.completedFuture(
+            new PageRestore(context, topology, isUsable, view, partitionIndex, body))
+        .thenCompose(restore -> restore.checkPage(check.savedEntries()));
+  }
+
+  /**
    * Merges the entries of {@code body}, which belong to the partition, into a quorum of its
    * replicas.
    *

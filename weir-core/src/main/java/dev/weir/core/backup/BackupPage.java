@@ -69,14 +69,20 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
 
   /** Checks each count before it decodes the items, which take many times their encoded size. */
   static BackupPage decodeChecked(ByteBuf input) {
+    return new BackupPage(
+        decodeEntries(KeyStateCodec.WITH_VALUES, input), KeyPage.readOptionalKey(input));
+  }
+
+  /** As {@link #decodeChecked}, for a list of entries. */
+  static List<KeyEntry> decodeEntries(KeyStateCodec codec, ByteBuf input) {
     int entryCount = Wire.readCount(input);
     checkCount("entryCount", entryCount, MAX_ENTRY_COUNT);
     IntConsumer counter = createMetadataCounter();
     List<KeyEntry> entries = new ArrayList<>();
     for (int i = 0; i < entryCount; i++) {
-      entries.add(decodeEntry(KeyStateCodec.WITH_VALUES, input, counter));
+      entries.add(decodeEntry(codec, input, counter));
     }
-    return new BackupPage(entries, KeyPage.readOptionalKey(input));
+    return entries;
   }
 
   /** As {@link #decodeChecked}, for {@link KeyEntry#METADATA_CODEC}. */

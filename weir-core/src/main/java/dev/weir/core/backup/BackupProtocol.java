@@ -47,7 +47,10 @@ final class BackupProtocol {
 
   record ReadPartRequest(int partitionIndex, long placementEpoch, PartRequest part) {}
 
-  private static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
+  /** A {@link RestoreCheck} with the times of its coordinator. */
+  record CheckRequest(RestoreRequest restore, List<KeyEntry> savedEntries) {}
+
+  static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
 
   private static final Codec<ReadRequest> READ_REQUEST =
       Codec.of(
@@ -108,6 +111,22 @@ final class BackupProtocol {
           MessageSafety.REPLICA_DATA,
           RestoreRequest.CODEC,
           RestoreReply.CODEC);
+
+  static final RpcMethod<CheckRequest, BackupPage> CHECK_RESTORE =
+      new RpcMethod<>(
+          117,
+          "backup.check_restore",
+          TrafficClass.BACKGROUND,
+          MessageSafety.CONTROL,
+          MessageSafety.REPLICA_DATA,
+          Codec.of(
+              (request, output) -> {
+                RestoreRequest.CODEC.encode(request.restore(), output);
+                METADATA.encode(request.savedEntries(), output);
+              },
+              input ->
+                  new CheckRequest(RestoreRequest.CODEC.decode(input), METADATA.decode(input))),
+          BackupPage.CODEC);
 
   private BackupProtocol() {}
 }

@@ -1,5 +1,6 @@
 package dev.weir.core.backup;
 
+import dev.weir.core.backup.BackupProtocol.CheckRequest;
 import dev.weir.core.backup.BackupProtocol.ReadPartRequest;
 import dev.weir.core.backup.BackupProtocol.ReadRequest;
 import dev.weir.core.backup.BackupProtocol.ReadResponse;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +83,7 @@ public final class BackupReplica {
   public void start() {
     context.rpc().registerQuery(BackupProtocol.READ_SMALL, this::readRange);
     context.rpc().registerQuery(BackupProtocol.READ_PART, this::readPart);
+    context.rpc().registerQuery(BackupProtocol.CHECK_RESTORE, this::checkRestore);
     context
         .rpc()
         .register(
@@ -221,6 +224,56 @@ public final class BackupReplica {
 
   private void checkReadable(NodeId sender, ReadRequest request) {
     guard.checkReadable(sender, request.partitionIndex(), request.placementEpoch());
+  }
+
+  private CompletableFuture<BackupPage> checkRestore(NodeId sender, CheckRequest check) {
+    RestoreRequest request = check.restore();
+    int partitionIndex = request.partitionIndex();
+    var partition =
+        new ReadRequest(partitionIndex, request.placementEpoch(), null, null, List.of());
+    var values =
+        new UnsavedValues(
+            request.createRule(context, lossPeriods.apply(partitionIndex)), check.savedEntries());
+    List<KeyEntry> entries = request.convertEntries(context);
+    return submitRead(
+            sender,
+            partition,
+            request.page().getLoadedCostBytes(),
+            () ->
+                store.visitMetadata(
+                    context.loop(),
+                    partitionIndex,
+                    entries.stream().map(KeyEntry::key).toList(),
+                    (state, index) -> values.checkEntry(entries.get(index), state)))
+        .thenCompose(visited -> loadUnsavedValues(sender, partition, values, values.listKeys()));
+  }
+
+  /** Skips the keys whose values have been removed since {@code values} listed them. */
+  private CompletableFuture<BackupPage> loadUnsavedValues(
+      NodeId sender, ReadRequest partition, UnsavedValues values, List<Key> keys) {
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(new BackupPage(List.of(), null));
+    }
+    return submitRead(
+            sender,
+            partition,
+            values.getCostBytes(),
+            () ->
+                store.readStates(
+                    partition.partitionIndex(), keys, states -> values.selectPrefix(keys, states)))
+        .thenCompose(
+            states -> {
+              var page =
+                  new BackupPage(
+                      IntStream.range(0, states.size())
+                          .mapToObj(index -> new KeyEntry(keys.get(index), states.get(index)))
+                          .toList(),
+                      null);
+              return page.entries().isEmpty()
+                  ? loadUnsavedValues(
+                      sender, partition, values, keys.subList(states.size(), keys.size()))
+                  : CompletableFuture.completedFuture(page);
+            });
   }
 
   /**

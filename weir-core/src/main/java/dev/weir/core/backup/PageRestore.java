@@ -8,8 +8,11 @@ import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -47,23 +50,41 @@ final class PageRestore {
   }
 
   CompletableFuture<Integer> restorePage() {
+    RestoreRequest request = createRequest();
+    // A restored value keeps its expiry time, which its new stamp does not show.
+    context.stamps().recordImport();
+    return callQuorum(node -> sendPage(node, request).thenAccept(reply -> acceptReply(node, reply)))
+        .thenApply(durable -> presumedReplacedCount);
+  }
+
+  /** Returns the unsaved values of any replica, or an empty page if a quorum has none. */
+  CompletableFuture<BackupPage> checkPage(List<KeyEntry> savedEntries) {
+    var request = new BackupProtocol.CheckRequest(createRequest(), savedEntries);
+    List<BackupPage> replies = new ArrayList<>();
+    return callQuorum(
+            node ->
+                context
+                    .rpc()
+                    .call(node, BackupProtocol.CHECK_RESTORE, request, BackupProtocol.TIMEOUT_MS)
+                    .thenAccept(replies::add))
+        .thenApply(
+            checked ->
+                Collections.max(replies, Comparator.comparingInt(it -> it.entries().size())));
+  }
+
+  private RestoreRequest createRequest() {
     context.features().requireOpen("a restore");
     if (!context.clock().isConfirmed() || !context.stamps().isStarted()) {
       throw new OperationException(context.describeUnconfirmedClock());
     }
     WriteTime time = context.stamps().getWriteTime();
-    // A restored value keeps its expiry time, which its new stamp does not show.
-    context.stamps().recordImport();
-    var request =
-        new RestoreRequest(
-            placement.partitionIndex(),
-            placement.epoch(),
-            view.getClusterId(),
-            time,
-            body.source(),
-            body.page());
-    return callQuorum(node -> sendPage(node, request).thenAccept(reply -> acceptReply(node, reply)))
-        .thenApply(durable -> presumedReplacedCount);
+    return new RestoreRequest(
+        placement.partitionIndex(),
+        placement.epoch(),
+        view.getClusterId(),
+        time,
+        body.source(),
+        body.page());
   }
 
   private CompletableFuture<RestoreReply> sendPage(NodeId node, RestoreRequest request) {

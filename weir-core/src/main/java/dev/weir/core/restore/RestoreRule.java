@@ -5,6 +5,7 @@ import dev.weir.core.migration.LegacyProofs;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
@@ -13,6 +14,7 @@ import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Floor;
 import dev.weir.core.version.Floors;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
@@ -31,6 +33,9 @@ import java.util.List;
  * @param losses those of the key's partition in this cluster
  */
 public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
+  /** Differs from the salt of a fork, which is 1, and from the start time of any backup. */
+  private static final long SAVED_ORIGIN_SALT = 2;
+
   /**
    * Returns what the replica merges into {@code current}, which need not be up to date.
    *
@@ -60,7 +65,52 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
     return skipped.countLiveVersions(nowMs) + removed.countLiveVersions(nowMs);
   }
 
+  /** Returns false if {@link #listPresumedReplacedValues} is empty for every current state. */
+  public static boolean canPresumeReplacement(KeyState backup) {
+    return !backup.vector().getFloors().isEmpty()
+        || backup.vector().getCoverages().stream().anyMatch(LegacyProofs::isLegacyEntry);
+  }
+
+  /**
+   * Lists the values of {@code current} that a restore removes although no marker or range of
+   * {@code backup} covers them. The backup's cluster may have lost them, so this copy can be the
+   * last.
+   */
+  public List<Version> listPresumedReplacedValues(KeyState backup, KeyState current) {
+    VersionVector exact =
+        new VersionVector(
+            importRecordedState(backup, current).vector().getCoverages(), Floors.NONE);
+    KeyState merged = current.merge(importBackup(backup, current));
+    return current.versions().stream()
+        .filter(it -> it.kind() == Version.Kind.VALUE)
+        .filter(it -> !merged.hasVersion(it.dot()) && !exact.covers(it))
+        .toList();
+  }
+
+  /** Moves {@code values} of the cluster {@code holderId} to origins that have no floor. */
+  public static KeyState exemptFromFloors(KeyState values, long holderId) {
+    return OriginMapper.mapOrigins(
+        values,
+        it ->
+            it.withClusterId(
+                ClusterOrigin.deriveClusterId(it.resolveClusterId(holderId), SAVED_ORIGIN_SALT)));
+  }
+
   private KeyState importBackup(KeyState backup, KeyState current) {
+    BackupSource source = stateImport.source();
+    KeyState imported = importRecordedState(backup, current);
+    return source.hasNewOrigin()
+        ? imported
+        : new LegacyProofs(
+                stateImport.clusterId(),
+                losses,
+                source.clusterId(),
+                stateImport.getCopyTimeMs(backup))
+            .removeReplacedVersions(imported, current);
+  }
+
+  /** Leaves out the replacements that {@link LegacyProofs} infers. */
+  private KeyState importRecordedState(KeyState backup, KeyState current) {
     BackupSource source = stateImport.source();
     KeyState decoded =
         source.isFormat1()
@@ -76,10 +126,7 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
     long heldAtMs = hasOwnStamp ? stateImport.getStartTimeMs() + source.stampOffsetMs() : 0;
     imported = losses.exemptLostVersions(imported, stateImport.clusterId(), heldAtMs);
     imported = new RollbackRule(stateImport, current).separateHistories(imported);
-    imported = CoverBounds.removeDeletedRetries(imported, current);
-    return new LegacyProofs(
-            stateImport.clusterId(), losses, source.clusterId(), stateImport.getCopyTimeMs(backup))
-        .removeReplacedVersions(imported, current);
+    return CoverBounds.removeDeletedRetries(imported, current);
   }
 
   /** A repeated restore prolongs no range, and so writes nothing. */

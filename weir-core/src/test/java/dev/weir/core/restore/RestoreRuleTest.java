@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases that {@link RestoreModelTest} does not generate. */
 class RestoreRuleTest {
@@ -316,14 +315,34 @@ class RestoreRuleTest {
   }
 
   @Test
-  @ExpectedToFail("BK-13: after an undetected loss, a floor covers older values that it never saw")
-  void standbyKeepsValueAfterUndetectedLossOfPrimary() {
+  void standbySavesValueAfterUndetectedLossOfPrimary() {
     Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);
     KeyState standby = restoreBackup(PRIMARY, START_MS, createWrite(lost), BEHIND, KeyState.EMPTY);
+    KeyState later = createWriteWithFloors();
+    KeyState restored = restoreBackup(PRIMARY, NOW_MS, later, BEHIND, standby);
 
-    assertThat(
-            listLiveDots(restoreBackup(PRIMARY, NOW_MS, createWriteWithFloors(), BEHIND, standby)))
+    assertThat(RestoreRule.canPresumeReplacement(later)).isTrue();
+    KeyState saved =
+        RestoreRule.exemptFromFloors(
+            StateParts.isolateVersions(
+                standby, createRule().listPresumedReplacedValues(later.toMetadata(), standby)),
+            BEHIND.id());
+
+    KeyState recovered = restoreBackup(BEHIND, NOW_MS, saved, BEHIND, restored);
+    assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, later, BEHIND, recovered)))
         .contains(lost.dot());
+    assertThat(listLiveDots(restoreBackup(BEHIND, NOW_MS, saved, PRIMARY, later)))
+        .contains(lost.dot());
+  }
+
+  @Test
+  void valueThatARangeOfTheBackupCoversIsNotSaved() {
+    KeyState earlier = createWriteWithFloors();
+    KeyState standby = restoreBackup(PRIMARY, NOW_MS, earlier, BEHIND, KeyState.EMPTY);
+
+    assertThat(listLiveDots(standby)).hasSize(1);
+    assertThat(listLiveDots(restoreState(standby, deleteValues(earlier)))).isEmpty();
+    assertThat(createRule().listPresumedReplacedValues(deleteValues(earlier), standby)).isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
 import dev.weir.core.backup.LargeKeyException;
+import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.feed.ChangeCoordinator;
 import dev.weir.core.feed.ChangeQuery;
@@ -89,6 +90,12 @@ final class BackupRoutes {
         BackupPage.MAX_ENCODED_BYTES,
         this::restorePage);
     router.addBulkRoute(
+        "POST",
+        "/v1/restore/check",
+        Set.of("cluster_id", "partition"),
+        BackupPage.MAX_ENCODED_BYTES,
+        this::checkRestore);
+    router.addBulkRoute(
         "POST", "/v1/restore/hold", Set.of("cluster_id", "id", "duration_ms"), 0, this::setHold);
   }
 
@@ -109,9 +116,7 @@ final class BackupRoutes {
             : parseInput("after", () -> new Key(HexFormat.of().parseHex(afterHex)));
     return coordinator
         .readPage(view, getPartitionIndex(call, view), afterKey)
-        .thenApply(
-            page ->
-                new HttpReply(200, "application/octet-stream", page::toBytes, page.getCostBytes()))
+        .thenApply(BackupRoutes::createReply)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -167,6 +172,31 @@ final class BackupRoutes {
     int partitionIndex = getPartitionIndex(call, view);
     RestorePage body = parseInput("body", () -> RestorePage.fromBytes(call.body()));
     List<KeyEntry> entries = body.page().entries();
+    requirePartition(view, partitionIndex, entries);
+    return coordinator
+        .restoreEntries(view, partitionIndex, body)
+        .thenApply(
+            count ->
+                HttpReply.ofJson(
+                    200, Map.of("key_count", entries.size(), "presumed_replaced_count", count)));
+  }
+
+  private CompletableFuture<HttpReply> checkRestore(HttpCall call) {
+    ClusterView view = requireCluster(call);
+    int partitionIndex = getPartitionIndex(call, view);
+    RestoreCheck check = parseInput("body", () -> RestoreCheck.fromBytes(call.body()));
+    requirePartition(view, partitionIndex, check.entries());
+    return coordinator
+        .checkRestore(view, partitionIndex, check)
+        .thenApply(BackupRoutes::createReply);
+  }
+
+  private static HttpReply createReply(BackupPage page) {
+    return new HttpReply(200, "application/octet-stream", page::toBytes, page.getCostBytes());
+  }
+
+  private static void requirePartition(
+      ClusterView view, int partitionIndex, List<KeyEntry> entries) {
     for (KeyEntry entry : entries) {
       if (view.getPartitionIndex(entry.key().getSlot()) != partitionIndex) {
         throw HttpError.createBadRequest(
@@ -174,12 +204,6 @@ final class BackupRoutes {
                 .formatted(entry.key().getSlot(), partitionIndex));
       }
     }
-    return coordinator
-        .restoreEntries(view, partitionIndex, body)
-        .thenApply(
-            count ->
-                HttpReply.ofJson(
-                    200, Map.of("key_count", entries.size(), "presumed_replaced_count", count)));
   }
 
   /** An address can pass to another cluster's node during a command that runs for hours. */

@@ -9,16 +9,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.Node;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Downtime;
+import dev.weir.core.version.Floors;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
@@ -35,6 +42,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -306,6 +314,52 @@ class BackupTest {
     restoreBackup(target, backup, () -> {});
 
     assertRestored(target, backup);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void checkFindsValueBelowFloorThatOneReplicaLacksWhileAnotherIsDown(int staleIndex) {
+    var target = new RepairFixture(configureThreeNodes());
+    target.disableExchange();
+    SimulatedCluster cluster = target.cluster;
+    SimulatedHost stale = cluster.getHosts().get(staleIndex);
+    SimulatedHost stopped = cluster.getHosts().get((staleIndex + 1) % 3);
+    SimulatedHost holder = cluster.getHosts().get((staleIndex + 2) % 3);
+    long floorMs = target.getNowMs();
+    backupSource = new BackupSource(7, floorMs, false);
+    var dot = new Dot(new Actor(false, new byte[] {1}), 0, 0);
+    KeyState lost =
+        KeyState.ofWrite(
+            Version.ofValue(dot, floorMs - 1, Version.NEVER_EXPIRES, "lost".getBytes(UTF_8)),
+            VersionVector.EMPTY);
+    int partitionIndex = target.getPartitionIndex("key");
+    target.storeState(
+        "key", OriginMapper.mapOrigins(lost, it -> it.withClusterId(7)), stopped, holder);
+    target.runSeconds(0.1);
+    stopped.crash();
+    var later =
+        new KeyEntry(Key.of("key"), lost.applyFloors(new Floors(floorMs, 0, Bounds.PERMANENT)));
+    Function<List<KeyEntry>, List<KeyEntry>> check =
+        saved ->
+            cluster
+                .callNode(
+                    stale,
+                    node ->
+                        node.getBackup()
+                            .checkRestore(
+                                cluster.getView(),
+                                partitionIndex,
+                                new RestoreCheck(backupSource, List.of(later), saved)))
+                .entries();
+    assertThat(target.getValues(stale, "key")).isEmpty();
+
+    List<KeyEntry> unsaved = check.apply(List.of());
+
+    assertThat(listValues(unsaved)).isEqualTo(Map.of("key", List.of("lost")));
+    assertThat(check.apply(unsaved)).isEmpty();
+    assertThat(target.getValues(holder, "key")).containsExactly("lost");
+    holder.crash();
+    assertThatThrownBy(() -> check.apply(List.of())).hasMessageContaining("no quorum");
   }
 
   @Test

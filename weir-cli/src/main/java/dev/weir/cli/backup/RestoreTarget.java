@@ -1,0 +1,75 @@
+package dev.weir.cli.backup;
+
+import dev.weir.core.backup.RestoreCheck;
+import dev.weir.core.backup.RestorePage;
+import dev.weir.core.restore.BackupSource;
+import dev.weir.core.restore.RestoreRule;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the pages of a restore or a replication link to a cluster. Thread-safe.
+ *
+ * <p>Invariant: before any replica gets a page, each value that it removes without an exact record
+ * of its replacement is durable in {@link SavedValues}. See journal/bugs/BK-13.md.
+ */
+public final class RestoreTarget {
+  private final PageClient cluster;
+  private final SavedValues savedValues;
+
+  public RestoreTarget(PageClient cluster, Path saveDirectory, PrintWriter log) {
+    this.cluster = cluster;
+    savedValues = new SavedValues(saveDirectory, cluster.getClusterId(), log);
+  }
+
+  int getPartitionCount() {
+    return cluster.getPartitionCount();
+  }
+
+  /** Returns the backup of the removed values, or null if there were none. */
+  public @Nullable Path findSavedDirectory() {
+    return savedValues.findDirectory();
+  }
+
+  /** As {@link PageClient#restorePage}. */
+  long restorePage(int partitionIndex, RestorePage body) {
+    List<KeyEntry> entries =
+        body.page().entries().stream()
+            .filter(it -> RestoreRule.canPresumeReplacement(it.state()))
+            .map(RestoreTarget::removeValues)
+            .toList();
+    if (!entries.isEmpty()) {
+      savePresumedReplacedValues(partitionIndex, body.source(), entries);
+    }
+    return cluster.restorePage(partitionIndex, body);
+  }
+
+  private void savePresumedReplacedValues(
+      int partitionIndex, BackupSource source, List<KeyEntry> entries) {
+    Map<Key, KeyEntry> savedEntries = new HashMap<>();
+    while (true) {
+      var check = new RestoreCheck(source, entries, List.copyOf(savedEntries.values()));
+      List<KeyEntry> unsavedEntries = cluster.checkRestore(partitionIndex, check).entries();
+      if (unsavedEntries.isEmpty()) {
+        return;
+      }
+      savedValues.saveEntries(unsavedEntries);
+      for (KeyEntry entry : unsavedEntries) {
+        savedEntries.merge(
+            entry.key(),
+            removeValues(entry),
+            (left, right) -> new KeyEntry(left.key(), left.state().merge(right.state())));
+      }
+    }
+  }
+
+  private static KeyEntry removeValues(KeyEntry entry) {
+    return new KeyEntry(entry.key(), entry.state().toMetadata());
+  }
+}
