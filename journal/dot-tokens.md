@@ -58,3 +58,19 @@ The resumed coordinator then gets a new session id from A, or leaves A out. Both
 **Cost.** Each batch takes up to seven exchanges in parallel instead of one (two on three nodes), and waits for the slowest. Writes with a writer take none.
 A peer that is later than the hedge delay is left out, and measured again after a second. That adds an actor and a gap to the keys in flight.
 A write gets `UNAVAILABLE` if a node that was left out is the only one that could store its second copy. It therefore waits for a slow but usable node, for up to 200 ms, if the others have no spare or no quorum.
+
+## When all peers are slow
+
+`SlowHostIT` failed once on an overloaded host: none of its 100 writes without a writer had a confirmed dot by its deadline. The hedge delay is at most 200 ms, so peers with round trips around
+that bound left and joined the set in turn, and each change restarted the confirmation. A witness is now late after three times the median latency, up to half of the request timeout (`SlowWitnessTest`).
+
+Failed writes of 400 in the simulator, one seed, from the moment at which each frame gets a uniform random delay. No write with a writer failed.
+
+| Delay per frame | Nodes | Before | After |
+|---|---|---|---|
+| 0 to 200 ms | 4 | 13 | 0 |
+| 0 to 200 ms | 8 | 164 | 20 |
+| 0 to 300 ms | 4 | 17 | 2 |
+| 0 to 300 ms | 8 | 189 | 106 |
+
+Such a write still takes up to three round trips in sequence, two of them with the slowest witness, and the median needs time to follow.

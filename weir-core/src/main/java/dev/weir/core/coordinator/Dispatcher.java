@@ -104,8 +104,13 @@ final class Dispatcher {
 
   /** Returns how long a request to a usable peer may take before it is hedged. */
   long getHedgeDelayNanos() {
+    return getHedgeDelayNanos(MAX_HEDGE_DELAY_NANOS);
+  }
+
+  /** Returns the hedge delay with {@code maxDelayNanos} as its upper bound. */
+  long getHedgeDelayNanos(long maxDelayNanos) {
     long delayNanos = Math.max(MIN_HEDGE_DELAY_NANOS, 3 * health.getMedianLatencyNanos());
-    return Math.min(MAX_HEDGE_DELAY_NANOS, delayNanos);
+    return Math.min(maxDelayNanos, delayNanos);
   }
 
   boolean tryAcquireHedge() {

@@ -1,6 +1,7 @@
 package dev.weir.core.coordinator;
 
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
@@ -25,12 +26,20 @@ final class WitnessSelector {
   private final Runnable sessionListener;
   private final Map<NodeId, TokenSession> sessions = new HashMap<>();
 
+  /**
+   * Half of the request timeout. Leaving a witness out restarts a write's confirmation, so a lower
+   * bound would restart it until its deadline when all peers are slow.
+   */
+  private final long maxHedgeDelayNanos;
+
   /** {@code sessionListener} runs when a session has failed or has a new id. */
   WitnessSelector(Dispatcher dispatcher, Runnable sessionListener) {
     this.dispatcher = dispatcher;
     this.health = dispatcher.health;
     this.selfId = dispatcher.context.selfId();
     this.sessionListener = sessionListener;
+    this.maxHedgeDelayNanos =
+        MILLISECONDS.toNanos(dispatcher.context.settings().get(Coordinator.TIMEOUT_MS)) / 2;
   }
 
   /** Returns null while a write must wait for a session to open. */
@@ -71,7 +80,7 @@ final class WitnessSelector {
   }
 
   private boolean checkSession(NodeId node, Predicate<NodeId> mayBeSlow, long nowNanos) {
-    long hedgeDelayNanos = dispatcher.getHedgeDelayNanos();
+    long hedgeDelayNanos = dispatcher.getHedgeDelayNanos(maxHedgeDelayNanos);
     TokenSession session = getSession(node);
     session.refreshState(hedgeDelayNanos, nowNanos);
     return (health.isReachable(node) && session.isFasterThan(hedgeDelayNanos, nowNanos))

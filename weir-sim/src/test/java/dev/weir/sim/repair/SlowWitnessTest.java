@@ -1,0 +1,39 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.WriteRequest;import dev.weir.core.version.Key;import dev.weir.protocol.WriteOutcome;import dev.weir.sim.runtime.SimulatedNetwork;
+import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes without a writer, while round trips to all peers vary around the maximum hedge delay. */
+class SlowWitnessTest {
+  private static final long MAX_FRAME_DELAY_MS = 170;
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void everyWriteIsAcknowledgedWhileAllPeersAreSlow(int nodeCount) {
+    var fixture =
+        new RepairFixture(SimulatedCluster.builder().nodeCount(nodeCount).partitionCount(8));
+    SimulatedCluster cluster = fixture.cluster;
+    cluster.getNetwork().setConditions(new SimulatedNetwork.Conditions(0, 0, 1, MAX_FRAME_DELAY_MS));
+    // The median latency follows within this time.
+    fixture.runSeconds(10);
+
+    List<Response<WriteOutcome>> responses = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      var request = new WriteRequest(Key.of("key" + index), new byte[1], null, 0, null, 0);
+      responses.add(cluster.submitWrite(cluster.getHosts().get(0), request));
+      fixture.runSeconds(0.025);
+    }
+
+    responses.forEach(cluster::waitForResponse);
+    assertThat(responses.stream().filter(response -> !response.isSuccess()).count())
+        .as("failed writes")
+        .isZero();
+  }
+}
