@@ -1,5 +1,6 @@
 package dev.weir.cli;
 
+import static dev.weir.cli.faults.Keys.callAll;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,7 +42,6 @@ class BackupIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String PASSWORD = "operator-secret";
   private static final Map<String, String> ENVIRONMENT = Map.of("WEIR_OPERATOR_PASSWORD", PASSWORD);
-  private static final int BATCH_SIZE = 100;
 
   /** Makes each command last a few seconds, so that the kill falls within it. */
   private static final String THROTTLE = " --set scheduler.max_bytes_per_second=1000000";
@@ -158,13 +158,13 @@ class BackupIT {
   private List<List<Sibling>> writeKeys() {
     try (WeirClient client = connectClient()) {
       WriteOptions report = WriteOptions.ofWriter("vehicle", 5);
-      assertThat(callAll(key -> client.put(encode(key), encode(key.repeat(400)), report)))
+      assertThat(callAll(keys, key -> client.put(encode(key), encode(key.repeat(400)), report)))
           .containsOnly(WriteOutcome.OK);
       for (String writer : List.of("b", "a")) {
         WriteOptions options = WriteOptions.ofWriter(writer, 1).withTtl(Duration.ofHours(1));
-        client.put(encode("key0"), new byte[Limits.MAX_VALUE_BYTES], options).join();
+        callAll(List.of("key0"), key -> client.put(encode(key), new byte[Limits.MAX_VALUE_BYTES], options));
       }
-      client.delete(encode("key1"), WriteOptions.ofWriter("vehicle", 6)).join();
+      callAll(List.of("key1"), key -> client.delete(encode(key), WriteOptions.ofWriter("vehicle", 6)));
       return readSiblings(client);
     }
   }
@@ -187,18 +187,7 @@ class BackupIT {
   }
 
   private List<List<Sibling>> readSiblings(WeirClient client) {
-    return callAll(key -> client.get(encode(key)).thenApply(ReadResult::siblings));
-  }
-
-  private <T> List<T> callAll(Function<String, CompletableFuture<T>> call) {
-    List<T> results = new ArrayList<>();
-    for (int first = 0; first < keys.size(); first += BATCH_SIZE) {
-      keys.subList(first, first + BATCH_SIZE).stream()
-          .map(call)
-          .toList()
-          .forEach(future -> results.add(future.join()));
-    }
-    return results;
+    return callAll(keys, key -> client.get(encode(key)).thenApply(ReadResult::siblings));
   }
 
   private void startCluster(String name, int nodeCount, int partitionCount) {
