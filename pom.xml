@@ -27,6 +27,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- One test JVM per 4 cores, and at least one. -->
     <forkCount>0.25C</forkCount>
+    <!-- The optimizing compiler would more than double the CPU time of a short test JVM. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
+    <!-- The argLine of the modules whose model tests run long enough to gain from it. -->
+    <optimizing.argLine>-XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:CICompilerCount=3</optimizing.argLine>
     <!-- processing and classfile report annotations of dependencies, not this project's code. -->
     <javac.lint>-Xlint:all,-processing,-classfile</javac.lint>
     <!-- Netty returns a future from every write; keys and values are byte arrays; wire formats use ordinals. -->

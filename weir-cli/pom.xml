@@ -15,6 +15,8 @@
 
   <properties>
     <faults.excluded_tags>long</faults.excluded_tags>
+    <!-- A scenario's nodes and open-loop load use 3 cores, and need headroom on a noisy host. -->
+    <faults.fork_count>0.1C</faults.fork_count>
   </properties>
 
   <dependencies>
@@ -119,9 +121,26 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <excludedGroups>${faults.excluded_tags}</excludedGroups>
-        </configuration>
+        <executions>
+          <execution>
+            <id>default</id>
+            <configuration>
+              <excludedGroups>fault</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- Runs beside no other test. The verify goal of "default" checks both executions. -->
+            <id>fault-tests</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <groups>fault</groups>
+              <excludedGroups>${faults.excluded_tags}</excludedGroups>
+              <forkCount>${faults.fork_count}</forkCount>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>
@@ -166,6 +185,8 @@
       <id>fault-tests</id>
       <properties>
         <faults.excluded_tags>soak</faults.excluded_tags>
+        <!-- These scenarios check latency, so only faults.parallel runs them concurrently. -->
+        <faults.fork_count>1</faults.fork_count>
         <faults.parallel>1</faults.parallel>
       </properties>
       <build>
@@ -173,8 +194,6 @@
           <plugin>
             <artifactId>maven-failsafe-plugin</artifactId>
             <configuration>
-              <!-- These scenarios check latency, so only faults.parallel runs them concurrently. -->
-              <forkCount>1</forkCount>
               <reuseForks>true</reuseForks>
               <!-- The load generator runs in this JVM, with the heap of "weir bench". -->
               <argLine>-Xms1536m -Xmn1g -XX:+UseParallelGC -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages</argLine>

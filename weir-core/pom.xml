@@ -13,6 +13,10 @@
   <artifactId>weir-core</artifactId>
   <description>The replication protocol as single-threaded state machines.</description>
 
+  <properties>
+    <argLine>${optimizing.argLine}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.weir</groupId>

@@ -13,6 +13,10 @@
   <artifactId>weir-sim</artifactId>
   <description>Deterministic cluster simulator.</description>
 
+  <properties>
+    <argLine>${optimizing.argLine}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.weir</groupId>

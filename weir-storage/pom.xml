@@ -13,6 +13,10 @@
   <artifactId>weir-storage</artifactId>
   <description>The value log and its index.</description>
 
+  <properties>
+    <argLine>${optimizing.argLine}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.weir</groupId>

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -162,9 +161,12 @@ class BackupIT {
           .containsOnly(WriteOutcome.OK);
       for (String writer : List.of("b", "a")) {
         WriteOptions options = WriteOptions.ofWriter(writer, 1).withTtl(Duration.ofHours(1));
-        callAll(List.of("key0"), key -> client.put(encode(key), new byte[Limits.MAX_VALUE_BYTES], options));
+        callAll(
+            List.of("key0"),
+            key -> client.put(encode(key), new byte[Limits.MAX_VALUE_BYTES], options));
       }
-      callAll(List.of("key1"), key -> client.delete(encode(key), WriteOptions.ofWriter("vehicle", 6)));
+      callAll(
+          List.of("key1"), key -> client.delete(encode(key), WriteOptions.ofWriter("vehicle", 6)));
       return readSiblings(client);
     }
   }

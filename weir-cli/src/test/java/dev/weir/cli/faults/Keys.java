@@ -261,7 +261,8 @@ public final class Keys implements AutoCloseable {
   }
 
   /** Runs {@code call} for each key, in batches, and repeats it after a {@link WeirException}. */
-  public static <T> List<T> callAll(List<String> keys, Function<String, CompletableFuture<T>> call) {
+  public static <T> List<T> callAll(
+      List<String> keys, Function<String, CompletableFuture<T>> call) {
     List<T> results = new ArrayList<>();
     for (int start = 0; start < keys.size(); start += BATCH_SIZE) {
       List<String> batch = keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE));

@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestInfo;
 
 /**
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.TestInfo;
  * and {@link #startLoad}, injects and ends its faults, and calls {@link #verifyRecovery}. Each test
  * has its own processes, ports and directory, so tests can run in parallel.
  */
+@Tag("fault")
 abstract class Scenario {
   /** Leaves more than the 1 GiB below which a node reports DISK_FULL. */
   static final int TMPFS_MIB = 1_400;

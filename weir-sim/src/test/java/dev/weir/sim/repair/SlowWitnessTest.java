@@ -2,9 +2,12 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.WriteRequest;import dev.weir.core.version.Key;import dev.weir.protocol.WriteOutcome;import dev.weir.sim.runtime.SimulatedNetwork;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.runtime.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +23,9 @@ class SlowWitnessTest {
     var fixture =
         new RepairFixture(SimulatedCluster.builder().nodeCount(nodeCount).partitionCount(8));
     SimulatedCluster cluster = fixture.cluster;
-    cluster.getNetwork().setConditions(new SimulatedNetwork.Conditions(0, 0, 1, MAX_FRAME_DELAY_MS));
+    cluster
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(0, 0, 1, MAX_FRAME_DELAY_MS));
     // The median latency follows within this time.
     fixture.runSeconds(10);
 
