@@ -14,7 +14,7 @@ JAVA_OPTIONS = [
 
 
 class Kafka(System):
-    initial_concurrency = 6144
+    initial_concurrency = 3072
     warmup_seconds = 25
 
     def write_settings(self, index):

@@ -50,8 +50,8 @@ final class KafkaAdapter implements Client {
             Map.ofEntries(
                 Map.entry("bootstrap.servers", seed),
                 Map.entry("acks", "all"),
-                Map.entry("linger.ms", Integer.getInteger("kl", 2)),
-                Map.entry("max.in.flight.requests.per.connection", Integer.getInteger("kf", 1)),
+                Map.entry("linger.ms", 2),
+                Map.entry("max.in.flight.requests.per.connection", 2),
                 Map.entry("batch.size", 1_000_000),
                 Map.entry("buffer.memory", 512L << 20),
                 Map.entry("send.buffer.bytes", -1),
