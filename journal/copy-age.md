@@ -69,7 +69,7 @@ A node that stops after a lagging write jumps by the lag plus that stop ([VE-12]
 A node that has not stopped since it had such a timeline sums its jumps, and the sum is final once its clock is confirmed. Reads use a timeline's highest sum once one is final.
 
 The highest, and not the least: two nodes of the timeline can have a hidden pause, and their sums include it. Freeing and the watermark keep the upper bound.
-A lag from release 0.3.0 or from a hidden pause never shrinks.
+A lag from release 0.3.0 never shrinks.
 
 All lags first shared one range and one length. If a longer lag had slow wall clocks, it prolonged the values of a shorter one, and `longerLagOfTwoOtherNodesProlongsNoValue` failed in both forms.
 Each source now has its own range and length, and a read takes the highest among those that contain the version. That adds 65 bytes for each source to a frame that carries a lag.
@@ -89,6 +89,8 @@ The sources beyond the eighth first shared one entry, and only eight gaps were k
 The horizon now drops each source by itself, so the list holds only the lags of writes that are still remembered.
 
 ## Left open
+
+Superseded by [pause-receipts.md](pause-receipts.md).
 
 In the rest of VE-41, one node knows that a value is older than its lag says. The value expires late, and nothing is lost. These were reasoned, and not built:
 

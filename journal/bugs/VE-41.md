@@ -39,3 +39,29 @@ This supersedes the remainders and expected failures above; see [copy-age.md](..
 
 A lag now keeps the 8 widest gaps between its pauses, so a second pause prolongs no value between them (`twoHiddenPausesProlongNoValueBetweenThem`).
 That first held only for stamps at which the two nodes stored nothing, because a dead member ends no sample round. `JumpCheck` now also uses the samples between two jumps. The last seconds before a pause stay open.
+
+## Receipts
+
+This supersedes the remainders, the proof and the expected failure above. A running node's [receipts](../pause-receipts.md) date every write that it received, and every write before a heartbeat that it received.
+`hiddenPauseOfTwoNodesProlongsNoEarlierValueOfTheirOwn` passes, and so does `clock_stops_change_expiry.py own-write-before-hidden-pause` on real processes.
+
+### Why an undated write is a limit
+
+A and B pause for a time P. Take two histories that are equal up to time t, and in which no frame passes between the pair and a running node from t until t + d + P.
+
+1. A and B acknowledge a write between t and t + d, and then pause.
+2. They pause at t, and acknowledge the write between t + P and t + P + d.
+
+Their clocks exclude the pause, so they run the same steps at the same readings in both. The running nodes receive nothing in either. Every memory, disk and clock is then equal,
+but the value is older by P in the first history. Hiding it by that age would end its TTL early in the second, so Weir answers for the second.
+`HiddenPauseExpiryTest.writeThatNoRunningNodeCanDateIsShownAndStored` runs both, and checks that reads show the value and both disks hold it.
+
+### Still open
+
+In these cases the nodes had, or could have kept, what dates a value. It expires late by the pause, and nothing is lost. Only the first has a test.
+
+- A lag names ranges of stamps for each tag. A dated value shares the lag of an undated one with the same tag and millisecond (`valueWithTheStampAndTagOfAnUndatedOneExpires`, expected to fail).
+  So does a direct write in such a range that has the same replicas and fallback, and that the reporter never received.
+- Only writes, heartbeats and clock samples date a write. One that no running node received, in the up to 300 ms since the last heartbeat, stays undated although another frame followed it.
+- Receipts are in memory. A restart or a jump drops them, and so do the log's limit of 16 MiB and 60 s after the peer's return. A node keeps them only for its replication peers.
+- There are no tags or receipts until every member has been upgraded.

@@ -120,6 +120,31 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     assertLive("lagging2");
   }
 
+  /** No link fails, so the pair reads the frames of the whole pause when it resumes. */
+  @Test
+  void steadyLoadOnAllCoordinatorsLeavesNoExpiredValue() {
+    List<String> keys = new ArrayList<>();
+    submitWrites(cluster.getHosts(), keys);
+    fixture.runSeconds(0.01);
+    pair.forEach(host -> host.getLoop().suspend());
+    submitWrites(fallbacks, keys);
+    resumePair();
+    submitWrites(cluster.getHosts(), new ArrayList<>(keys));
+    rejoinPair();
+
+    assertThat(keys).allMatch(key -> cluster.readValues(first, key).isEmpty());
+    assertThat(cluster.readValues(first, "load" + (keys.size() + 199))).hasSize(1);
+  }
+
+  private void submitWrites(List<SimulatedHost> coordinators, List<String> keys) {
+    for (int index = 0; index < 200; index++) {
+      String key = "load" + keys.size();
+      keys.add(key);
+      cluster.submitWrite(coordinators.get(index % coordinators.size()), createRequest(key));
+      fixture.runSeconds(0.001);
+    }
+  }
+
   @Test
   void lateReceiptWithdrawsAPublishedLag() {
     restrictFramesOfThePair(Set.of());

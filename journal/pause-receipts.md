@@ -1,0 +1,38 @@
+# Receipts date the writes around a hidden pause
+
+## Problem
+
+After a pause of both clocks, a node sees only a jump, and not which of its writes preceded the pause ([VE-41](bugs/VE-41.md)). The lag therefore covered every stamp since 2.5 s before
+the last clock sample, and other nodes' values with those stamps too. Two pauses shared the sum of their lengths, and a lag could not be withdrawn.
+
+## Design
+
+**A write is excluded from the lag only if a clock that has not jumped since shows that its stamp was on time.**
+
+| Part | Test in `HiddenPauseExpiryTest` |
+|---|---|
+| Each value with a TTL has the tag of its coordinator, and a lag names tags. A direct write has a tag from its replicas and fallback. | `valuesOfRunningNodesWithTheStampsOfLaggingOnesExpire` |
+| Each node keeps a hash of the writes that arrived within 1 s of its clock (`ReceiptLog`), for 2.5 s around the present and around each peer's last heartbeat. A node fetches these receipts after a jump. | `directWriteThatARunningReplicaReceivedExpires`, `directWriteBetweenTwoWithoutAReceiptExpires` |
+| A receipt also dates the earlier writes of the same coordinator. | `receiptOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator` |
+| A heartbeat has a stamp and a nonce. Its receipt dates all that its sender had stored, and the sender passes that on to its partner. | `heartbeatOfEitherNodeDatesAWriteThatOnlyThePairStored` |
+| Each published range has its own id, and a final measurement of 0 withdraws it. | `lateReceiptWithdrawsAPublishedLag` |
+| A write lags by the jumps until the clock was next shown correct (`JumpHistory`). This replaces the gaps between pauses, and the rule that joined the parts of a jump. | `eachOfTwoPausesHasItsOwnLength` |
+
+## Options
+
+These were rejected by reasoning. [copy-age.md](copy-age.md#left-open) has seven earlier ones.
+
+| Option | Objection |
+|---|---|
+| A peer reports the highest stamp that it received on time | A memory snapshot repeats those stamps. A hash or a nonce counts only if the node finds it in its own memory. |
+| A receipt of a direct write dates all lower stamps | A client's estimate of a paused clock advances for 1.5 s. |
+| Each replica gives a direct write its own tag | If one of the two reboots before it learns of the other's report, no lag covers its copy. |
+| The tag names a direct write's recipients | A secondary's request does not list them. |
+| Tags only while a peer is silent | No node notices a pause at once. |
+| Publish the whole lag at once, and withdraw most of it | Expired values would reappear on the running nodes. |
+| Half of the tag is a hash of the key, and a lag names single writes | It would narrow the open case of VE-41, but a lossy link would add one range for each write. |
+
+## Cost
+
+A version with a TTL has 4 more bytes, and a heartbeat 16. Each such write costs its replicas one hash and 16 bytes of heap for 2.5 s. The log keeps at most 16 MiB of entries,
+and the earlier jumps of a report about as much again. With a member down, a check that cannot date a write now always takes its 2 s. The effect on throughput was not measured.
