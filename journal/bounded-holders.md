@@ -115,3 +115,8 @@ Each reboot is still one view for every node, which then groups all members into
 ## Bounds of the model
 
 It has 2 replicas, 2 fallbacks, one write, and 3 changes of the holders, or 2 with a lost disk.
+
+## Question for 1,000 processes
+
+The simulator has no sockets, threads or real store. Do 1,000 real processes form a ring, answer `weir status`, and keep the promises through the triple fault with a whole host sick?
+A small node needs a quarter of a core at any rate, and [ten per 8 cores](scale.md#density-for-1000-nodes) is the highest density that kept promise 4, so this takes 100 hosts.
