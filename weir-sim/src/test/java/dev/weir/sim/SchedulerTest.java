@@ -361,6 +361,18 @@ class SchedulerTest {
         .isGreaterThan(10 * completedBytes.get(WorkClass.HANDOFF));
   }
 
+  @Test
+  void recoveryKeepsItsLeastRateBesideAMaintenanceBacklog() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    maintenanceBacklog = 0.6;
+    measureFor(Duration.ofSeconds(2));
+
+    measureFor(Duration.ofSeconds(5));
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(5 * 7 * MIB);
+  }
+
   @ParameterizedTest
   @CsvSource({"0.55, 200, 400", "1, 0, 20"})
   void fillYieldsToMaintenanceOnlyAtFullBacklog(double backlog, long minMib, long maxMib) {

@@ -94,6 +94,10 @@ final class RateController {
     };
   }
 
+  double getMinRecoveryBytesPerSecond() {
+    return isDiskSlow ? 0 : RECOVERY_FLOOR_FACTOR * floorBytesPerSecond;
+  }
+
   /**
    * A mean delay counts only if two intervals in a row have it, so a short pause does not. A disk
    * is slow only above {@code slowLatencyNanos} too, which follows the disks of its peers.

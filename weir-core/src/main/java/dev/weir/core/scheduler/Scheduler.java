@@ -309,9 +309,18 @@ public final class Scheduler {
         (priority, bucket) ->
             bucket.refill(getBytesPerSecond(priority), elapsedSeconds, passSeconds));
     for (ClassQueue queue : queues) {
-      double floorFactor = queue.workClass == WorkClass.MAINTENANCE ? maintenanceFloorFactor : 1;
-      queue.floor.refill(floorBytesPerSecond * floorFactor, elapsedSeconds, passSeconds);
+      queue.floor.refill(getFloorBytesPerSecond(queue.workClass), elapsedSeconds, passSeconds);
     }
+  }
+
+  /** On a host that lacks CPU time, maintenance alone would use up the limit of recovery. */
+  private double getFloorBytesPerSecond(WorkClass workClass) {
+    if (workClass == WorkClass.CATCH_UP && maintenanceBacklog < MAX_FILL_BACKLOG) {
+      return Math.max(
+          (double) floorBytesPerSecond,
+          Math.min((double) maxBytesPerSecond, controller.getMinRecoveryBytesPerSecond()));
+    }
+    return floorBytesPerSecond * (workClass == WorkClass.MAINTENANCE ? maintenanceFloorFactor : 1);
   }
 
   private void setTimer(long delayNanos) {

@@ -56,8 +56,15 @@ final class SourceClient {
                 sourceId,
                 costBytes,
                 () ->
-                    node.rpc()
-                        .call(sourceId, method, request, SourceWindow.computeTimeoutMs(costBytes))
+                    window
+                        .measureRoundTrip(
+                            () ->
+                                node.rpc()
+                                    .call(
+                                        sourceId,
+                                        method,
+                                        request,
+                                        SourceWindow.computeTimeoutMs(costBytes)))
                         .thenCompose(consumer)));
   }
 

@@ -55,6 +55,34 @@ class SourceWindowTest {
     assertThat(inFlightBytes).isEqualTo(320 << 10);
   }
 
+  @Test
+  void growsAgainIfRoundTripsAreSlowAtTheLeastLimit() {
+    requestDurationMs = 1_500;
+    for (int i = 0; i < 20_000; i++) {
+      window.runRequest(REQUEST_BYTES, () -> window.measureRoundTrip(this::startRequest));
+    }
+    simulator.runFor(Duration.ofSeconds(25));
+    assertThat(inFlightBytes).isEqualTo(4 << 20);
+  }
+
+  @Test
+  void queuesAFewRoundTripsOnALinkOfLowBandwidth() {
+    long bytesPerMs = 125;
+    for (int i = 0; i < 20_000; i++) {
+      window.runRequest(
+          REQUEST_BYTES,
+          () -> {
+            requestDurationMs = (inFlightBytes + REQUEST_BYTES) / bytesPerMs;
+            return window.measureRoundTrip(this::startRequest);
+          });
+    }
+    for (int second = 0; second < 120; second++) {
+      simulator.runFor(Duration.ofSeconds(1));
+      assertThat(requestDurationMs)
+          .isBetween(REQUEST_BYTES / bytesPerMs, SyncProtocol.TIMEOUT_MS / 2);
+    }
+  }
+
   private CompletableFuture<Void> startRequest() {
     inFlightBytes += REQUEST_BYTES;
     return loop.delayMillis(requestDurationMs).thenRun(() -> inFlightBytes -= REQUEST_BYTES);
