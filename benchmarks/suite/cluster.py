@@ -86,7 +86,8 @@ class Node:
 class Cluster:
     """One node per list in node_cpus. The first options.nodes are members, and a further one is the spare."""
 
-    def __init__(self, options, directory, node_cpus, zone_count, settings, node_variables=None):
+    def __init__(self, options, directory, node_cpus, zone_count, settings, node_variables=None, advertised_host=None):
+        self.advertised_host = advertised_host
         self.options = options
         self.node_variables = node_variables or {}
         self.log_file = directory / "output/cluster-init.log"
@@ -113,6 +114,8 @@ class Cluster:
     def start_node(self, node):
         command = [self.options.server, "server", "--data-dir", node.data_directory, "--name", node.name]
         command += ["--listen", node.address, "--seeds", self.seeds, f"--exit-with-pid={os.getpid()}"]
+        if self.advertised_host:
+            command += ["--advertise", self.advertised_host]
         if self.zone_count:
             command += ["--zone", f"z{self.nodes.index(node) % self.zone_count}"]
         # A repeated name keeps its last value.

@@ -38,6 +38,8 @@ class Fixture(ExitStack):
         self.figures = {}
         # Each is a wrong answer, or a reason why the figures are invalid.
         self.failures = []
+        # One list of CPUs for each further process of a benchmark.
+        self.extra_cpus = []
         self.fleet_rate = self.scale_rate(options.nodes * FLEET_RATE_PER_NODE)
         self.cluster = self.load = self.report = self.steal = self.threads = self.directory = None
 
@@ -51,11 +53,21 @@ class Fixture(ExitStack):
         """A phase at a multiple of the fleet's rate."""
         return Phase(name, self.scale_seconds(seconds), round(rate_factor * self.fleet_rate))
 
-    def start_cluster(self, settings=(), has_spare=False, zone_count=0, generator_cpu_counts=None):
+    def start_cluster(
+        self,
+        settings=(),
+        has_spare=False,
+        zone_count=0,
+        generator_cpu_counts=None,
+        extra_cpu_counts=(),
+        advertised_host=None,
+    ):
         options = self.options
         node_count = options.nodes + has_spare
         generator_cpu_counts = generator_cpu_counts or [CPUS_PER_GENERATOR] * CLIENTS[options.client].generator_count
-        cpus = allocate_cpus([CPUS_PER_NODE] * node_count + generator_cpu_counts, is_shared=options.small)
+        cpu_counts = [CPUS_PER_NODE] * node_count + generator_cpu_counts
+        cpus = allocate_cpus([*cpu_counts, *extra_cpu_counts], is_shared=options.small)
+        cpus, self.extra_cpus = cpus[: len(cpu_counts)], cpus[len(cpu_counts) :]
         node_cpus, generator_cpus = cpus[:node_count], cpus[node_count:]
         self.create_directories()
         self.steal = host.StealMonitor({cpu for each in cpus for cpu in each})
@@ -68,7 +80,9 @@ class Fixture(ExitStack):
                 is_coordinated=options.client == "coordinated",
             )
         log_progress(f"starting {node_count} nodes of {options.server}")
-        self.cluster = Cluster(options, self.directory, node_cpus, zone_count, settings)
+        self.cluster = Cluster(
+            options, self.directory, node_cpus, zone_count, settings, advertised_host=advertised_host
+        )
         self.callback(self.cluster.close)
         self.cluster.start()
         self.threads = ThreadMonitor(self.cluster.nodes)

@@ -89,6 +89,11 @@ public final class PageClient {
     return replicas.size();
   }
 
+  /** Lists the nodes that are replicas in the latest layout. */
+  List<String> listAddresses() {
+    return replicas.stream().flatMap(List::stream).distinct().map(NodeAddress::toString).toList();
+  }
+
   BackupPage readPage(int partitionIndex, @Nullable Key afterKey) {
     Map<String, Object> parameters = createParameters(partitionIndex);
     if (afterKey != null) {
@@ -212,7 +217,7 @@ public final class PageClient {
   }
 
   /** A conflict means that the address has passed to another cluster; other nodes still serve. */
-  private static boolean isTransient(RequestRefusedException refusal) {
+  static boolean isTransient(RequestRefusedException refusal) {
     int status = refusal.getHttpStatus();
     return status == HttpURLConnection.HTTP_UNAVAILABLE
         || status == HttpURLConnection.HTTP_CONFLICT

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
+import dev.weir.cli.backup.ReplicationState.Cluster;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
@@ -18,7 +19,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Runs the streams from one cluster to another, and saves their progress in a directory. */
-public record Replication(PageClient source, PageClient target, Path directory, PrintWriter log) {
+public record Replication(
+    ClusterSeeds sourceSeeds, ClusterSeeds targetSeeds, Path directory, PrintWriter log) {
   /** The most restore requests that one node queues. */
   private static final int SENDER_COUNT = 64;
 
@@ -27,50 +29,49 @@ public record Replication(PageClient source, PageClient target, Path directory, 
 
   /** Ends only with an exception. {@code streamCount} applies to a new directory. */
   public void runStreams(SlotRange slots, int streamCount) {
-    if (source.getClusterId().equals(target.getClusterId())) {
-      throw new CommandException("--host and --target belong to the same cluster");
-    }
     try {
       DurableFiles.createDirectories(directory);
       try (FileChannel lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE)) {
         if (lock.tryLock() == null) {
           throw new CommandException("another `weir replication run` uses " + directory);
         }
-        runFrom(
-            ReplicationState.exists(directory)
-                ? readState(slots)
-                : createState(slots, streamCount));
+        connectAndRun(slots, streamCount);
       }
     } catch (IOException e) {
       throw new CommandException("cannot write " + directory + ": " + e, e);
     }
   }
 
-  private ReplicationState readState(SlotRange slots) {
-    ReplicationState state = ReplicationState.readFrom(directory);
-    if (!state.sourceClusterId().equals(source.getClusterId())
-        || !state.targetClusterId().equals(target.getClusterId())
-        || !state.slots().equals(slots)) {
+  private void connectAndRun(SlotRange slots, int streamCount) throws IOException {
+    ReplicationState saved =
+        ReplicationState.exists(directory) ? ReplicationState.readFrom(directory) : null;
+    PageClient source =
+        sourceSeeds.connectToCluster(saved == null ? Cluster.UNKNOWN : saved.source(), log);
+    PageClient target =
+        targetSeeds.connectToCluster(saved == null ? Cluster.UNKNOWN : saved.target(), log);
+    if (source.getClusterId().equals(target.getClusterId())) {
+      throw new CommandException("--host and --target belong to the same cluster");
+    }
+    if (saved != null
+        && !(saved.source().id().equals(source.getClusterId())
+            && saved.target().id().equals(target.getClusterId())
+            && saved.slots().equals(slots))) {
       throw new CommandException(
           "%s replicates slots %s from cluster %s to cluster %s; use a new --dir for other slots or clusters"
-              .formatted(
-                  directory, state.slots(), state.sourceClusterId(), state.targetClusterId()));
+              .formatted(directory, saved.slots(), saved.source().id(), saved.target().id()));
     }
-    return state;
-  }
-
-  private ReplicationState createState(SlotRange slots, int streamCount) {
-    return new ReplicationState(
-        source.getClusterId(),
-        target.getClusterId(),
+    runFrom(
+        source,
+        target,
         slots,
-        slots.splitRange(source.getPartitionCount(), streamCount).stream()
-            .map(this::createStream)
-            .toList());
+        saved != null
+            ? saved.streams()
+            : slots.splitRange(source.getPartitionCount(), streamCount).stream()
+                .map(it -> createStream(it, it.listPartitions(source.getPartitionCount()).size()))
+                .toList());
   }
 
-  private ReplicationState.Stream createStream(SlotRange slots) {
-    int partitionCount = slots.listPartitions(source.getPartitionCount()).size();
+  private static ReplicationState.Stream createStream(SlotRange slots, int partitionCount) {
     return new ReplicationState.Stream(
         slots,
         PageClient.NOW_CURSOR,
@@ -80,12 +81,17 @@ public record Replication(PageClient source, PageClient target, Path directory, 
         /* error= */ "");
   }
 
-  private void runFrom(ReplicationState saved) throws IOException {
-    ExecutorService threads = Executors.newFixedThreadPool(saved.streams().size() + SENDER_COUNT);
+  private void runFrom(
+      PageClient source,
+      PageClient target,
+      SlotRange slots,
+      List<ReplicationState.Stream> positions)
+      throws IOException {
+    ExecutorService threads = Executors.newFixedThreadPool(positions.size() + SENDER_COUNT);
     try {
       var standby = new RestoreTarget(target, directory, log);
       List<ReplicationStream> streams =
-          saved.streams().stream()
+          positions.stream()
               .map(stream -> new ReplicationStream(source, standby, threads, log, stream))
               .toList();
       CompletableFuture<?> failure =
@@ -96,9 +102,9 @@ public record Replication(PageClient source, PageClient target, Path directory, 
       for (long saveCount = 0; !failure.isDone(); saveCount++) {
         var state =
             new ReplicationState(
-                saved.sourceClusterId(),
-                saved.targetClusterId(),
-                saved.slots(),
+                Cluster.of(source),
+                Cluster.of(target),
+                slots,
                 streams.stream().map(ReplicationStream::getProgress).toList());
         state.writeTo(directory);
         if (saveCount % SAVES_PER_METRICS_FILE == 0) {

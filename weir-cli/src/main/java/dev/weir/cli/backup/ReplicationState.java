@@ -15,9 +15,18 @@ import java.util.Locale;
 
 /** The progress of one {@code weir replication run}, as its directory holds it. */
 public record ReplicationState(
-    String sourceClusterId, String targetClusterId, SlotRange slots, List<Stream> streams) {
+    Cluster source, Cluster target, SlotRange slots, List<Stream> streams) {
   private static final String FILE_NAME = "replication.json";
   private static final String METRICS_NAME = "replication.prom";
+
+  /** {@code addresses} are those of its members, which a restart tries after the seeds. */
+  public record Cluster(String id, List<String> addresses) {
+    static final Cluster UNKNOWN = new Cluster("", List.of());
+
+    static Cluster of(PageClient client) {
+      return new Cluster(client.getClusterId(), client.listAddresses());
+    }
+  }
 
   /**
    * The part of a stream's full copy that is still to come.
@@ -57,7 +66,9 @@ public record ReplicationState(
           e);
     } catch (IOException e) {
       throw new CommandException(
-          "cannot read %s; pass the --dir of `weir replication run`".formatted(e.getMessage()), e);
+          "cannot read %s; pass the --dir of a `weir replication run` that has reached both clusters"
+              .formatted(e.getMessage()),
+          e);
     }
   }
 
@@ -68,7 +79,7 @@ public record ReplicationState(
 
   /** Has a timestamp instead of the lag, which must keep rising after this process has ended. */
   void writeMetricsTo(Path directory) throws IOException {
-    String labels = "{target=\"%s\",slots=\"%s\"}".formatted(targetClusterId, slots);
+    String labels = "{target=\"%s\",slots=\"%s\"}".formatted(target.id(), slots);
     DurableFiles.replaceFile(
         directory.resolve(METRICS_NAME),
         String.format(

@@ -4,15 +4,13 @@ import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.NodeAddress;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of a command that talks to the cluster through one node. */
-final class HostOptions extends CommonOptions {
+final class HostOptions extends ConnectionOptions {
   /** Longer than a node's own waits for its peers, so that its partial result arrives. */
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -28,13 +26,6 @@ final class HostOptions extends CommonOptions {
       paramLabel = "HOST:PORT",
       description = "Any node's client address. Default: ${DEFAULT-VALUE}.")
   NodeAddress host;
-
-  @Option(
-      names = "--trust-file",
-      defaultValue = "${env:WEIR_TRUST_FILE}",
-      paramLabel = "FILE",
-      description = "PEM certificates to trust; turns TLS on. Default: WEIR_TRUST_FILE.")
-  @Nullable Path trustFile;
 
   WeirClient createDataClient() {
     WeirClientBuilder builder =
@@ -71,7 +62,6 @@ final class HostOptions extends CommonOptions {
   }
 
   private AdminClient createClientWithTimeout(Duration timeout) {
-    var client = new AdminClient(host, timeout, readPassword(OPERATOR_PASSWORD_VARIABLE));
-    return trustFile == null ? client : client.withTrustFile(trustFile);
+    return createNodeClient(host, timeout);
   }
 }

@@ -6,7 +6,7 @@ import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.Polling;
-import dev.weir.cli.backup.PageClient;
+import dev.weir.cli.backup.ClusterSeeds;
 import dev.weir.cli.backup.Replication;
 import dev.weir.cli.backup.ReplicationState;
 import dev.weir.protocol.credential.PasswordFile;
@@ -14,6 +14,7 @@ import dev.weir.server.backup.SlotRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,14 +50,23 @@ public final class ReplicationCommand {
 
     private static final int MAX_STREAM_COUNT = 256;
 
-    @Mixin HostOptions host;
+    @Mixin ConnectionOptions options;
+
+    @Option(
+        names = "--host",
+        split = ",",
+        defaultValue = "127.0.0.1:7400",
+        paramLabel = "HOST:PORT",
+        description = "The client addresses of any nodes of the source. Default: ${DEFAULT-VALUE}.")
+    List<NodeAddress> hosts;
 
     @Option(
         names = "--target",
+        split = ",",
         required = true,
         paramLabel = "HOST:PORT",
-        description = "The client address of any node of the standby.")
-    NodeAddress target;
+        description = "The client addresses of any nodes of the standby.")
+    List<NodeAddress> targets;
 
     @Option(
         names = "--target-password-file",
@@ -83,17 +93,21 @@ public final class ReplicationCommand {
         throw new IllegalArgumentException(
             "--parallel must be from 1 to %d, got %d".formatted(MAX_STREAM_COUNT, streamCount));
       }
-      AdminClient source = host.createClient(PAGE_TIMEOUT);
+      if (hosts.isEmpty() || targets.isEmpty()) {
+        throw new IllegalArgumentException("--host and --target each need a HOST:PORT");
+      }
+      AdminClient source = options.createNodeClient(hosts.get(0), options.getTimeout(PAGE_TIMEOUT));
       String password =
           targetPasswordFile == null
               ? source.password()
               : PasswordFile.readFirstPassword(targetPasswordFile);
-      var standby = new AdminClient(target, source.timeout(), password, source.tlsSockets());
+      var standby =
+          new AdminClient(targets.get(0), source.timeout(), password, source.tlsSockets());
       new Replication(
-              new PageClient(source),
-              new PageClient(standby),
+              new ClusterSeeds(hosts.stream().map(source::withAddress).toList()),
+              new ClusterSeeds(targets.stream().map(standby::withAddress).toList()),
               directory,
-              host.spec.commandLine().getErr())
+              options.spec.commandLine().getErr())
           .runStreams(range, streamCount);
     }
   }

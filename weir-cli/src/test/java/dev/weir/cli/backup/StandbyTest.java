@@ -14,14 +14,17 @@ import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Floors;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
-import dev.weir.core.version.WriteTime;
 import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
 import dev.weir.server.backup.SlotRange;
@@ -33,13 +36,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,8 @@ class StandbyTest {
   private static final SlotRange ALL_SLOTS = new SlotRange(0, 16_383);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private record Cluster(List<WeirServer> nodes, WeirClient client, PageClient pages) {
+  private record Cluster(
+      List<WeirServer> nodes, WeirClient client, PageClient pages, ClusterSeeds seeds) {
     void putValue(String key, String value, String writer, long sequence) {
       putValue(key, value, WriteOptions.ofWriter(writer, sequence));
     }
@@ -73,12 +75,15 @@ class StandbyTest {
 
   private final StringWriter log = new StringWriter();
   private final ParallelPass pass = new ParallelPass(2, new PrintWriter(log));
+  private final long floorMs = System.currentTimeMillis();
+  private AdminClient stoppedNode;
   private Cluster primary;
   private Cluster standby;
 
   @BeforeAll
   void startClusters(@TempDir Path directory) throws IOException {
-    int basePort = Ports.findBasePort(6);
+    int basePort = Ports.findBasePort(7);
+    stoppedNode = createAdminClient(basePort + 60);
     primary = startCluster(directory.resolve("primary"), basePort, 2);
     standby = startCluster(directory.resolve("standby"), basePort + 30, 4);
   }
@@ -125,7 +130,12 @@ class StandbyTest {
             .eventLoopThreadCount(1)
             .timeout(TIMEOUT)
             .build(),
-        new PageClient(new AdminClient(new NodeAddress("127.0.0.1", port), TIMEOUT, null)));
+        new PageClient(createAdminClient(port)),
+        new ClusterSeeds(List.of(createAdminClient(port))));
+  }
+
+  private static AdminClient createAdminClient(int port) {
+    return new AdminClient(new NodeAddress("127.0.0.1", port), TIMEOUT, null);
   }
 
   @AfterAll
@@ -205,34 +215,29 @@ class StandbyTest {
     return target.findSavedDirectory();
   }
 
+  /** Uses another origin, so that no floor waits for the primary's horizon. */
+  private void mergeIntoPrimary(String key, KeyState state) {
+    primary.pages.restorePage(
+        SlotRange.getPartitionIndex(Key.of(key).getSlot(), primary.pages.getPartitionCount()),
+        new RestorePage(
+            new BackupPage(List.of(new KeyEntry(Key.of(key), state)), null),
+            new BackupSource(/* clusterId= */ 7, System.currentTimeMillis(), false)));
+  }
+
   private List<Sibling> writeSiblingsWithoutWriter(String key, int valueLength) {
-    List.of("a", "b", "c")
-        .forEach(it -> primary.putValue(key, it.repeat(valueLength), WriteOptions.NONE));
+    for (String name : List.of("a", "b", "c")) {
+      var dot = new Dot(new Actor(false, name.getBytes(UTF_8)), 0, 0);
+      Version value =
+          Version.ofValue(
+              dot, floorMs - 1, Version.NEVER_EXPIRES, name.repeat(valueLength).getBytes(UTF_8));
+      mergeIntoPrimary(key, KeyState.ofWrite(value, VersionVector.EMPTY));
+    }
     return primary.readSiblings(key);
   }
 
   /** Leaves a floor and no range of the key's values, as contexts after an undetected loss do. */
   private void loseValuesInPrimary(String key) {
-    Supplier<WriteTime> clock =
-        () ->
-            primary.nodes.stream()
-                .map(
-                    it ->
-                        it.queryNode(
-                                node -> completedFuture(node.getContext().stamps().getWriteTime()))
-                            .join())
-                .min(Comparator.comparingLong(WriteTime::horizonMs))
-                .orElseThrow();
-    long floorMs = clock.get().stampMs();
-    assertThat(Polling.waitUntil(TIMEOUT, () -> clock.get().horizonMs() >= floorMs)).isTrue();
-    var state =
-        new KeyState(
-            new VersionVector(List.of(), new Floors(floorMs, 0, Bounds.PERMANENT)), List.of());
-    primary.pages.restorePage(
-        SlotRange.getPartitionIndex(Key.of(key).getSlot(), primary.pages.getPartitionCount()),
-        new RestorePage(
-            new BackupPage(List.of(new KeyEntry(Key.of(key), state)), null),
-            primary.pages.readChanges(ALL_SLOTS, PageClient.NOW_CURSOR, 0).source()));
+    mergeIntoPrimary(key, KeyState.EMPTY.applyFloors(new Floors(floorMs, 0, Bounds.PERMANENT)));
     assertThat(primary.readSiblings(key)).isEmpty();
   }
 
@@ -272,9 +277,27 @@ class StandbyTest {
 
   private void replicateUntilCaughtUp(Cluster source, Cluster target, Path directory)
       throws InterruptedException {
+    replicateUntilCaughtUp(source.seeds, target.seeds, directory);
+  }
+
+  @Test
+  void linkStartsWhileItsSeedsAreDown(@TempDir Path directory) throws InterruptedException {
+    var twoSeeds = new ClusterSeeds(List.of(stoppedNode, primary.seeds.clients().get(0)));
+    replicateUntilCaughtUp(twoSeeds, standby.seeds, directory);
+    primary.putValue("after restart", "1", "vehicle", 1);
+
+    var stoppedSeed = new ClusterSeeds(List.of(stoppedNode));
+    replicateUntilCaughtUp(stoppedSeed, stoppedSeed, directory);
+
+    assertEqualKey("after restart", 1);
+    assertThat(log.toString()).contains("cannot reach " + stoppedNode.address());
+  }
+
+  private void replicateUntilCaughtUp(ClusterSeeds source, ClusterSeeds target, Path directory)
+      throws InterruptedException {
     long startMs = System.currentTimeMillis();
     ExecutorService thread = Executors.newSingleThreadExecutor();
-    var replication = new Replication(source.pages, target.pages, directory, new PrintWriter(log));
+    var replication = new Replication(source, target, directory, new PrintWriter(log));
     Future<?> run = thread.submit(() -> replication.runStreams(ALL_SLOTS, 8));
     boolean isCaughtUp =
         Polling.waitUntil(
@@ -318,7 +341,7 @@ class StandbyTest {
     assertEqualKey("copied", 0);
     assertThatThrownBy(
             () ->
-                new Replication(standby.pages, primary.pages, forward, new PrintWriter(log))
+                new Replication(standby.seeds, primary.seeds, forward, new PrintWriter(log))
                     .runStreams(ALL_SLOTS, 1))
         .hasMessageContaining("use a new --dir");
   }

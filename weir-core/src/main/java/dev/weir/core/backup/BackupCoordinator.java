@@ -12,6 +12,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.WriteTime;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,13 @@ public final class BackupCoordinator {
 
   public boolean hasChangeFeed() {
     return context.features().isOpen();
+  }
+
+  /** Lists the degraded replicas last, so that a command tries them last. */
+  public List<NodeId> listReplicas(Placement placement) {
+    return placement.replicas().stream()
+        .sorted(Comparator.comparing(node -> !isUsable.test(node)))
+        .toList();
   }
 
   public BackupSource describeSource(ClusterView view) {

@@ -17,7 +17,6 @@ import dev.weir.core.range.RangeException;
 import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
-import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
@@ -241,7 +240,7 @@ final class BackupRoutes {
             .map(node -> new NodeAddress(node.id().name(), node.host(), node.clientPort()))
             .toList(),
         view.getPlacements().stream()
-            .map(Placement::replicas)
+            .map(coordinator::listReplicas)
             .map(replicas -> replicas.stream().map(replica -> replica.name()).toList())
             .toList());
   }
