@@ -15,6 +15,7 @@ the last clock sample, and other nodes' values with those stamps too. Two pauses
 | Each node keeps a hash of the writes that arrived within 1 s of its clock (`ReceiptLog`), for 2.5 s around the present and around each peer's last heartbeat. A node fetches these receipts after a jump. | `directWriteThatARunningReplicaReceivedExpires`, `directWriteBetweenTwoWithoutAReceiptExpires` |
 | A receipt also dates the earlier writes of the same coordinator. | `receiptOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator` |
 | A heartbeat has a stamp and a nonce. Its receipt dates all that its sender had stored, and the sender passes that on to its partner. | `heartbeatOfEitherNodeDatesAWriteThatOnlyThePairStored` |
+| A range excludes the dated writes in its milliseconds by a hash of their dots. A mismatch only keeps the lag. | `valueWithTheStampAndTagOfAnUndatedOneExpires` |
 | Each published range has its own id, and a final measurement of 0 withdraws it. | `lateReceiptWithdrawsAPublishedLag` |
 | A write lags by the jumps until the clock was next shown correct (`JumpHistory`). This replaces the gaps between pauses, and the rule that joined the parts of a jump. | `eachOfTwoPausesHasItsOwnLength` |
 
@@ -30,7 +31,7 @@ These were rejected by reasoning. [copy-age.md](copy-age.md#left-open) has seven
 | The tag names a direct write's recipients | A secondary's request does not list them. |
 | Tags only while a peer is silent | No node notices a pause at once. |
 | Publish the whole lag at once, and withdraw most of it | Expired values would reappear on the running nodes. |
-| Half of the tag is a hash of the key, and a lag names single writes | It would narrow the open case of VE-41, but a lossy link would add one range for each write. |
+| A lag lists the lagging writes by hash | A pair that stays cut off adds 8 bytes for each write to the saved and exchanged clock state, for a whole TTL. |
 
 ## Cost
 

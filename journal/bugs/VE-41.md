@@ -60,8 +60,9 @@ but the value is older by P in the first history. Hiding it by that age would en
 
 In these cases the nodes had, or could have kept, what dates a value. It expires late by the pause, and nothing is lost. Only the first has a test.
 
-- A lag names ranges of stamps for each tag. A dated value shares the lag of an undated one with the same tag and millisecond (`valueWithTheStampAndTagOfAnUndatedOneExpires`, expected to fail).
-  So does a direct write in such a range that has the same replicas and fallback, and that the reporter never received.
+- Receipts are in memory, so a restart or a jump drops them (`valueExpiresAlthoughItsRunningReplicaRestartsDuringThePause`, expected to fail).
+  So do the log's limit of 16 MiB and 60 s after the peer's return. A node keeps them only for its replication peers.
+- A direct write that the reporter never received shares the lag of a range with its stamp, replicas and fallback.
+- An exclusion has no key. A dated value shares the lag of an undated one with the same tag, millisecond and 20-bit hash of its dot.
 - Only writes, heartbeats and clock samples date a write. One that no running node received, in the up to 300 ms since the last heartbeat, stays undated although another frame followed it.
-- Receipts are in memory. A restart or a jump drops them, and so do the log's limit of 16 MiB and 60 s after the peer's return. A node keeps them only for its replication peers.
 - There are no tags or receipts until every member has been upgraded.

@@ -1,5 +1,9 @@
 package dev.weir.core.clock;
 
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Objects;
+import dev.weir.core.version.StampFingerprint;
 import dev.weir.core.clock.ReceiptLog.Segment;
 import dev.weir.core.clock.WriteSeries.Issuer;
 import dev.weir.core.net.NodeId;
@@ -21,6 +25,14 @@ import java.util.stream.LongStream;
  * it.
  */
 final class JumpCheck {
+  /** The writes in {@code range}, except those with one of the sorted {@code exclusions}. */
+  record WriteSet(WriteRange range, List<Long> exclusions) {
+    boolean containsFingerprint(long fingerprint) {
+      long stampMs = StampFingerprint.getStampMs(fingerprint);
+      return range.minStampMs() <= stampMs && stampMs <= range.maxStampMs() && Collections.binarySearch(exclusions, fingerprint) < 0;
+    }
+  }
+
   private final NodeId selfId;
   private final List<JumpEvidence> evidence;
   private final List<Segment> segments;
@@ -60,7 +72,7 @@ final class JumpCheck {
     return minLaggingStampMs != 0 || firstSegmentIndex != 0;
   }
 
-  Map<Issuer, List<WriteRange>> selectLaggingWrites() {
+  Map<Issuer, List<WriteSet>> selectLaggingWrites() {
     Map<Issuer, List<WriteSeries>> seriesByIssuer = new LinkedHashMap<>();
     for (int i = segments.size() - 1; i >= firstSegmentIndex; i--) {
       segments
@@ -70,14 +82,14 @@ final class JumpCheck {
               (issuer, series) ->
                   seriesByIssuer.computeIfAbsent(issuer, unused -> new ArrayList<>()).add(series));
     }
-    Map<Issuer, List<WriteRange>> rangesByIssuer = new LinkedHashMap<>();
+    Map<Issuer, List<WriteSet>> rangesByIssuer = new LinkedHashMap<>();
     seriesByIssuer.forEach(
         (issuer, series) -> rangesByIssuer.put(issuer, selectRanges(issuer, series)));
     rangesByIssuer.values().removeIf(List::isEmpty);
     return rangesByIssuer;
   }
 
-  private List<WriteRange> selectRanges(Issuer issuer, List<WriteSeries> newestFirst) {
+  private List<WriteSet> selectRanges(Issuer issuer, List<WriteSeries> newestFirst) {
     NodeId coordinator = issuer.coordinator();
     long sinceMs =
         coordinator == null ? JumpEvidence.UNKNOWN_MS : getContinuousSinceMs(coordinator);
@@ -86,7 +98,8 @@ final class JumpCheck {
     long minStampMs = minLaggingStampMs;
     WriteRange allWrites = WriteRange.EMPTY;
     List<Interval> laggingStamps = new ArrayList<>();
-    LongStream.Builder excludedStamps = LongStream.builder();
+    List<Interval> stampsWithoutEntries = new ArrayList<>();
+    LongStream.Builder laggingFingerprints = LongStream.builder();
     for (WriteSeries series : newestFirst) {
       WriteRange range = series.getRange().raiseMinStamp(minStampMs).limitStamps(sinceMs - 1);
       if (range.minStampMs() > range.maxStampMs()) {
@@ -94,46 +107,70 @@ final class JumpCheck {
       }
       allWrites = allWrites.merge(range);
       if (series.getEntryCount() == 0) {
-        laggingStamps.add(new Interval(range.minStampMs(), range.maxStampMs()));
+        stampsWithoutEntries.add(new Interval(range.minStampMs(), range.maxStampMs()));
       }
       for (int i = series.getEntryCount() - 1; i >= 0; i--) {
-        long stampMs = series.getStampMs(i);
+        long stampMs = StampFingerprint.getStampMs(series.getFingerprint(i));
         boolean hasReceipt = hasReceipt(series.getHash(i));
         if (hasReceipt && hasOneClock && stampMs < sinceMs) {
           minStampMs = Math.max(minStampMs, stampMs);
         }
-        if (hasReceipt || stampMs < minStampMs || stampMs >= sinceMs) {
-          excludedStamps.add(stampMs);
-        } else {
+        if (!hasReceipt && stampMs >= minStampMs && stampMs < sinceMs) {
           laggingStamps.add(new Interval(stampMs, stampMs));
+          laggingFingerprints.add(series.getFingerprint(i));
         }
       }
     }
-    return laggingStamps.isEmpty()
-        ? List.of()
-        : splitRange(allWrites, laggingStamps, excludedStamps.build().sorted().toArray());
+    laggingStamps.addAll(stampsWithoutEntries);
+    if (laggingStamps.isEmpty()) {
+      return List.of();
+    }
+    long[] sortedLagging = laggingFingerprints.build().sorted().toArray();
+    return splitRange(allWrites, laggingStamps, listExclusions(issuer, sortedLagging, stampsWithoutEntries));
   }
 
-  /** Returns the fewest ranges that have all lagging stamps, and no stamp that is only excluded. */
-  private static List<WriteRange> splitRange(
-      WriteRange writes, List<Interval> laggingStamps, long[] sortedExcludedMs) {
+  /** Returns the sorted fingerprints of {@code issuer} that no lagging write can share. */
+  private long[] listExclusions(Issuer issuer, long[] sortedLagging, List<Interval> stampsWithoutEntries) {
+    return segments.stream()
+        .map(segment -> segment.seriesByIssuer.get(issuer))
+        .filter(Objects::nonNull)
+        .flatMapToLong(WriteSeries::streamFingerprints)
+        .filter(fingerprint -> Arrays.binarySearch(sortedLagging, fingerprint) < 0)
+        .filter(fingerprint -> {
+          long stampMs = StampFingerprint.getStampMs(fingerprint);
+          return stampsWithoutEntries.stream().noneMatch(it -> it.min() <= stampMs && stampMs <= it.max());
+        })
+        .sorted()
+        .toArray();
+  }
+
+  /** Covers all lagging stamps, and starts a new range at each stamp that is only excluded. */
+  private static List<WriteSet> splitRange(
+      WriteRange writes, List<Interval> laggingStamps, long[] sortedExclusions) {
     laggingStamps.sort(Comparator.comparingLong(Interval::min));
-    List<WriteRange> ranges = new ArrayList<>();
+    List<WriteSet> sets = new ArrayList<>();
+    List<Long> exclusions = new ArrayList<>();
     long startMs = laggingStamps.get(0).min();
-    long endMs = startMs;
-    int excludedIndex = 0;
+    long endMs = startMs - 1;
+    int index = 0;
     for (Interval next : laggingStamps) {
-      while (excludedIndex < sortedExcludedMs.length && sortedExcludedMs[excludedIndex] <= endMs) {
-        excludedIndex++;
-      }
-      if (excludedIndex < sortedExcludedMs.length && sortedExcludedMs[excludedIndex] < next.min()) {
-        ranges.add(writes.raiseMinStamp(startMs).limitStamps(endMs));
-        startMs = next.min();
+      for (; index < sortedExclusions.length; index++) {
+        long stampMs = StampFingerprint.getStampMs(sortedExclusions[index]);
+        if (stampMs > next.max()) {
+          break;
+        }
+        if (stampMs >= next.min()) {
+          exclusions.add(sortedExclusions[index]);
+        } else if (startMs <= endMs) {
+          sets.add(new WriteSet(writes.raiseMinStamp(startMs).limitStamps(endMs), exclusions));
+          exclusions = new ArrayList<>();
+          startMs = next.min();
+        }
       }
       endMs = Math.max(endMs, next.max());
     }
-    ranges.add(writes.raiseMinStamp(startMs).limitStamps(endMs));
-    return ranges;
+    sets.add(new WriteSet(writes.raiseMinStamp(startMs).limitStamps(endMs), exclusions));
+    return sets;
   }
 
   private boolean hasHeartbeatReceipt(Segment segment) {

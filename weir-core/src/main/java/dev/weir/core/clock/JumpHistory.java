@@ -1,5 +1,6 @@
 package dev.weir.core.clock;
 
+import dev.weir.core.clock.JumpCheck.WriteSet;
 import dev.weir.core.clock.HiddenPauseTracker.Report;
 import dev.weir.core.clock.ReceiptLog.Segment;
 import dev.weir.core.clock.WriteSeries.Issuer;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * <p>Thread ownership: the event loop.
  */
 final class JumpHistory {
-  record LaggingRange(WriteRange writes, long lagMs) {}
+  record LaggingRange(WriteRange writes, List<Long> exclusions, long lagMs) {}
 
   private static final class Jump {
     final long jumpMs;
@@ -35,7 +36,7 @@ final class JumpHistory {
     /** Whether another node's report has stamps in common with {@link #writes}. */
     boolean hasSecondReport;
 
-    Map<Issuer, List<WriteRange>> laggingWrites = Map.of();
+    Map<Issuer, List<WriteSet>> laggingWrites = Map.of();
     long lagMs;
 
     Jump(
@@ -100,7 +101,7 @@ final class JumpHistory {
 
   /** Returns a range and a length that hold without any evidence. */
   LaggingRange getUpperBound() {
-    return new LaggingRange(allWrites, totalJumpMs);
+    return new LaggingRange(allWrites, List.of(), totalJumpMs);
   }
 
   boolean hasSecondReport() {
@@ -166,7 +167,7 @@ final class JumpHistory {
             jump ->
                 jump.laggingWrites.values().stream()
                     .flatMap(List::stream)
-                    .map(writes -> new LaggingRange(writes, jump.lagMs)))
+                    .map(writes -> new LaggingRange(writes.range(), writes.exclusions(), jump.lagMs)))
         .toList();
   }
 
@@ -178,7 +179,8 @@ final class JumpHistory {
       jump.laggingWrites.forEach(
           (issuer, ranges) -> {
             int tag = issuer.timelineTag();
-            for (WriteRange range : ranges) {
+            for (WriteSet writes : ranges) {
+WriteRange range = writes.range();
               var filter = new Receipts.Filter(tag, range.minStampMs(), range.maxStampMs());
               filtersByTag.merge(tag, filter, Receipts.Filter::merge);
             }
@@ -197,22 +199,22 @@ final class JumpHistory {
   static LongStream streamHashes(
       Stream<Segment> segments,
       Map<Integer, Receipts.Filter> filtersByTag,
-      Map<Issuer, List<WriteRange>> laggingWrites) {
+      Map<Issuer, List<WriteSet>> laggingWrites) {
     return segments
         .flatMap(segment -> segment.seriesByIssuer.entrySet().stream())
         .flatMapToLong(
             entry -> {
               Receipts.Filter filter = filtersByTag.get(entry.getKey().timelineTag());
-              List<WriteRange> ranges = laggingWrites.getOrDefault(entry.getKey(), List.of());
+              List<WriteSet> ranges = laggingWrites.getOrDefault(entry.getKey(), List.of());
               return filter != null && filter.overlapsStamps(entry.getValue().getRange())
-                  ? entry.getValue().streamOnTimeHashes(stampMs -> !containsStamp(ranges, stampMs))
+                  ? entry.getValue().streamOnTimeHashes(it -> !containsFingerprint(ranges, it))
                   : LongStream.empty();
             });
   }
 
-  private static boolean containsStamp(List<WriteRange> ranges, long stampMs) {
-    for (WriteRange range : ranges) {
-      if (range.minStampMs() <= stampMs && stampMs <= range.maxStampMs()) {
+  private static boolean containsFingerprint(List<WriteSet> sets, long fingerprint) {
+    for (WriteSet writes : sets) {
+      if (writes.containsFingerprint(fingerprint)) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package dev.weir.core.clock;
 
+import dev.weir.core.version.StampFingerprint;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
@@ -27,7 +28,7 @@ final class WriteSeries {
 
   private WriteRange range = WriteRange.EMPTY;
 
-  /** Pairs of a hash and a stamp, which is negated if the write did not arrive on time. */
+  /** Pairs of a hash and a {@link StampFingerprint}, which is negated if the write did not arrive on time. */
   private long[] entries = NO_ENTRIES;
 
   private int entryCount;
@@ -38,7 +39,8 @@ final class WriteSeries {
       entries = Arrays.copyOf(entries, Math.max(8, 2 * entries.length));
     }
     entries[2 * entryCount] = hash;
-    entries[2 * entryCount + 1] = isOnTime ? version.timestampMs() : -version.timestampMs();
+    long fingerprint = StampFingerprint.computeFingerprint(version);
+    entries[2 * entryCount + 1] = isOnTime ? fingerprint : -fingerprint;
     entryCount++;
   }
 
@@ -70,13 +72,17 @@ final class WriteSeries {
     return entries[2 * index];
   }
 
-  long getStampMs(int index) {
+  long getFingerprint(int index) {
     return Math.abs(entries[2 * index + 1]);
   }
 
-  LongStream streamOnTimeHashes(LongPredicate isStampSelected) {
+  LongStream streamFingerprints() {
+    return IntStream.range(0, entryCount).mapToLong(this::getFingerprint);
+  }
+
+  LongStream streamOnTimeHashes(LongPredicate isFingerprintSelected) {
     return IntStream.range(0, entryCount)
-        .filter(index -> entries[2 * index + 1] > 0 && isStampSelected.test(getStampMs(index)))
+        .filter(index -> entries[2 * index + 1] > 0 && isFingerprintSelected.test(getFingerprint(index)))
         .mapToLong(this::getHash);
   }
 }

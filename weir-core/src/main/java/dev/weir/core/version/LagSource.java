@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import java.util.Collections;
 import dev.weir.core.codec.Codec;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +14,13 @@ import java.util.stream.Stream;
  * @param maxLagMs the highest sum of jumps that any node has recorded for {@code writes}
  * @param measuredMs the highest sum of jumps among those nodes
  * @param isFinal whether the clock of one of them has been confirmed
+ * @param exclusions the sorted {@link StampFingerprint}s that no lagging one of the writes has
  */
 public record LagSource(
-    long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal) {
+    long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal, List<Long> exclusions) {
+  private static final Codec<List<Long>> EXCLUSIONS_CODEC =
+      Codec.listOf(Codec.of((value, output) -> output.writeLong(value), input -> input.readLong()));
+
   public static final Codec<List<LagSource>> LIST_CODEC =
       Codec.listOf(
           Codec.of(
@@ -27,6 +32,7 @@ public record LagSource(
                     .writeLong(source.maxLagMs)
                     .writeLong(source.measuredMs)
                     .writeBoolean(source.isFinal);
+EXCLUSIONS_CODEC.encode(source.exclusions, output);
               },
               input ->
                   new LagSource(
@@ -37,7 +43,11 @@ public record LagSource(
                           .withTimelineTags(Interval.CODEC.decode(input)),
                       input.readLong(),
                       input.readLong(),
-                      input.readBoolean())));
+                      input.readBoolean(), EXCLUSIONS_CODEC.decode(input))));
+
+  public LagSource(long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal) {
+    this(timelineId, writes, maxLagMs, measuredMs, isFinal, List.of());
+  }
 
   /** Returns the source of {@code writes} before any node has measured their lag. */
   public static LagSource ofJump(long timelineId, WriteRange writes, long lagMs) {
@@ -60,6 +70,11 @@ public record LagSource(
     return List.copyOf(sourcesById.values());
   }
 
+  boolean contains(Version version) {
+    return writes.contains(version)
+        && Collections.binarySearch(exclusions, StampFingerprint.computeFingerprint(version)) < 0;
+  }
+
   /** Returns the highest lag that the writes of this timeline can have. */
   long getLimitMs() {
     return isFinal ? measuredMs : Math.max(maxLagMs, measuredMs);
@@ -71,6 +86,6 @@ public record LagSource(
         writes.merge(other.writes),
         Math.max(maxLagMs, other.maxLagMs),
         Math.max(measuredMs, other.measuredMs),
-        isFinal || other.isFinal);
+        isFinal || other.isFinal, exclusions.equals(other.exclusions) ? exclusions : List.of());
   }
 }

@@ -55,7 +55,7 @@ public record StampLag(
     return Math.min(
         lagMs,
         sources.stream()
-            .filter(source -> source.writes().contains(version))
+            .filter(source -> source.contains(version))
             .mapToLong(LagSource::getLimitMs)
             .max()
             .orElse(0));

@@ -220,7 +220,6 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-41: a lag names ranges of stamps, and no single writes")
   void valueWithTheStampAndTagOfAnUndatedOneExpires() {
     restrictFramesOfThePair(Set.of());
     var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
@@ -234,7 +233,25 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     pausePair();
     rejoinPair();
 
-    assertExpired("earlier2");
+    for (int index = 0; index < 5; index++) {
+      assertExpired("earlier" + index);
+      assertLive("undated" + index);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("VE-41: a restart drops a node's receipts")
+  void valueExpiresAlthoughItsRunningReplicaRestartsDuringThePause() {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(replicas, "earlier");
+    suspendPair();
+    fixture.runSeconds(5);
+    third.crash();
+    third.start();
+    resumePair();
+    rejoinPair();
+
+    assertExpired("earlier");
   }
 
   private void restrictFramesOfThePair(Set<Integer> messageIds) {
@@ -282,7 +299,7 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
   }
 
   private static WriteRequest createRequest(String key) {
-    return new WriteRequest(Key.of(key), new byte[1], new byte[1], 1, null, TTL_SECONDS);
+    return new WriteRequest(Key.of(key), Key.of(key).getBytes(), new byte[1], 1, null, TTL_SECONDS);
   }
 
   private void writeThrough(SimulatedHost coordinator, String prefix) {
