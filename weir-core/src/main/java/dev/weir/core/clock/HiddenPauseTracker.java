@@ -274,7 +274,9 @@ public final class HiddenPauseTracker {
     for (Map.Entry<LaggingRange, Long> entry : allIds.entrySet()) {
       LaggingRange range = entry.getKey();
       boolean isWithdrawn = !sourceIdsByRange.containsKey(range);
-      sources.add(new LagSource(entry.getValue(), range.writes(), range.lagMs(), 0, isWithdrawn, range.exclusions()));
+      sources.add(
+          new LagSource(
+              entry.getValue(), range.writes(), range.lagMs(), 0, isWithdrawn, range.exclusions()));
       writes = writes.merge(range.writes());
       lagMs = Math.max(lagMs, range.lagMs());
       offsetMs = Math.max(offsetMs, range.writes().maxOffsetMs() + range.lagMs());

@@ -1,19 +1,19 @@
 package dev.weir.core.clock;
 
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Objects;
-import dev.weir.core.version.StampFingerprint;
 import dev.weir.core.clock.ReceiptLog.Segment;
 import dev.weir.core.clock.WriteSeries.Issuer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Interval;
+import dev.weir.core.version.StampFingerprint;
 import dev.weir.core.version.WriteRange;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
@@ -29,7 +29,9 @@ final class JumpCheck {
   record WriteSet(WriteRange range, List<Long> exclusions) {
     boolean containsFingerprint(long fingerprint) {
       long stampMs = StampFingerprint.getStampMs(fingerprint);
-      return range.minStampMs() <= stampMs && stampMs <= range.maxStampMs() && Collections.binarySearch(exclusions, fingerprint) < 0;
+      return range.minStampMs() <= stampMs
+          && stampMs <= range.maxStampMs()
+          && Collections.binarySearch(exclusions, fingerprint) < 0;
     }
   }
 
@@ -126,20 +128,24 @@ final class JumpCheck {
       return List.of();
     }
     long[] sortedLagging = laggingFingerprints.build().sorted().toArray();
-    return splitRange(allWrites, laggingStamps, listExclusions(issuer, sortedLagging, stampsWithoutEntries));
+    return splitRange(
+        allWrites, laggingStamps, listExclusions(issuer, sortedLagging, stampsWithoutEntries));
   }
 
   /** Returns the sorted fingerprints of {@code issuer} that no lagging write can share. */
-  private long[] listExclusions(Issuer issuer, long[] sortedLagging, List<Interval> stampsWithoutEntries) {
+  private long[] listExclusions(
+      Issuer issuer, long[] sortedLagging, List<Interval> stampsWithoutEntries) {
     return segments.stream()
         .map(segment -> segment.seriesByIssuer.get(issuer))
         .filter(Objects::nonNull)
         .flatMapToLong(WriteSeries::streamFingerprints)
         .filter(fingerprint -> Arrays.binarySearch(sortedLagging, fingerprint) < 0)
-        .filter(fingerprint -> {
-          long stampMs = StampFingerprint.getStampMs(fingerprint);
-          return stampsWithoutEntries.stream().noneMatch(it -> it.min() <= stampMs && stampMs <= it.max());
-        })
+        .filter(
+            fingerprint -> {
+              long stampMs = StampFingerprint.getStampMs(fingerprint);
+              return stampsWithoutEntries.stream()
+                  .noneMatch(it -> it.min() <= stampMs && stampMs <= it.max());
+            })
         .sorted()
         .toArray();
   }

@@ -1,7 +1,7 @@
 package dev.weir.core.clock;
 
-import dev.weir.core.clock.JumpCheck.WriteSet;
 import dev.weir.core.clock.HiddenPauseTracker.Report;
+import dev.weir.core.clock.JumpCheck.WriteSet;
 import dev.weir.core.clock.ReceiptLog.Segment;
 import dev.weir.core.clock.WriteSeries.Issuer;
 import dev.weir.core.net.NodeId;
@@ -167,7 +167,9 @@ final class JumpHistory {
             jump ->
                 jump.laggingWrites.values().stream()
                     .flatMap(List::stream)
-                    .map(writes -> new LaggingRange(writes.range(), writes.exclusions(), jump.lagMs)))
+                    .map(
+                        writes ->
+                            new LaggingRange(writes.range(), writes.exclusions(), jump.lagMs)))
         .toList();
   }
 
@@ -180,7 +182,7 @@ final class JumpHistory {
           (issuer, ranges) -> {
             int tag = issuer.timelineTag();
             for (WriteSet writes : ranges) {
-WriteRange range = writes.range();
+              WriteRange range = writes.range();
               var filter = new Receipts.Filter(tag, range.minStampMs(), range.maxStampMs());
               filtersByTag.merge(tag, filter, Receipts.Filter::merge);
             }

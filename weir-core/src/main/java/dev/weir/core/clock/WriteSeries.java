@@ -1,7 +1,7 @@
 package dev.weir.core.clock;
 
-import dev.weir.core.version.StampFingerprint;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.version.StampFingerprint;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
 import java.util.Arrays;
@@ -28,7 +28,10 @@ final class WriteSeries {
 
   private WriteRange range = WriteRange.EMPTY;
 
-  /** Pairs of a hash and a {@link StampFingerprint}, which is negated if the write did not arrive on time. */
+  /**
+   * Pairs of a hash and a {@link StampFingerprint}, which is negated if the write did not arrive on
+   * time.
+   */
   private long[] entries = NO_ENTRIES;
 
   private int entryCount;
@@ -82,7 +85,9 @@ final class WriteSeries {
 
   LongStream streamOnTimeHashes(LongPredicate isFingerprintSelected) {
     return IntStream.range(0, entryCount)
-        .filter(index -> entries[2 * index + 1] > 0 && isFingerprintSelected.test(getFingerprint(index)))
+        .filter(
+            index ->
+                entries[2 * index + 1] > 0 && isFingerprintSelected.test(getFingerprint(index)))
         .mapToLong(this::getHash);
   }
 }

@@ -1,7 +1,7 @@
 package dev.weir.core.version;
 
-import java.util.Collections;
 import dev.weir.core.codec.Codec;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +17,12 @@ import java.util.stream.Stream;
  * @param exclusions the sorted {@link StampFingerprint}s that no lagging one of the writes has
  */
 public record LagSource(
-    long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal, List<Long> exclusions) {
+    long timelineId,
+    WriteRange writes,
+    long maxLagMs,
+    long measuredMs,
+    boolean isFinal,
+    List<Long> exclusions) {
   private static final Codec<List<Long>> EXCLUSIONS_CODEC =
       Codec.listOf(Codec.of((value, output) -> output.writeLong(value), input -> input.readLong()));
 
@@ -32,7 +37,7 @@ public record LagSource(
                     .writeLong(source.maxLagMs)
                     .writeLong(source.measuredMs)
                     .writeBoolean(source.isFinal);
-EXCLUSIONS_CODEC.encode(source.exclusions, output);
+                EXCLUSIONS_CODEC.encode(source.exclusions, output);
               },
               input ->
                   new LagSource(
@@ -43,9 +48,11 @@ EXCLUSIONS_CODEC.encode(source.exclusions, output);
                           .withTimelineTags(Interval.CODEC.decode(input)),
                       input.readLong(),
                       input.readLong(),
-                      input.readBoolean(), EXCLUSIONS_CODEC.decode(input))));
+                      input.readBoolean(),
+                      EXCLUSIONS_CODEC.decode(input))));
 
-  public LagSource(long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal) {
+  public LagSource(
+      long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal) {
     this(timelineId, writes, maxLagMs, measuredMs, isFinal, List.of());
   }
 
@@ -86,6 +93,7 @@ EXCLUSIONS_CODEC.encode(source.exclusions, output);
         writes.merge(other.writes),
         Math.max(maxLagMs, other.maxLagMs),
         Math.max(measuredMs, other.measuredMs),
-        isFinal || other.isFinal, exclusions.equals(other.exclusions) ? exclusions : List.of());
+        isFinal || other.isFinal,
+        exclusions.equals(other.exclusions) ? exclusions : List.of());
   }
 }

@@ -81,6 +81,7 @@ class FrameFuzzTest {
     sendUnsignedContext(first);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
     runLaggingPair(new RepairFixture(RepairFixture.configureThreeNodes()));
+    runHiddenPause(RepairFixture.configureThreeNodes().build());
     runCoolDownGossip(SimulatedCluster.builder().nodeCount(12).partitionCount(16).build());
     runLargeKey(RepairFixture.configureThreeNodes().build());
     runDelayCheck(RepairFixture.configureThreeNodes().build());
@@ -266,6 +267,20 @@ class FrameFuzzTest {
         .setFrameFilter((from, to, id) -> id % 128 != SingleKeyScenario.GET_TIME_MESSAGE_ID);
     fixture.cluster.getNetwork().setFrameListener(this::recordFrame);
     fixture.runSeconds(3);
+  }
+
+  /** Causes a request for receipts. */
+  private void runHiddenPause(SimulatedCluster threeNodes) {
+    SimulatedHost host = threeNodes.getHost(0);
+    threeNodes.runFor(Duration.ofSeconds(3));
+    var write = new WriteRequest(Key.of("key"), new byte[1], new byte[1], 1, null, 60);
+    threeNodes.waitForResponse(threeNodes.submitWrite(host, write)).getResult();
+    host.getLoop().suspend();
+    threeNodes.runFor(Duration.ofSeconds(5));
+    host.setClockSkewMs(-5_000);
+    host.getLoop().resume();
+    threeNodes.getNetwork().setFrameListener(this::recordFrame);
+    threeNodes.runFor(Duration.ofSeconds(5));
   }
 
   private void recordFrame(byte[] frame) {
