@@ -262,7 +262,7 @@ final class DiskCheck {
                 && lostPositions.contains(reply.position()));
     if (isEvidenceWrong
         || (previous != null
-            && reply.claim().predecessorCount() > previous.claim().predecessorCount())) {
+            && reply.claim().mayFollowOtherLineageSince(previous.claim()))) {
       conflictListener.accept(peer);
     }
     finishCheckIfAnswered();

@@ -1,4 +1,8 @@
 package dev.weir.core.durability;
+import java.util.stream.Stream;
+import java.util.List;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
@@ -21,8 +25,27 @@ final class LineageClaims {
   /**
    * @param firstIncarnation the process of {@code lineageId} since which no other lineage claimed
    * @param predecessorCount how often the name has passed from one lineage to another
+   * @param predecessorIds the latest of those lineages, most recent first; none from release 0.3.0
    */
-  record Claim(long lineageId, long firstIncarnation, long predecessorCount) {}
+  record Claim(long lineageId, long firstIncarnation, long predecessorCount,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> predecessorIds) {
+    private static final int MAX_PREDECESSOR_ID_COUNT = 16;
+
+    Claim createSuccessor(long newLineageId, long incarnation) {
+      return new Claim(newLineageId, incarnation, predecessorCount + 1,
+          Stream.concat(Stream.of(lineageId), predecessorIds.stream()).limit(MAX_PREDECESSOR_ID_COUNT).toList());
+    }
+
+    /**
+     * Returns whether another lineage may have claimed the name after {@code earlier}, which the same peer recorded.
+     * A peer that returns with another disk can have a higher count too, but its history lacks {@code earlier}.
+     */
+    boolean mayFollowOtherLineageSince(Claim earlier) {
+      long newClaimCount = predecessorCount - earlier.predecessorCount;
+      return newClaimCount > 0
+          && (predecessorIds.contains(earlier.lineageId) || predecessorIds.size() < newClaimCount);
+    }
+  }
 
   record Saved(Map<String, Claim> claims) {}
 
@@ -42,9 +65,8 @@ final class LineageClaims {
   CompletableFuture<Claim> recordClaim(NodeId node, long lineageId, long incarnation) {
     Claim old = claims.get(node.name());
     Claim claim =
-        old != null && old.lineageId() == lineageId
-            ? old
-            : new Claim(lineageId, incarnation, old == null ? 0 : old.predecessorCount() + 1);
+        old == null ? new Claim(lineageId, incarnation, 0, List.of())
+  : old.lineageId() == lineageId ? old : old.createSuccessor(lineageId, incarnation);
     var write = writes.getOrDefault(node.name(), CompletableFuture.completedFuture(null));
     if (!claim.equals(old) || write.isCompletedExceptionally()) {
       claims.put(node.name(), claim);

@@ -1,4 +1,5 @@
 package dev.weir.sim.membership;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 import static dev.weir.sim.membership.StaleViewRemovalTest.VIEW_MESSAGE_IDS;
@@ -63,6 +64,31 @@ class DataLossCheckTest {
       assertThat(driver.expectFailure(REFUSED, it -> it.replaceNode(holder.getId(), spare, dryRun)))
           .contains(expectedReason, "--accept-data-loss");
     }
+  }
+
+  /** The crashed fallback keeps the loss open. Only a reboot may have lost the disk again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationSurvivesARestartButNoReboot(boolean isReboot) {
+    SimulatedHost erased = getHost(3);
+    NodeId confirmed = getHost(4).getId();
+    getHost(5).crash();
+    erased.replaceDisk(new DiskImage());
+    erased.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    getHost(4).crash();
+    if (isReboot) {
+      erased.cutPower();
+    } else {
+      erased.crash();
+    }
+    List.of(erased, getHost(5)).forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    List<String> risks = cluster.callNode(erased, node -> node.getLastCopyTracker().listRisks(cluster.getView(), confirmed));
+ assertThat(risks)
+        .hasSize(isReboot ? 1 : 0);
   }
 
   @Test

@@ -317,6 +317,23 @@ class CatchUpTest {
         .isEqualTo(isLossExpected);
   }
 
+  /** The old disk has seen more lineages of its peer than the empty one that followed it. */
+  @Test
+  void peerStaysCaughtUpWhenAnOldDiskReturns() {
+    fixture.runSeconds(2);
+    DiskImage oldImage = returning.getDisk().getImage().copy();
+    holder.cutPower();
+    returning.replaceDisk(new DiskImage());
+    List.of(holder, returning).forEach(SimulatedHost::start);
+    cluster.runUntil(() -> fixture.isCaughtUp(holder, KEY), Duration.ofSeconds(15));
+
+    returning.replaceDisk(oldImage);
+    returning.start();
+    fixture.runSeconds(3);
+
+    assertThat(fixture.isCaughtUp(holder, KEY)).isTrue();
+  }
+
   @Test
   void nodesThatAllRestartCatchUpFromEachOther() {
     storeAcknowledgedWrite();

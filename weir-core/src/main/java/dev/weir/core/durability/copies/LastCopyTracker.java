@@ -61,8 +61,12 @@ public final class LastCopyTracker implements DataLossCheck {
   /**
    * @param confirmedLineageId null while a member is unconfirmed
    * @param disksIntact see {@link Loss#areDisksIntact}; absent from directory format 3
+   * @param progress null without a loss, and in directory format 3
    */
-  record Saved(@Nullable Long confirmedLineageId, boolean disksIntact) {}
+  record Saved(@Nullable Long confirmedLineageId, boolean disksIntact, @Nullable Progress progress) {}
+
+  /** The fields of a {@link Loss} that hold for every later process of {@code lineageId}. */
+  record Progress(long lineageId, Set<NodeId> confirmedNodes, @Nullable Set<NodeId> relatedNodes) {}
 
   private record LossQuery(long lossId, NodeId node) {}
 
@@ -108,7 +112,7 @@ public final class LastCopyTracker implements DataLossCheck {
     /** Whether the only causes are reboots and moves, after which no record is known to be lost. */
     final boolean areDisksIntact;
 
-    final Set<NodeId> confirmedNodes = new HashSet<>();
+    final Set<NodeId> confirmedNodes = new TreeSet<>();
 
     /** A view of this epoch lists every node that was related at the loss. */
     long minViewEpoch = Long.MAX_VALUE;
@@ -154,7 +158,13 @@ public final class LastCopyTracker implements DataLossCheck {
             context,
             "last-copies",
             Saved.class,
-            () -> new Saved(loss == null ? context.lineage().id() : null, !hasLostDisk()));
+            this::createSaved); }
+
+  private Saved createSaved() {
+    long lineageId = context.lineage().id();
+    return loss == null
+        ? new Saved(lineageId, true, null)
+        : new Saved(null, loss.areDisksIntact, new Progress(lineageId, loss.confirmedNodes, loss.relatedNodes));
   }
 
   public void start(Supplier<CompletableFuture<Long>> readCommittedEpoch) {
@@ -425,6 +435,11 @@ public final class LastCopyTracker implements DataLossCheck {
       recordLoss(/* isDiskLost= */ true);
     } else if (!Objects.equals(saved.confirmedLineageId(), context.lineage().id())) {
       recordLoss(/* isDiskLost= */ saved.confirmedLineageId() == null && !saved.disksIntact());
+      Progress progress = saved.progress();
+      if (progress != null && progress.lineageId() == context.lineage().id()) {
+        Objects.requireNonNull(loss).confirmedNodes.addAll(progress.confirmedNodes());
+        loss.relatedNodes = progress.relatedNodes();
+      }
     }
   }
 
@@ -480,14 +495,16 @@ public final class LastCopyTracker implements DataLossCheck {
   private void recordCommittedEpoch(Loss tracked, long epoch) {
     tracked.minViewEpoch = Math.min(tracked.minViewEpoch, epoch);
     ClusterView view = Objects.requireNonNull(membership.getView());
-    if (view.getEpoch() >= tracked.minViewEpoch) {
+    if (tracked.relatedNodes == null && view.getEpoch() >= tracked.minViewEpoch) {
       tracked.relatedNodes = view.getHolders().findRelatedNodes(context.selfId());
     }
   }
 
   private void recordResponses(
       ClusterView view, Loss tracked, Map<NodeId, Unreplicated> responses) {
-    tracked.confirmedNodes.addAll(listConfirmedNodes(view, responses));
+    if (tracked.confirmedNodes.addAll(listConfirmedNodes(view, responses))) {
+      blob.requestWrite();
+    }
     if (listUnconfirmedNodes().isEmpty()) {
       loss = null;
       blob.requestWrite();
