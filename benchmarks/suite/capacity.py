@@ -4,7 +4,7 @@ import statistics
 import time
 
 from .cluster import REPLICA_COUNT
-from .fixture import CPUS_PER_NODE, PLAIN_WRITE_ARGUMENTS, SMALL_RATE_FACTOR
+from .fixture import PLAIN_WRITE_ARGUMENTS, SMALL_RATE_FACTOR
 from .load import Phase
 
 SATURATED_VEHICLE_COUNT = 1_000_000
@@ -27,12 +27,12 @@ def get_fill_seconds(fixture):
     return options.ttl_seconds + get_grace_seconds(options) + fixture.scale_seconds(WATERMARK_LAG_SECONDS)
 
 
-def start_expiring_cluster(fixture):
-    fixture.start_cluster([f"tombstone.grace_ms={1000 * get_grace_seconds(fixture.options)}"])
+def start_expiring_cluster(fixture, *settings):
+    fixture.start_cluster([f"tombstone.grace_ms={1000 * get_grace_seconds(fixture.options)}", *settings])
 
 
 def get_disk_bytes(cluster):
-    return sum(node.get_disk_bytes() for node in cluster.members)
+    return sum(node.get_disk_bytes() for node in cluster.members if node.process)
 
 
 def sample_disk_bytes(fixture, phase_name):
@@ -68,7 +68,7 @@ def measure_saturated_cpu(fixture):
     fixture.finish_load()
     phase = fixture.report.phases["saturated"]
     fixture.add_phase_details("saturated")
-    core_seconds = phase["seconds"] * options.nodes * CPUS_PER_NODE
+    core_seconds = phase["seconds"] * options.nodes * options.cpus_per_node
     fixture.figures["server_cpu_utilization_percent"] = 100 * phase["server"]["cpu_seconds"] / core_seconds
     fixture.figures["writes_per_second"] = phase["writes"]["accepted_per_second"]
     fixture.move_to_end("saturated_server_cpu_us")

@@ -84,7 +84,7 @@ class Node:
 
 
 class Cluster:
-    """One node per list in node_cpus. The first options.nodes are members, and a further one is the spare."""
+    """One node per list in node_cpus. The first options.nodes are members, and the others are spares."""
 
     def __init__(self, options, directory, node_cpus, zone_count, settings, node_variables=None, advertised_host=None):
         self.advertised_host = advertised_host
@@ -162,13 +162,16 @@ class Cluster:
             for node in self.members
         )
 
+    def list_partitions(self):
+        return self.operator_node.send_request("GET", "/v1/ring")["partitions"]
+
     def get_partition_share(self, node):
-        partitions = self.operator_node.send_request("GET", "/v1/ring")["partitions"]
+        partitions = self.list_partitions()
         return sum(node.name in partition["replicas"] for partition in partitions) / len(partitions)
 
     def list_replication_peers(self, node):
         """Returns the members that share a partition with node, and node itself."""
-        partitions = self.operator_node.send_request("GET", "/v1/ring")["partitions"]
+        partitions = self.list_partitions()
         names = {name for each in partitions if node.name in each["replicas"] for name in each["replicas"]}
         return [member for member in self.members if member.name in names]
 

@@ -13,7 +13,7 @@ from .threads import ThreadMonitor
 
 FLEET_RATE_PER_NODE = 10_000 / 3
 SMALL_RATE_FACTOR = 0.03
-CPUS_PER_NODE = 2
+FLEET_CPUS_PER_NODE = 2
 CPUS_PER_GENERATOR = 4
 WRITES_PER_READ = 10
 REPORT_INTERVAL_SECONDS = 10
@@ -40,7 +40,9 @@ class Fixture(ExitStack):
         self.failures = []
         # One list of CPUs for each further process of a benchmark.
         self.extra_cpus = []
-        self.fleet_rate = self.scale_rate(options.nodes * FLEET_RATE_PER_NODE)
+        self.fleet_rate = self.scale_rate(
+            options.nodes * FLEET_RATE_PER_NODE * options.cpus_per_node / FLEET_CPUS_PER_NODE
+        )
         self.cluster = self.load = self.report = self.steal = self.threads = self.directory = None
 
     def scale_rate(self, write_rate):
@@ -56,16 +58,16 @@ class Fixture(ExitStack):
     def start_cluster(
         self,
         settings=(),
-        has_spare=False,
+        spare_count=0,
         zone_count=0,
         generator_cpu_counts=None,
         extra_cpu_counts=(),
         advertised_host=None,
     ):
         options = self.options
-        node_count = options.nodes + has_spare
+        node_count = options.nodes + spare_count
         generator_cpu_counts = generator_cpu_counts or [CPUS_PER_GENERATOR] * CLIENTS[options.client].generator_count
-        cpu_counts = [CPUS_PER_NODE] * node_count + generator_cpu_counts
+        cpu_counts = [options.cpus_per_node] * node_count + generator_cpu_counts
         cpus = allocate_cpus([*cpu_counts, *extra_cpu_counts], is_shared=options.small)
         cpus, self.extra_cpus = cpus[: len(cpu_counts)], cpus[len(cpu_counts) :]
         node_cpus, generator_cpus = cpus[:node_count], cpus[node_count:]

@@ -5,7 +5,6 @@ import math
 from contextlib import nullcontext
 
 from . import faults
-from .fixture import CPUS_PER_NODE
 from .load import Phase
 from .processes import BenchmarkError, run_in_background
 
@@ -55,7 +54,7 @@ def run_fault_phases(
 
 
 def start_fault_cluster(fixture, **keywords):
-    fixture.start_cluster(faults.SETTINGS, has_spare=True, **keywords)
+    fixture.start_cluster(faults.SETTINGS, spare_count=1, **keywords)
 
 
 def get_healing_seconds(fixture):
@@ -183,4 +182,4 @@ def measure_highest_rate(fixture):
     passed_steps = list(itertools.takewhile(is_step_passed, steps))
     fixture.add_phase_details((passed_steps or steps[:1])[-1].name)
     highest_rate = passed_steps[-1].write_rate if passed_steps else 0
-    fixture.figures["writes_per_second_per_core"] = highest_rate / (options.nodes * CPUS_PER_NODE)
+    fixture.figures["writes_per_second_per_core"] = highest_rate / (options.nodes * options.cpus_per_node)

@@ -4,6 +4,7 @@ import math
 import time
 from itertools import takewhile
 
+from .fixture import PLAIN_WRITE_ARGUMENTS
 from .load import Phase
 from .processes import POLL_INTERVAL_SECONDS
 
@@ -42,7 +43,7 @@ def measure_exclusion_seconds(fixture, node):
     """Returns the time until no catch-up needs node; infinite if the phase `down` ends first."""
     load = fixture.load
     while time.time() < load.get_end_time("down"):
-        partitions = fixture.cluster.operator_node.send_request("GET", "/v1/ring")["partitions"]
+        partitions = fixture.cluster.list_partitions()
         if all(each.get("exclusion_complete") for each in partitions if node.name in each["replicas"]):
             return time.time() - load.get_start_time("down")
         time.sleep(RING_INTERVAL_SECONDS)
@@ -62,7 +63,8 @@ def measure_rolling_reboot(fixture):
         # The stop fails requests in flight, which must not count for the previous node.
         fault_phases.append(Phase(f"stop_{node.name}", 1 + options.boot_seconds, fixture.fleet_rate))
         fault_phases.append(Phase(f"start_{node.name}", options.recovery_seconds, fixture.fleet_rate))
-    fixture.start_load([fixture.create_phase("warmup", options.warmup_seconds), *fault_phases])
+    arguments = PLAIN_WRITE_ARGUMENTS if options.plain_writes else []
+    fixture.start_load([fixture.create_phase("warmup", options.warmup_seconds), *fault_phases], *arguments)
     load.wait_for_start("down")
     dead_node.kill()
     fixture.figures["exclusion_complete_s"] = measure_exclusion_seconds(fixture, dead_node)

@@ -13,7 +13,6 @@ from functools import partial
 
 from . import faults, relay
 from .cluster import HOST, PORTS_PER_NODE, REQUEST_TIMEOUT_SECONDS, Cluster
-from .fixture import CPUS_PER_NODE
 from .latency import run_fault_phases
 from .ledger import Ledger
 from .processes import Process, create_environment, log_progress, repeat_in_background, run_in_background, wait_until
@@ -69,7 +68,7 @@ class Link:
 def start_clusters(fixture, *arguments, **keywords):
     """Returns the standby, the running link to it, and the reverse link, which is not started."""
     options = copy.copy(fixture.options)
-    extra_cpu_counts = [LINK_CPU_COUNT] + [CPUS_PER_NODE] * options.nodes
+    extra_cpu_counts = [LINK_CPU_COUNT] + [options.cpus_per_node] * options.nodes
     fixture.start_cluster(*arguments, **keywords, extra_cpu_counts=extra_cpu_counts, advertised_host=ADVERTISED_HOST)
     primary, directory = fixture.cluster, fixture.directory / "standby"
     (directory / "data").mkdir(parents=True)
@@ -120,7 +119,7 @@ def add_percentiles(fixture, name, values_ms):
 
 def measure_standby_lag(fixture):
     """Time until a distant standby has a write, while the primary is in the triple fault."""
-    standby, link, _ = start_clusters(fixture, faults.SETTINGS, has_spare=True)
+    standby, link, _ = start_clusters(fixture, faults.SETTINGS, spare_count=1)
     probes, reported_lags_ms = [], []
 
     def start_probe(executor):
