@@ -171,7 +171,7 @@ public final class AbsenceSupervisor {
         }
       }
       for (Absence absence : absences) {
-        Absence next = advanceAbsence(absence, memberList, obstacle);
+        Absence next = advanceAbsence(absence, memberList, obstacle).withWithdrawn(shouldWithdraw(absence));
         updated.add(next);
         if (next.phase() != absence.phase()) {
           actions.add(createAction(next.node(), getActionKind(next.phase())));
@@ -186,6 +186,14 @@ public final class AbsenceSupervisor {
           new AbsenceState(
               updated, actions, isPurgeHeld, ReleaseProof.hasUnboundedHints(view, reports)),
           ReleaseProof.listReleasablePlacements(view, reports));
+    }
+
+    /** The nodes of a large outage may be cut off together, and then need each other's copies. */
+    private boolean shouldWithdraw(Absence absence) {
+      MemberReport report = reports.get(absence.node());
+      return (report == null || !report.working())
+          && (absence.withdrawn()
+              || (view.getHolders().areBounded() && (outage == null || outage == Obstacle.RECENT_OUTAGE)));
     }
 
     /** A leaving member gives up its partitions on the operator's command, whatever the outage. */

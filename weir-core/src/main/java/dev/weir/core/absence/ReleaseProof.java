@@ -46,11 +46,18 @@ final class ReleaseProof {
               view.getHolders().getListedNodes(placement).stream()
                   .filter(node -> !covered.contains(node))
                   .toList();
-          if (canOmitNodes(view, omitted)) {
+          if (canOmitNodes(view, omitted) && !omitsRequiredReplica(placement, omitted)) {
             releasable.add(placement);
           }
         });
     return releasable;
+  }
+
+  /** The writes of a withdrawn replica must reach both others. */
+  private static boolean omitsRequiredReplica(Placement placement, List<NodeId> omitted) {
+    List<NodeId> former = placement.formerHolders().nodes();
+    return former.stream().anyMatch(placement::isReplica)
+        && omitted.stream().anyMatch(node -> placement.isReplica(node) && !former.contains(node));
   }
 
   /** An operator has given up the writes that are only on banned nodes. */

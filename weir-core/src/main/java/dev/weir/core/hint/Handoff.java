@@ -1,4 +1,6 @@
 package dev.weir.core.hint;
+import java.util.Objects;
+import dev.weir.core.ring.Holders;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
@@ -120,8 +122,22 @@ public final class Handoff {
   /** Returns whether the owners have every hint that the partition had here at {@code nanos}. */
   public boolean hasDeliveredSince(int partitionIndex, long nanos) {
     HintedPartition partition = partitions.get(partitionIndex);
-    Long deliveredNanos = partition == null ? null : partition.deliveredNanos;
-    return !holdsHints(partitionIndex) || (deliveredNanos != null && deliveredNanos - nanos > 0);
+    return !holdsHints(partitionIndex)
+        || (partition != null && partition.listUnconfirmedOwners(partition.owners, nanos).isEmpty());
+  }
+
+  /** As {@link #hasDeliveredSince}, without a withdrawn replica. It starts the scans that are missing. */
+  public boolean requestDeliveryToHolders(Placement placement, long nanos) {
+    HintedPartition partition = partitions.get(placement.partitionIndex());
+    if (partition == null || !holdsHints(partition.index) || !isCurrent(partition)) {
+      return !holdsHints(placement.partitionIndex());
+    }
+    Holders holders = Objects.requireNonNull(topology.getView()).getHolders();
+    List<NodeId> unconfirmedOwners =
+        partition.listUnconfirmedOwners(
+            partition.owners.stream().filter(owner -> !holders.isWithdrawn(placement, owner)).toList(), nanos);
+    unconfirmedOwners.forEach(owner -> partition.requestScan(owner, nanos));
+    return unconfirmedOwners.isEmpty();
   }
 
   private boolean holdsHints(int partitionIndex) {
@@ -369,9 +385,10 @@ public final class Handoff {
                 }
               }
               if (partition.scanCursor == null) {
-                if (partition.scanOwners.equals(partition.owners)) {
+                partition.recordConfirmedScan();
+if (partition.scanOwners.equals(partition.owners)) {
                   partition.deferredSinceNanos = null;
-                  partition.deliveredNanos = partition.scanStartNanos;
+                  
                   waiters.recordScan(partition.index, partition.scanStartNanos);
                 }
                 partition.scanOwners.clear();

@@ -1,4 +1,6 @@
 package dev.weir.core.hint;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -61,8 +63,8 @@ final class HintedPartition {
   long scanStartNanos;
   boolean isOfferingScanPage;
 
-  /** The start of the last scan that all owners confirmed. */
-  @Nullable Long deliveredNanos;
+  /** By owner: the start of the last scan that it confirmed whole. */
+  private final Map<NodeId, Long> confirmedScanTimesNanos = new HashMap<>();
 
   /** Whether the next scan waits for the timer, so that a failing one cannot spin. */
   boolean isScanDeferred;
@@ -87,11 +89,27 @@ final class HintedPartition {
     List<NodeId> allOwners = placement.listQuorumMembers();
     List<NodeId> presentOwners =
         allOwners.stream().filter(node -> !view.getOverdueNodes().contains(node)).toList();
-    return placement.isQuorum(presentOwners.stream().mapToInt(placement::getOwnerBit).sum())
-            && presentOwners.stream()
-                .anyMatch(node -> !topology.sharesHost(view, node, presentOwners.get(0)))
+    List<NodeId> holders = presentOwners.stream().filter(node -> !view.getHolders().isWithdrawn(placement, node)).toList();
+    return placement.isQuorum(holders.stream().mapToInt(placement::getOwnerBit).sum())
+            && holders.stream().anyMatch(node -> !topology.sharesHost(view, node, holders.get(0)))
         ? presentOwners
         : allOwners;
+  }
+
+  void recordConfirmedScan() {
+    scanOwners.forEach(owner -> confirmedScanTimesNanos.put(owner, scanStartNanos));
+  }
+
+  /** Returns those {@code candidates} that have confirmed no scan that began after {@code nanos}. */
+  List<NodeId> listUnconfirmedOwners(List<NodeId> candidates, long nanos) {
+    return candidates.stream().filter(owner -> confirmedScanTimesNanos.getOrDefault(owner, nanos) - nanos <= 0).toList();
+  }
+
+  /** Makes {@code owner} take part in a scan that begins after {@code nanos}. */
+  void requestScan(NodeId owner, long nanos) {
+    if (!scanOwners.contains(owner) || scanStartNanos - nanos <= 0) {
+      laggingOwners.add(owner);
+    }
   }
 
   void recordDeferral(NodeId owner, long nowNanos) {

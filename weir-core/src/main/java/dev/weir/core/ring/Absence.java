@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sinceMs the leader's stamp clock when the member first failed to answer
  * @param obstacle null unless {@code phase} is {@link Phase#SUSPENDED}
  * @param watermarkMs in {@link Phase#FENCED}: a watermark that the member has reported for
+ * @param withdrawn whether the member is no {@linkplain Holders holder} where no quorum needs it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Absence(
@@ -21,7 +22,8 @@ public record Absence(
     long sinceMs,
     Phase phase,
     @Nullable Obstacle obstacle,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkMs) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkMs,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn) {
   public static final Setting<OptionalLong> TIMEOUT_MS =
       Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
 
@@ -61,14 +63,17 @@ public record Absence(
   }
 
   public Absence withPhase(Phase newPhase) {
-    return new Absence(node, sinceMs, newPhase, null, 0);
+    return new Absence(node, sinceMs, newPhase, null, 0, withdrawn);
   }
 
   public Absence withObstacle(Obstacle newObstacle) {
-    return new Absence(node, sinceMs, Phase.SUSPENDED, newObstacle, 0);
+    return new Absence(node, sinceMs, Phase.SUSPENDED, newObstacle, 0, withdrawn);
   }
 
   public Absence withFence(long currentWatermarkMs) {
-    return new Absence(node, sinceMs, Phase.FENCED, null, currentWatermarkMs);
+    return new Absence(node, sinceMs, Phase.FENCED, null, currentWatermarkMs, withdrawn); }
+
+  public Absence withWithdrawn(boolean isWithdrawn) {
+    return new Absence(node, sinceMs, phase, obstacle, watermarkMs, isWithdrawn);
   }
 }

@@ -44,6 +44,10 @@ public record AbsenceState(
         .collect(Collectors.toUnmodifiableSet());
   }
 
+  Set<NodeId> listWithdrawnNodes() {
+    return absences.stream().filter(Absence::withdrawn).map(Absence::node).collect(Collectors.toUnmodifiableSet());
+  }
+
   public boolean hasPhase(NodeId node, Absence.Phase phase) {
     return findAbsence(node).filter(absence -> absence.phase() == phase).isPresent();
   }

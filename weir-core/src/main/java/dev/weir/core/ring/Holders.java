@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * Which nodes can have an acknowledged copy of a write, in one view. See
  * journal/bounded-holders.md.
  *
- * <p>The <em>holders</em> of a partition are its unbanned owners and fallbacks. They and its {@link
+ * <p>The <em>holders</em> of a partition are its owners and fallbacks that are neither banned nor {@linkplain #isWithdrawn withdrawn}. They and its {@link
  * FormerHolders} are <em>listed</em>. Two nodes that one partition lists are <em>related</em>.
  *
  * <p>Invariant: once {@link #areBounded}, every acknowledged write is on two listed nodes of its
@@ -35,7 +35,17 @@ public record Holders(ClusterView view) {
             || placement.fallbacks().contains(node)
             || view.getLeavingFallbacks().contains(node)
             || !areEnforced())
-        && !view.isBanned(node);
+        && !view.isBanned(node) && !isWithdrawn(placement, node); }
+
+  /**
+   * A silent member stops being a holder long before its copies are restored, so that the reboot of a related node
+   * does not prevent its fence. An owner stays one while an {@code OK} write may depend on it.
+   */
+  public boolean isWithdrawn(Placement placement, NodeId node) {
+    return !view.getWithdrawnNodes().isEmpty()
+        && view.getWithdrawnNodes().contains(node)
+        && (!placement.isOwner(node)
+            || (placement.inSync().isExcluded(node) && placement.inSync().isExclusionComplete()));
   }
 
   /** Returns the holders in order of preference. */
@@ -44,7 +54,7 @@ public record Holders(ClusterView view) {
     nodes.addAll(placement.fallbacks());
     nodes.addAll(placement.getNextReplicas());
     nodes.addAll(view.getLeavingFallbacks());
-    nodes.removeIf(view::isBanned);
+    nodes.removeIf(node -> view.isBanned(node) || isWithdrawn(placement, node));
     return List.copyOf(nodes);
   }
 
@@ -54,7 +64,7 @@ public record Holders(ClusterView view) {
         .toList();
   }
 
-  /** Returns the placements that list {@code node}, which are all until {@link #areBounded}. */
+  /** Returns the placements that list or have withdrawn {@code node}, which are all until {@link #areBounded}. */
   public List<Placement> findListingPlacements(NodeId node) {
     if (!areBounded() || view.getLeavingFallbacks().contains(node)) {
       return view.getPlacements();
@@ -84,7 +94,10 @@ public record Holders(ClusterView view) {
     List<NodeId> previousHolders =
         previous.listHolders(previous.view.getPlacement(placement.partitionIndex()));
     FormerHolders former = placement.formerHolders();
-    return placement.withFormerHolders(
+    // A client pairs any direct votes of one placement epoch.
+    boolean withdrawsReplica =
+        placement.replicas().stream().anyMatch(node -> isWithdrawn(placement, node) && previousHolders.contains(node));
+    return (withdrawsReplica ? placement.toNextEpoch() : placement).withFormerHolders(
         new FormerHolders(
             holders.containsAll(previousHolders) ? former.viewEpoch() : view.getEpoch(),
             Stream.concat(former.nodes().stream(), previousHolders.stream())

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The owners of one partition.
  *
  * @param epoch rises when a transfer is fenced, committed or aborted, an owner changes its address,
- *     or a replica is excluded or readmitted, and at no other time
+ *     or a replica is excluded, withdrawn or readmitted, and at no other time
  * @param replicas the preferred replicas; during a transfer, the old set. Clients route to the
  *     first. After a forced removal, one may be banned until its transfer commits.
  * @param fallbacks nodes that take hints, in order of preference; never a replica or the target
@@ -47,6 +47,10 @@ public record Placement(
   Placement withFormerHolders(FormerHolders newFormerHolders) {
     return new Placement(
         partitionIndex, epoch, replicas, fallbacks, transfer, inSync, newFormerHolders);
+  }
+
+  Placement toNextEpoch() {
+    return new Placement(partitionIndex, epoch + 1, replicas, fallbacks, transfer, inSync.toNextEpoch(replicas), formerHolders);
   }
 
   public boolean isReplica(NodeId node) {

@@ -1,4 +1,7 @@
 package dev.weir.core.ring;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.Set;
 
 import dev.weir.core.net.NodeId;
 import java.util.ArrayList;
@@ -269,6 +272,14 @@ public final class ViewEditor {
             base.withChanges(base.getEpoch() + 1, memberList, control, changed.values()));
   }
 
+  private Set<Integer> listAffectedPartitions(ClusterView next) {
+    Set<Integer> indexes = new TreeSet<>(changed.keySet());
+    Stream.concat(base.getWithdrawnNodes().stream(), next.getWithdrawnNodes().stream())
+        .filter(node -> base.getWithdrawnNodes().contains(node) != next.getWithdrawnNodes().contains(node))
+        .forEach(node -> indexes.addAll(next.getNamingPartitions(node)));
+    return indexes;
+  }
+
   private ClusterView recordFormerHolders(ClusterView next) {
     if (!next.getHolders().areEnforced()) {
       return next;
@@ -277,12 +288,12 @@ public final class ViewEditor {
         !base.getHolders().areEnforced()
             || !next.getBannedIds().equals(base.getBannedIds())
             || !next.getLeavingFallbacks().equals(base.getLeavingFallbacks());
-    Collection<Placement> affected = affectsAllPartitions ? next.getPlacements() : changed.values();
+    Stream<Placement> affected = affectsAllPartitions ? next.getPlacements().stream() : listAffectedPartitions(next).stream().map(next::getPlacement);
     return next.withChanges(
         next.getEpoch(),
         memberList,
         next.getControl(),
-        affected.stream()
+        affected
             .map(placement -> next.getHolders().recordFormerHolders(base.getHolders(), placement))
             .filter(placement -> !placement.equals(next.getPlacement(placement.partitionIndex())))
             .toList());

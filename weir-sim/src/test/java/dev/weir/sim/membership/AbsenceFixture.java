@@ -16,13 +16,15 @@ final class AbsenceFixture {
   final ClusterDriver driver;
   final SimulatedCluster cluster;
 
-  AbsenceFixture(SimulatedCluster.Builder builder) {
+  AbsenceFixture(SimulatedCluster.Builder builder) { this(builder, TIMEOUT); }
+
+AbsenceFixture(SimulatedCluster.Builder builder, Duration timeout) {
     driver =
         new ClusterDriver(
             builder
                 .partitionCount(32)
                 .setting("tombstone.grace_ms", "5000")
-                .setting("node.absence_timeout_ms", String.valueOf(TIMEOUT.toMillis())));
+                .setting("node.absence_timeout_ms", String.valueOf(timeout.toMillis())));
     cluster = driver.cluster;
   }
 

@@ -243,21 +243,25 @@ public final class LastCopyTracker implements DataLossCheck {
 
   @Override
   public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
-    return callRelatedMembers(view, node, GET_RISKS, node)
+    return callMembers(view, listCheckedMembers(view, node), GET_RISKS, node)
         .thenApply(result -> describeRisks(view, node, result));
   }
 
-  private <Q, R> CompletableFuture<FanOut.Result<R>> callRelatedMembers(
-      ClusterView view, NodeId node, Command<Q, R> command, Q argument) {
+  /** A withdrawn peer is not related, but is still one of the three replicas. */
+  private static List<NodeId> listCheckedMembers(ClusterView view, NodeId node) {
+    return Stream.concat(listRelatedMembers(view, node).stream(), view.getPeers(node).stream()).distinct().toList();
+  }
+
+  private <Q, R> CompletableFuture<FanOut.Result<R>> callMembers( ClusterView view, List<NodeId> nodes, Command<Q, R> command, Q argument) {
     if (!view.getHolders().areBounded()) {
       return fanOut.callMembers(view, command, argument, QUERY_TIMEOUT_MS);
     }
-    return fanOut.callNodes(listRelatedMembers(view, node), command, argument, QUERY_TIMEOUT_MS);
+    return fanOut.callNodes(nodes, command, argument, QUERY_TIMEOUT_MS);
   }
 
   @Override
   public CompletableFuture<List<String>> listMoveRisks(ClusterView view, NodeDescriptor successor) {
-    return callRelatedMembers(view, successor.id(), GET_POSITIONS, successor.id())
+    return callMembers(view, listCheckedMembers(view, successor.id()), GET_POSITIONS, successor.id())
         .thenCombine(
             listRisks(view, successor.id()),
             (positions, risks) ->
@@ -485,10 +489,11 @@ public final class LastCopyTracker implements DataLossCheck {
             .containsAll(view.getFences().requiredNodes())) {
       return readCommittedEpoch.get().thenAccept(epoch -> recordCommittedEpoch(tracked, epoch));
     }
-    CompletableFuture<FanOut.Result<Unreplicated>> query =
+    List<NodeId> nodes = listRelatedMembers(view, selfId);
+CompletableFuture<FanOut.Result<Unreplicated>> query =
         view.getHolders().areBounded()
-            ? callRelatedMembers(view, selfId, LIST_UNREPLICATED, new LossQuery(tracked.id, selfId))
-            : callRelatedMembers(view, selfId, LIST_ALL_UNREPLICATED, tracked.id);
+            ? callMembers(view, nodes, LIST_UNREPLICATED, new LossQuery(tracked.id, selfId))
+            : callMembers(view, nodes, LIST_ALL_UNREPLICATED, tracked.id);
     return query.thenAccept(result -> recordResponses(view, tracked, result.responses()));
   }
 
@@ -519,7 +524,7 @@ public final class LastCopyTracker implements DataLossCheck {
     Set<NodeId> confirmed = new HashSet<>(responses.keySet());
     responses.values().forEach(it -> it.nodes().forEach(confirmed::remove));
     for (Placement placement : view.getHolders().findListingPlacements(context.selfId())) {
-      if (placement.replicas().stream()
+      if (placement.replicas().stream().filter(node -> !view.getHolders().isWithdrawn(placement, node))
           .anyMatch(node -> !responses.containsKey(node) && !view.isBanned(node))) {
         placement.replicas().forEach(confirmed::remove);
       }

@@ -41,6 +41,6 @@ record ReplicationCheck(NodeId selfId, Repair repair, Handoff handoff) {
     }
     return placement.isReplica(selfId)
         ? !repair.hasPendingBackfill(placement.partitionIndex())
-        : handoff.hasDeliveredSince(placement.partitionIndex(), startNanos);
+        : handoff.requestDeliveryToHolders(placement, startNanos);
   }
 }
