@@ -40,7 +40,7 @@ The fallbacks give each of the replicas' zones a second holder on another host, 
 
 ## Limits
 
-- Two listed nodes on different hosts that fall silent together may hold a write's only copies. So may one that is silent when another reboots. Both cases wait for a return or an operator, and the purge runs meanwhile.
+- Two listed nodes on different hosts that fall silent together may hold a write's only copies. So may one that is silent, and not yet [withdrawn](#withdrawal) and released, when another reboots. Both cases wait for a return or an operator, and the purge runs meanwhile.
 - A partition's holders span about 8 ring positions. Below about 16 nodes, nearly any two are therefore listed together, and only successive losses are fenced. With the earlier fallbacks, any 4 peers of the first replica, they spanned up to 22.
 - A restoration relates the absent node to the new holders too: in one run, to 25 nodes instead of 15.
 - A disk that is rolled back to before a release has an old view. If it reaches only the released node, the two can acknowledge a write that the others do not wait for. To both, that equals a reboot
@@ -69,12 +69,39 @@ Two things do not use the fence:
 - After a reboot of all other hosts, the stamp clocks stay unconfirmed until each member has reported once or is removed. A fenced node may have kept running, and its return would then hide values early.
   Requests, the watermark and freeing do not wait for that confirmation. At first any fenced member prevented it, which never ends in a large cluster.
 
-Two further steps were reasoned about, and not built:
+One further step was reasoned about, and not built:
 
 | Step | Gain | Cost |
 |---|---|---|
 | An isolated node stops its stamp clock after a lease. | The others could confirm their clocks without it. | One running host would no longer measure a long outage of all others, so wall clocks would. |
-| Drop a holder after seconds of silence, when its replica is excluded. | A related node's failure or reboot would prevent its fence for about 20 s instead of over 10 minutes. | A node that returns without a metadata quorum would be no copy. |
+
+## Withdrawal
+
+A dead node stayed listed until its restoration, over 10 minutes later. An independent tester (a model) rebooted the others meanwhile. Each then tracked a possible loss that only the dead node could confirm, so it was never fenced and no watermark advanced again.
+
+| Option | Assessment |
+|---|---|
+| The rebooted node remembers that it had replicated its data. | Reasoned. An old disk remembers the same, and may have acknowledged later writes with the silent node. |
+| Use the complete exclusion as the proof. | Reasoned. It covers `OK` writes, and an excluded replica still is a copy for `HINTED`. |
+| Treat the node as overdue after 10 s. | Reasoned. Every reboot would lose its spare copies. |
+| **Make it a former holder when its absence is recorded** | Chosen. The model already lets any holder be dropped at any time. |
+
+The cost: a node that returns is no copy until the leader has polled it, which needs a metadata quorum. Any proof has that cost, since the others cannot rule out the writes of a pair that may acknowledge without the log.
+
+| Rule | Reason |
+|---|---|
+| A replica is withdrawn only under a complete exclusion. | The other two then have every `OK` write. They are the model's two replicas. |
+| That raises the placement epoch, and the replica gives no direct vote. | Clients pair any votes of one epoch. |
+| Its release needs the reports of both other replicas. | With one of them omitted, a write could end on one listed node. |
+| A fallback reports once those two have confirmed a scan of its hints. | It keeps its spare copies for the withdrawn replica until that is overdue. |
+| The data loss check still asks a withdrawn peer. | Otherwise a partition could lose its second replica without a warning. |
+
+The model has no third replica, so the second and third rule are not modelled.
+
+## Confirmations across a restart
+
+Seed 5001707 erased n1, let a clone of n4 take its name and stop for good, and restarted n1. The move to the clone had passed the data loss check. But a restart forgot which nodes were confirmed, and only the
+clone could have confirmed n4 again, so the original never got its name back. `LastCopyTracker` now saves its progress with the disk's lineage. A reboot still starts again.
 
 ## Direct writes
 
