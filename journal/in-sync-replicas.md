@@ -53,7 +53,7 @@ An address change raises the epoch and keeps the exclusion; the model has no suc
 - A readmission needs the log too. If A reaches C but not the leader, and B then fails, the partition has no quorum. Before, A and C formed one.
 - If B reboots before the exclusion is complete, the partition waits for A or an operator. That history equals one in which B was rolled back.
 - `LastCopyTracker` keeps B's reboot as a possible loss of hints until A answers or is [released](bounded-holders.md).
-- Each new epoch restarts the scan of the partition's hints. A coordinator that has not learned it answers `HINTED`.
+- A coordinator that has not learned a new epoch answers `HINTED`.
 - Full disks ([ME-31](bugs/ME-31.md)) gain nothing, since the one remaining sync needs the same space.
 
 ## Checks

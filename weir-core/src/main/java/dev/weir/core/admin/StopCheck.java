@@ -33,13 +33,13 @@ public record StopCheck(boolean canStop, String message, List<String> reasons) {
       EnumSet.of(NodeState.HEALTHY, NodeState.JOINING, NodeState.LEAVING);
   private static final Set<String> VOTING_ROLES = Set.of("leader", "follower");
 
-  /** {@code view} must have been read after {@code status} was collected. */
-  public static StopCheck evaluate(ClusterView view, ClusterStatus status, String hostId) {
+  /** {@code status} must have been collected after {@code startView} and before {@code view} was read. */
+public static StopCheck evaluate(ClusterView startView, ClusterView view, ClusterStatus status, String hostId) {
     Set<NodeId> hostNodes = Set.copyOf(Hosts.requireMemberIds(view, hostId));
     Map<NodeId, NodeRow> rows = new TreeMap<>();
     status.nodes().forEach(row -> rows.put(new NodeId(row.name()), row));
     List<String> reasons = new ArrayList<>();
-    if (view.getEpoch() != status.epoch()) {
+    if (!hasSameQuorums(startView, view, hostNodes)) {
       reasons.add("the ring changed during the check");
     } else {
       reasons.addAll(checkPartitions(view, rows, hostNodes));
@@ -51,6 +51,17 @@ public record StopCheck(boolean canStop, String message, List<String> reasons) {
             ? "host %s may stop".formatted(hostId)
             : "host %s may not stop: %s".formatted(hostId, String.join("; ", reasons)),
         List.copyOf(reasons));
+  }
+
+  /** A large cluster changes its view during most checks. */
+  private static boolean hasSameQuorums(ClusterView first, ClusterView second, Set<NodeId> hostNodes) {
+    return first.getMembers().equals(second.getMembers())
+        && first.getControl().voters().equals(second.getControl().voters())
+        && second.listChangedPlacements(first).stream().allMatch(placement -> {
+              List<NodeId> before = first.getPlacement(placement.partitionIndex()).listQuorumMembers();
+              List<NodeId> after = placement.listQuorumMembers();
+              return before.containsAll(after) || after.stream().noneMatch(hostNodes::contains);
+            });
   }
 
   private static List<String> checkPartitions(

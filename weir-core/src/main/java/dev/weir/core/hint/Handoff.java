@@ -164,7 +164,8 @@ public final class Handoff {
 
   private void refreshPartitions() {
     waiters.retainPartitions(this::holdsHints);
-    partitions
+    partitions.replaceAll((index, partition) -> followEpoch(partition));
+partitions
         .values()
         .removeIf(partition -> !isCurrent(partition) || store.getKeyCount(partition.index) == 0);
     for (int partitionIndex : store.getPartitionsWithData()) {
@@ -181,6 +182,17 @@ public final class Handoff {
       partition.owners.forEach(owner -> probeIfDue(partition, owner));
     }
     advanceScans();
+  }
+
+  /** An exclusion or a withdrawal changes no owner, so it costs no scan. */
+  private HintedPartition followEpoch(HintedPartition partition) {
+    Placement placement = findForeignPlacement(partition.index);
+    if (placement == null || placement.epoch() != partition.epoch + 1) {
+      return partition;
+    }
+    var successor = new HintedPartition(placement, topology);
+    successor.inheritProgress(partition);
+    return successor;
   }
 
   private void probeIfDue(HintedPartition partition, NodeId owner) {

@@ -96,6 +96,15 @@ final class HintedPartition {
         : allOwners;
   }
 
+  /** Does nothing unless {@code previous} has the same owners and no offer in flight. */
+  void inheritProgress(HintedPartition previous) {
+    if (owners.equals(previous.owners) && !previous.isOfferingNewKeys) {
+      laggingOwners.removeIf(previous::hasConfirmedHints);
+      unofferedOwners.addAll(previous.unofferedOwners);
+      newKeys.addAll(previous.newKeys);
+    }
+  }
+
   void recordConfirmedScan() {
     scanOwners.forEach(owner -> confirmedScanTimesNanos.put(owner, scanStartNanos));
   }

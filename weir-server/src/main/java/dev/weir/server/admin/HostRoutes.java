@@ -46,8 +46,9 @@ record HostRoutes(Node node, Supplier<ClusterView> viewSource) {
   }
 
   private CompletableFuture<StopCheck> checkStop(String hostId) {
-    return node.getAdmin()
+    ClusterView startView = viewSource.get();
+return node.getAdmin()
         .getClusterStatus()
-        .thenApply(status -> StopCheck.evaluate(viewSource.get(), status, hostId));
+        .thenApply(status -> StopCheck.evaluate(startView, viewSource.get(), status, hostId));
   }
 }

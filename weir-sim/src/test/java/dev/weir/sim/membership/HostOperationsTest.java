@@ -109,9 +109,8 @@ class HostOperationsTest {
   }
 
   private StopCheck checkStop(String hostId) {
-    SimulatedHost host = cluster.getHost(0);
-    ClusterStatus status = cluster.callNode(host, node -> node.getAdmin().getClusterStatus());
-    return StopCheck.evaluate(host.getView(), status, hostId);
+    SimulatedHost host = cluster.getHost(0); var startView = host.getView(); ClusterStatus status = cluster.callNode(host, node -> node.getAdmin().getClusterStatus());
+    return StopCheck.evaluate(startView, host.getView(), status, hostId);
   }
 
   private List<NodeId> listMembers() {
