@@ -171,7 +171,8 @@ public final class AbsenceSupervisor {
         }
       }
       for (Absence absence : absences) {
-        Absence next = advanceAbsence(absence, memberList, obstacle).withWithdrawn(shouldWithdraw(absence));
+        Absence next =
+            advanceAbsence(absence, memberList, obstacle).withWithdrawn(shouldWithdraw(absence));
         updated.add(next);
         if (next.phase() != absence.phase()) {
           actions.add(createAction(next.node(), getActionKind(next.phase())));
@@ -193,7 +194,8 @@ public final class AbsenceSupervisor {
       MemberReport report = reports.get(absence.node());
       return (report == null || !report.working())
           && (absence.withdrawn()
-              || (view.getHolders().areBounded() && (outage == null || outage == Obstacle.RECENT_OUTAGE)));
+              || (view.getHolders().areBounded()
+                  && (outage == null || outage == Obstacle.RECENT_OUTAGE)));
     }
 
     /** A leaving member gives up its partitions on the operator's command, whatever the outage. */

@@ -42,7 +42,8 @@ final class PresenceTracker {
             absences.remove(node);
           } else {
             absences.putIfAbsent(
-                node, new Absence(node, observation.sinceMs(), Absence.Phase.WAITING, null, 0, false));
+                node,
+                new Absence(node, observation.sinceMs(), Absence.Phase.WAITING, null, 0, false));
           }
         });
     return List.copyOf(absences.values());

@@ -33,8 +33,12 @@ public record StopCheck(boolean canStop, String message, List<String> reasons) {
       EnumSet.of(NodeState.HEALTHY, NodeState.JOINING, NodeState.LEAVING);
   private static final Set<String> VOTING_ROLES = Set.of("leader", "follower");
 
-  /** {@code status} must have been collected after {@code startView} and before {@code view} was read. */
-public static StopCheck evaluate(ClusterView startView, ClusterView view, ClusterStatus status, String hostId) {
+  /**
+   * {@code status} must have been collected after {@code startView} and before {@code view} was
+   * read.
+   */
+  public static StopCheck evaluate(
+      ClusterView startView, ClusterView view, ClusterStatus status, String hostId) {
     Set<NodeId> hostNodes = Set.copyOf(Hosts.requireMemberIds(view, hostId));
     Map<NodeId, NodeRow> rows = new TreeMap<>();
     status.nodes().forEach(row -> rows.put(new NodeId(row.name()), row));
@@ -54,14 +58,18 @@ public static StopCheck evaluate(ClusterView startView, ClusterView view, Cluste
   }
 
   /** A large cluster changes its view during most checks. */
-  private static boolean hasSameQuorums(ClusterView first, ClusterView second, Set<NodeId> hostNodes) {
+  private static boolean hasSameQuorums(
+      ClusterView first, ClusterView second, Set<NodeId> hostNodes) {
     return first.getMembers().equals(second.getMembers())
         && first.getControl().voters().equals(second.getControl().voters())
-        && second.listChangedPlacements(first).stream().allMatch(placement -> {
-              List<NodeId> before = first.getPlacement(placement.partitionIndex()).listQuorumMembers();
-              List<NodeId> after = placement.listQuorumMembers();
-              return before.containsAll(after) || after.stream().noneMatch(hostNodes::contains);
-            });
+        && second.listChangedPlacements(first).stream()
+            .allMatch(
+                placement -> {
+                  List<NodeId> before =
+                      first.getPlacement(placement.partitionIndex()).listQuorumMembers();
+                  List<NodeId> after = placement.listQuorumMembers();
+                  return before.containsAll(after) || after.stream().noneMatch(hostNodes::contains);
+                });
   }
 
   private static List<String> checkPartitions(

@@ -261,8 +261,7 @@ final class DiskCheck {
                 && lineage.isContinued()
                 && lostPositions.contains(reply.position()));
     if (isEvidenceWrong
-        || (previous != null
-            && reply.claim().mayFollowOtherLineageSince(previous.claim()))) {
+        || (previous != null && reply.claim().mayFollowOtherLineageSince(previous.claim()))) {
       conflictListener.accept(peer);
     }
     finishCheckIfAnswered();

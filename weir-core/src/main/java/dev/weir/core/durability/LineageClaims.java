@@ -1,15 +1,15 @@
 package dev.weir.core.durability;
-import java.util.stream.Stream;
-import java.util.List;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.store.BlobStore;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Records which disk lineage last used each peer's name. An intact disk is still out of date if a
@@ -27,18 +27,27 @@ final class LineageClaims {
    * @param predecessorCount how often the name has passed from one lineage to another
    * @param predecessorIds the latest of those lineages, most recent first; none from release 0.3.0
    */
-  record Claim(long lineageId, long firstIncarnation, long predecessorCount,
+  record Claim(
+      long lineageId,
+      long firstIncarnation,
+      long predecessorCount,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> predecessorIds) {
     private static final int MAX_PREDECESSOR_ID_COUNT = 16;
 
     Claim createSuccessor(long newLineageId, long incarnation) {
-      return new Claim(newLineageId, incarnation, predecessorCount + 1,
-          Stream.concat(Stream.of(lineageId), predecessorIds.stream()).limit(MAX_PREDECESSOR_ID_COUNT).toList());
+      return new Claim(
+          newLineageId,
+          incarnation,
+          predecessorCount + 1,
+          Stream.concat(Stream.of(lineageId), predecessorIds.stream())
+              .limit(MAX_PREDECESSOR_ID_COUNT)
+              .toList());
     }
 
     /**
-     * Returns whether another lineage may have claimed the name after {@code earlier}, which the same peer recorded.
-     * A peer that returns with another disk can have a higher count too, but its history lacks {@code earlier}.
+     * Returns whether another lineage may have claimed the name after {@code earlier}, which the
+     * same peer recorded. A peer that returns with another disk can have a higher count too, but
+     * its history lacks {@code earlier}.
      */
     boolean mayFollowOtherLineageSince(Claim earlier) {
       long newClaimCount = predecessorCount - earlier.predecessorCount;
@@ -65,8 +74,9 @@ final class LineageClaims {
   CompletableFuture<Claim> recordClaim(NodeId node, long lineageId, long incarnation) {
     Claim old = claims.get(node.name());
     Claim claim =
-        old == null ? new Claim(lineageId, incarnation, 0, List.of())
-  : old.lineageId() == lineageId ? old : old.createSuccessor(lineageId, incarnation);
+        old == null
+            ? new Claim(lineageId, incarnation, 0, List.of())
+            : old.lineageId() == lineageId ? old : old.createSuccessor(lineageId, incarnation);
     var write = writes.getOrDefault(node.name(), CompletableFuture.completedFuture(null));
     if (!claim.equals(old) || write.isCompletedExceptionally()) {
       claims.put(node.name(), claim);

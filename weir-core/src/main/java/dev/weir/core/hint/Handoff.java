@@ -1,10 +1,9 @@
 package dev.weir.core.hint;
-import java.util.Objects;
-import dev.weir.core.ring.Holders;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Holders;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -123,10 +123,14 @@ public final class Handoff {
   public boolean hasDeliveredSince(int partitionIndex, long nanos) {
     HintedPartition partition = partitions.get(partitionIndex);
     return !holdsHints(partitionIndex)
-        || (partition != null && partition.listUnconfirmedOwners(partition.owners, nanos).isEmpty());
+        || (partition != null
+            && partition.listUnconfirmedOwners(partition.owners, nanos).isEmpty());
   }
 
-  /** As {@link #hasDeliveredSince}, without a withdrawn replica. It starts the scans that are missing. */
+  /**
+   * As {@link #hasDeliveredSince}, without a withdrawn replica. It starts the scans that are
+   * missing.
+   */
   public boolean requestDeliveryToHolders(Placement placement, long nanos) {
     HintedPartition partition = partitions.get(placement.partitionIndex());
     if (partition == null || !holdsHints(partition.index) || !isCurrent(partition)) {
@@ -135,7 +139,10 @@ public final class Handoff {
     Holders holders = Objects.requireNonNull(topology.getView()).getHolders();
     List<NodeId> unconfirmedOwners =
         partition.listUnconfirmedOwners(
-            partition.owners.stream().filter(owner -> !holders.isWithdrawn(placement, owner)).toList(), nanos);
+            partition.owners.stream()
+                .filter(owner -> !holders.isWithdrawn(placement, owner))
+                .toList(),
+            nanos);
     unconfirmedOwners.forEach(owner -> partition.requestScan(owner, nanos));
     return unconfirmedOwners.isEmpty();
   }
@@ -165,7 +172,7 @@ public final class Handoff {
   private void refreshPartitions() {
     waiters.retainPartitions(this::holdsHints);
     partitions.replaceAll((index, partition) -> followEpoch(partition));
-partitions
+    partitions
         .values()
         .removeIf(partition -> !isCurrent(partition) || store.getKeyCount(partition.index) == 0);
     for (int partitionIndex : store.getPartitionsWithData()) {
@@ -398,9 +405,9 @@ partitions
               }
               if (partition.scanCursor == null) {
                 partition.recordConfirmedScan();
-if (partition.scanOwners.equals(partition.owners)) {
+                if (partition.scanOwners.equals(partition.owners)) {
                   partition.deferredSinceNanos = null;
-                  
+
                   waiters.recordScan(partition.index, partition.scanStartNanos);
                 }
                 partition.scanOwners.clear();

@@ -1,6 +1,4 @@
 package dev.weir.core.hint;
-import java.util.HashMap;
-import java.util.Map;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -9,8 +7,10 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -89,7 +89,10 @@ final class HintedPartition {
     List<NodeId> allOwners = placement.listQuorumMembers();
     List<NodeId> presentOwners =
         allOwners.stream().filter(node -> !view.getOverdueNodes().contains(node)).toList();
-    List<NodeId> holders = presentOwners.stream().filter(node -> !view.getHolders().isWithdrawn(placement, node)).toList();
+    List<NodeId> holders =
+        presentOwners.stream()
+            .filter(node -> !view.getHolders().isWithdrawn(placement, node))
+            .toList();
     return placement.isQuorum(holders.stream().mapToInt(placement::getOwnerBit).sum())
             && holders.stream().anyMatch(node -> !topology.sharesHost(view, node, holders.get(0)))
         ? presentOwners
@@ -109,9 +112,13 @@ final class HintedPartition {
     scanOwners.forEach(owner -> confirmedScanTimesNanos.put(owner, scanStartNanos));
   }
 
-  /** Returns those {@code candidates} that have confirmed no scan that began after {@code nanos}. */
+  /**
+   * Returns those {@code candidates} that have confirmed no scan that began after {@code nanos}.
+   */
   List<NodeId> listUnconfirmedOwners(List<NodeId> candidates, long nanos) {
-    return candidates.stream().filter(owner -> confirmedScanTimesNanos.getOrDefault(owner, nanos) - nanos <= 0).toList();
+    return candidates.stream()
+        .filter(owner -> confirmedScanTimesNanos.getOrDefault(owner, nanos) - nanos <= 0)
+        .toList();
   }
 
   /** Makes {@code owner} take part in a scan that begins after {@code nanos}. */

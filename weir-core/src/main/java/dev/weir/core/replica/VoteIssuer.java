@@ -137,7 +137,7 @@ public final class VoteIssuer {
   private int computeHostMask(ClusterView view, Placement placement) {
     if (placement.isFenced()
         || view.hasUnrecordedHost(self)
- || view.getHolders().isWithdrawn(placement, selfId)
+        || view.getHolders().isWithdrawn(placement, selfId)
         || placement.replicas().stream().anyMatch(view::isBanned)) {
       return 0;
     }

@@ -23,7 +23,7 @@ public record Absence(
     Phase phase,
     @Nullable Obstacle obstacle,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkMs,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn) {
   public static final Setting<OptionalLong> TIMEOUT_MS =
       Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
 
@@ -71,7 +71,8 @@ public record Absence(
   }
 
   public Absence withFence(long currentWatermarkMs) {
-    return new Absence(node, sinceMs, Phase.FENCED, null, currentWatermarkMs, withdrawn); }
+    return new Absence(node, sinceMs, Phase.FENCED, null, currentWatermarkMs, withdrawn);
+  }
 
   public Absence withWithdrawn(boolean isWithdrawn) {
     return new Absence(node, sinceMs, phase, obstacle, watermarkMs, isWithdrawn);

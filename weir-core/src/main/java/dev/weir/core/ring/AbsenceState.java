@@ -45,7 +45,10 @@ public record AbsenceState(
   }
 
   Set<NodeId> listWithdrawnNodes() {
-    return absences.stream().filter(Absence::withdrawn).map(Absence::node).collect(Collectors.toUnmodifiableSet());
+    return absences.stream()
+        .filter(Absence::withdrawn)
+        .map(Absence::node)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public boolean hasPhase(NodeId node, Absence.Phase phase) {

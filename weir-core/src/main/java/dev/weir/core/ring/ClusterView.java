@@ -31,7 +31,7 @@ public final class ClusterView {
   private final Placement[] placements;
   private final int slotShift;
   private final Set<NodeId> overdueNodes;
- private final Set<NodeId> withdrawnNodes;
+  private final Set<NodeId> withdrawnNodes;
   private final Map<NodeId, NodeShare> shareCache = new ConcurrentHashMap<>();
   private final Map<NodeId, List<Integer>> listingCache = new ConcurrentHashMap<>();
   private volatile @Nullable List<Placement> transferringPlacements;
@@ -63,7 +63,7 @@ public final class ClusterView {
     this.memberList = memberList;
     this.control = control;
     this.overdueNodes = control.absence().listOverdueNodes();
- this.withdrawnNodes = control.absence().listWithdrawnNodes();
+    this.withdrawnNodes = control.absence().listWithdrawnNodes();
     this.placements = placements.toArray(new Placement[0]);
     this.slotShift = Integer.numberOfTrailingZeros(Slots.SLOT_COUNT / placements.size());
   }
@@ -141,9 +141,11 @@ public final class ClusterView {
     return !overdueNodes.isEmpty() && !Collections.disjoint(overdueNodes, placement.replicas());
   }
 
-  Set<NodeId> getWithdrawnNodes() { return withdrawnNodes; }
+  Set<NodeId> getWithdrawnNodes() {
+    return withdrawnNodes;
+  }
 
-public Holders getHolders() {
+  public Holders getHolders() {
     return new Holders(this);
   }
 

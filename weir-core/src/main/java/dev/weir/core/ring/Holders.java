@@ -11,8 +11,9 @@ import java.util.stream.Stream;
  * Which nodes can have an acknowledged copy of a write, in one view. See
  * journal/bounded-holders.md.
  *
- * <p>The <em>holders</em> of a partition are its owners and fallbacks that are neither banned nor {@linkplain #isWithdrawn withdrawn}. They and its {@link
- * FormerHolders} are <em>listed</em>. Two nodes that one partition lists are <em>related</em>.
+ * <p>The <em>holders</em> of a partition are its owners and fallbacks that are neither banned nor
+ * {@linkplain #isWithdrawn withdrawn}. They and its {@link FormerHolders} are <em>listed</em>. Two
+ * nodes that one partition lists are <em>related</em>.
  *
  * <p>Invariant: once {@link #areBounded}, every acknowledged write is on two listed nodes of its
  * partition, or on one after a disk is lost.
@@ -35,11 +36,14 @@ public record Holders(ClusterView view) {
             || placement.fallbacks().contains(node)
             || view.getLeavingFallbacks().contains(node)
             || !areEnforced())
-        && !view.isBanned(node) && !isWithdrawn(placement, node); }
+        && !view.isBanned(node)
+        && !isWithdrawn(placement, node);
+  }
 
   /**
-   * A silent member stops being a holder long before its copies are restored, so that the reboot of a related node
-   * does not prevent its fence. An owner stays one while an {@code OK} write may depend on it.
+   * A silent member stops being a holder long before its copies are restored, so that the reboot of
+   * a related node does not prevent its fence. An owner stays one while an {@code OK} write may
+   * depend on it.
    */
   public boolean isWithdrawn(Placement placement, NodeId node) {
     return !view.getWithdrawnNodes().isEmpty()
@@ -64,7 +68,10 @@ public record Holders(ClusterView view) {
         .toList();
   }
 
-  /** Returns the placements that list or have withdrawn {@code node}, which are all until {@link #areBounded}. */
+  /**
+   * Returns the placements that list or have withdrawn {@code node}, which are all until {@link
+   * #areBounded}.
+   */
   public List<Placement> findListingPlacements(NodeId node) {
     if (!areBounded() || view.getLeavingFallbacks().contains(node)) {
       return view.getPlacements();
@@ -96,14 +103,17 @@ public record Holders(ClusterView view) {
     FormerHolders former = placement.formerHolders();
     // A client pairs any direct votes of one placement epoch.
     boolean withdrawsReplica =
-        placement.replicas().stream().anyMatch(node -> isWithdrawn(placement, node) && previousHolders.contains(node));
-    return (withdrawsReplica ? placement.toNextEpoch() : placement).withFormerHolders(
-        new FormerHolders(
-            holders.containsAll(previousHolders) ? former.viewEpoch() : view.getEpoch(),
-            Stream.concat(former.nodes().stream(), previousHolders.stream())
-                .filter(node -> !holders.contains(node))
-                // A member that is deleted without a forced removal has handed off all its data.
-                .filter(node -> view.getMember(node) != null || previous.view.isBanned(node))
-                .toList()));
+        placement.replicas().stream()
+            .anyMatch(node -> isWithdrawn(placement, node) && previousHolders.contains(node));
+    return (withdrawsReplica ? placement.toNextEpoch() : placement)
+        .withFormerHolders(
+            new FormerHolders(
+                holders.containsAll(previousHolders) ? former.viewEpoch() : view.getEpoch(),
+                Stream.concat(former.nodes().stream(), previousHolders.stream())
+                    .filter(node -> !holders.contains(node))
+                    // A member that is deleted without a forced removal has handed off all its
+                    // data.
+                    .filter(node -> view.getMember(node) != null || previous.view.isBanned(node))
+                    .toList()));
   }
 }

@@ -50,7 +50,14 @@ public record Placement(
   }
 
   Placement toNextEpoch() {
-    return new Placement(partitionIndex, epoch + 1, replicas, fallbacks, transfer, inSync.toNextEpoch(replicas), formerHolders);
+    return new Placement(
+        partitionIndex,
+        epoch + 1,
+        replicas,
+        fallbacks,
+        transfer,
+        inSync.toNextEpoch(replicas),
+        formerHolders);
   }
 
   public boolean isReplica(NodeId node) {

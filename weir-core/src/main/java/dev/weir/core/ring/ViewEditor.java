@@ -1,7 +1,4 @@
 package dev.weir.core.ring;
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.Set;
 
 import dev.weir.core.net.NodeId;
 import java.util.ArrayList;
@@ -9,7 +6,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -275,7 +275,9 @@ public final class ViewEditor {
   private Set<Integer> listAffectedPartitions(ClusterView next) {
     Set<Integer> indexes = new TreeSet<>(changed.keySet());
     Stream.concat(base.getWithdrawnNodes().stream(), next.getWithdrawnNodes().stream())
-        .filter(node -> base.getWithdrawnNodes().contains(node) != next.getWithdrawnNodes().contains(node))
+        .filter(
+            node ->
+                base.getWithdrawnNodes().contains(node) != next.getWithdrawnNodes().contains(node))
         .forEach(node -> indexes.addAll(next.getNamingPartitions(node)));
     return indexes;
   }
@@ -288,7 +290,10 @@ public final class ViewEditor {
         !base.getHolders().areEnforced()
             || !next.getBannedIds().equals(base.getBannedIds())
             || !next.getLeavingFallbacks().equals(base.getLeavingFallbacks());
-    Stream<Placement> affected = affectsAllPartitions ? next.getPlacements().stream() : listAffectedPartitions(next).stream().map(next::getPlacement);
+    Stream<Placement> affected =
+        affectsAllPartitions
+            ? next.getPlacements().stream()
+            : listAffectedPartitions(next).stream().map(next::getPlacement);
     return next.withChanges(
         next.getEpoch(),
         memberList,

@@ -47,7 +47,7 @@ record HostRoutes(Node node, Supplier<ClusterView> viewSource) {
 
   private CompletableFuture<StopCheck> checkStop(String hostId) {
     ClusterView startView = viewSource.get();
-return node.getAdmin()
+    return node.getAdmin()
         .getClusterStatus()
         .thenApply(status -> StopCheck.evaluate(startView, viewSource.get(), status, hostId));
   }

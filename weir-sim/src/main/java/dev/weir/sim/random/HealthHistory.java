@@ -1,9 +1,9 @@
 package dev.weir.sim.random;
-import dev.weir.core.ring.Absence;
 
 import static dev.weir.sim.random.FaultInjector.MAX_HOST_COUNT;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
@@ -148,8 +148,10 @@ final class HealthHistory {
    */
   private static boolean isHolder(NodeId node, int partitionIndex, ClusterView view) {
     Placement placement = view.getPlacement(partitionIndex);
-    boolean isWithdrawn = view.getControl().absence().findAbsence(node).filter(Absence::withdrawn).isPresent();
-    boolean isExcluded = placement.inSync().isExcluded(node) && placement.inSync().isExclusionComplete();
+    boolean isWithdrawn =
+        view.getControl().absence().findAbsence(node).filter(Absence::withdrawn).isPresent();
+    boolean isExcluded =
+        placement.inSync().isExcluded(node) && placement.inSync().isExclusionComplete();
     return (placement.replicas().contains(node) && !(isWithdrawn && isExcluded))
         || (placement.fallbacks().contains(node) && !isWithdrawn)
         || (placement.transfer() != null && placement.requireTransfer().target().equals(node))

@@ -16,9 +16,11 @@ final class AbsenceFixture {
   final ClusterDriver driver;
   final SimulatedCluster cluster;
 
-  AbsenceFixture(SimulatedCluster.Builder builder) { this(builder, TIMEOUT); }
+  AbsenceFixture(SimulatedCluster.Builder builder) {
+    this(builder, TIMEOUT);
+  }
 
-AbsenceFixture(SimulatedCluster.Builder builder, Duration timeout) {
+  AbsenceFixture(SimulatedCluster.Builder builder, Duration timeout) {
     driver =
         new ClusterDriver(
             builder

@@ -1,5 +1,4 @@
 package dev.weir.sim.membership;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 import static dev.weir.sim.membership.StaleViewRemovalTest.VIEW_MESSAGE_IDS;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write is on two nodes. One loses its disk, and an operator tries to give up the other. */
 class DataLossCheckTest {
@@ -86,9 +86,10 @@ class DataLossCheckTest {
     List.of(erased, getHost(5)).forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(3));
 
-    List<String> risks = cluster.callNode(erased, node -> node.getLastCopyTracker().listRisks(cluster.getView(), confirmed));
- assertThat(risks)
-        .hasSize(isReboot ? 1 : 0);
+    List<String> risks =
+        cluster.callNode(
+            erased, node -> node.getLastCopyTracker().listRisks(cluster.getView(), confirmed));
+    assertThat(risks).hasSize(isReboot ? 1 : 0);
   }
 
   @Test

@@ -109,7 +109,9 @@ class HostOperationsTest {
   }
 
   private StopCheck checkStop(String hostId) {
-    SimulatedHost host = cluster.getHost(0); var startView = host.getView(); ClusterStatus status = cluster.callNode(host, node -> node.getAdmin().getClusterStatus());
+    SimulatedHost host = cluster.getHost(0);
+    var startView = host.getView();
+    ClusterStatus status = cluster.callNode(host, node -> node.getAdmin().getClusterStatus());
     return StopCheck.evaluate(startView, host.getView(), status, hostId);
   }
 

@@ -1,24 +1,20 @@
 package dev.weir.sim.membership;
-import java.util.Set;
-import java.util.HashSet;
-import dev.weir.core.version.Key;
-import dev.weir.core.coordinator.WriteRequest;
-import dev.weir.protocol.WriteOutcome;
-import dev.weir.sim.Response;
-import dev.weir.sim.DirectClient;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.admin.ClusterStatus.HealthCheck;
-import dev.weir.core.admin.HealthCode;
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.Absence.Phase;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,15 +25,19 @@ class WithdrawalTest {
   /** Those of Raft, of ring commands and of the poll. */
   private static final Set<Integer> LEADER_MESSAGE_IDS = Set.of(25, 28, 90, 91);
 
-  private final AbsenceFixture fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(5), Duration.ofSeconds(70));
+  private final AbsenceFixture fixture =
+      new AbsenceFixture(SimulatedCluster.builder().nodeCount(5), Duration.ofSeconds(70));
   private final SimulatedCluster cluster = fixture.cluster;
   private final SimulatedHost replica = cluster.getReplicas(KEY).get(0);
   private final SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
 
-private void waitForWithdrawal(SimulatedHost host) {
-cluster.runUntil(() -> cluster.getView().getHolders().isWithdrawn(cluster.getPlacement(KEY), host.getId()), ClusterDriver.TIMEOUT);}
+  private void waitForWithdrawal(SimulatedHost host) {
+    cluster.runUntil(
+        () -> cluster.getView().getHolders().isWithdrawn(cluster.getPlacement(KEY), host.getId()),
+        ClusterDriver.TIMEOUT);
+  }
 
-/** The spare hints for the dead node stay on the fallbacks throughout the reboots. */
+  /** The spare hints for the dead node stay on the fallbacks throughout the reboots. */
   @Test
   void rollingRebootBeforeTheRestorationDoesNotPreventTheFence() {
     SimulatedHost dead = cluster.getHost(4);
@@ -48,7 +48,8 @@ cluster.runUntil(() -> cluster.getView().getHolders().isWithdrawn(cluster.getPla
     for (SimulatedHost host : fixture.getHosts(0, 1, 2, 3)) {
       host.cutPower();
       host.start();
-      cluster.runUntil(() -> !host.getNode().getLastCopyTracker().isTrackingLoss(), Duration.ofSeconds(15));
+      cluster.runUntil(
+          () -> !host.getNode().getLastCopyTracker().isTrackingLoss(), Duration.ofSeconds(15));
     }
     assertThat(cluster.getView().getOverdueNodes()).isEmpty();
 
@@ -56,9 +57,11 @@ cluster.runUntil(() -> cluster.getView().getHolders().isWithdrawn(cluster.getPla
     long fenceTimeMs = cluster.getSimulator().getWallClockMillis();
     int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
     SimulatedHost owner = cluster.getReplicas(KEY).get(0);
-    cluster.runUntil(() -> owner.getStore().getWatermarkMs(partitionIndex) > fenceTimeMs, Duration.ofSeconds(30));
+    cluster.runUntil(
+        () -> owner.getStore().getWatermarkMs(partitionIndex) > fenceTimeMs,
+        Duration.ofSeconds(30));
     fixture.driver.runOperation(it -> it.removeNode(dead.getId(), true, false));
-fixture.driver.verifyKeys(20, "value");
+    fixture.driver.verifyKeys(20, "value");
   }
 
   /** The hint's only other copy is on the dead replica. */
@@ -68,14 +71,19 @@ fixture.driver.verifyKeys(20, "value");
     cluster.writeValue(replica, KEY, "value");
     replica.cutPower();
     cluster.getNetwork().heal();
-    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != DataLossCheckTest.HINT_OFFER_MESSAGE_ID);
-    waitForWithdrawal(replica); cluster.runFor(Duration.ofSeconds(10));
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, id) -> id != DataLossCheckTest.HINT_OFFER_MESSAGE_ID);
+    waitForWithdrawal(replica);
+    cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.getPlacement(KEY).formerHolders().nodes()).contains(replica.getId());
 
     List<SimulatedHost> others = cluster.getReplicas(KEY).subList(1, 3);
     cluster.getNetwork().heal();
-    cluster.runUntil(() -> cluster.getPlacement(KEY).formerHolders().nodes().isEmpty(), ClusterDriver.TIMEOUT);
-    others.forEach(host -> assertThat(cluster.getDurableValues(host, KEY)).containsExactly("value"));
+    cluster.runUntil(
+        () -> cluster.getPlacement(KEY).formerHolders().nodes().isEmpty(), ClusterDriver.TIMEOUT);
+    others.forEach(
+        host -> assertThat(cluster.getDurableValues(host, KEY)).containsExactly("value"));
   }
 
   /** The replica learns of its exclusion in either case, and of its withdrawal only in one. */
@@ -83,10 +91,17 @@ fixture.driver.verifyKeys(20, "value");
   @ValueSource(booleans = {false, true})
   void directVoteOfAWithdrawnReplicaIsNoCopy(boolean hasCurrentView) {
     Set<Integer> droppedIds = new HashSet<>(LEADER_MESSAGE_IDS);
-    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> !droppedIds.contains(id) || !List.of(sender, receiver).contains(replica.getId()));
-    cluster.runUntil(() -> cluster.getPlacement(KEY).inSync().isExclusionComplete(), ClusterDriver.TIMEOUT);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                !droppedIds.contains(id) || !List.of(sender, receiver).contains(replica.getId()));
+    cluster.runUntil(
+        () -> cluster.getPlacement(KEY).inSync().isExclusionComplete(), ClusterDriver.TIMEOUT);
     cluster.runFor(Duration.ofMillis(100));
-    if (!hasCurrentView) { droppedIds.addAll(StaleViewRemovalTest.VIEW_MESSAGE_IDS); }
+    if (!hasCurrentView) {
+      droppedIds.addAll(StaleViewRemovalTest.VIEW_MESSAGE_IDS);
+    }
     waitForWithdrawal(replica);
     cluster.runFor(Duration.ofMillis(300));
     var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
@@ -94,8 +109,11 @@ fixture.driver.verifyKeys(20, "value");
     cluster.runFor(Duration.ofMillis(5));
 
     var response = new Response<WriteOutcome>();
-    client.write(List.of(replica, cluster.getReplicas(KEY).get(1)), null,
-        new WriteRequest(Key.of(KEY), "value".getBytes(UTF_8), new byte[1], 1, null, 0), response);
+    client.write(
+        List.of(replica, cluster.getReplicas(KEY).get(1)),
+        null,
+        new WriteRequest(Key.of(KEY), "value".getBytes(UTF_8), new byte[1], 1, null, 0),
+        response);
 
     assertThat(cluster.waitForResponse(response).isSuccess()).isFalse();
     assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("value");

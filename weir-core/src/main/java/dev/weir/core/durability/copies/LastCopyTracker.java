@@ -63,7 +63,8 @@ public final class LastCopyTracker implements DataLossCheck {
    * @param disksIntact see {@link Loss#areDisksIntact}; absent from directory format 3
    * @param progress null without a loss, and in directory format 3
    */
-  record Saved(@Nullable Long confirmedLineageId, boolean disksIntact, @Nullable Progress progress) {}
+  record Saved(
+      @Nullable Long confirmedLineageId, boolean disksIntact, @Nullable Progress progress) {}
 
   /** The fields of a {@link Loss} that hold for every later process of {@code lineageId}. */
   record Progress(long lineageId, Set<NodeId> confirmedNodes, @Nullable Set<NodeId> relatedNodes) {}
@@ -153,18 +154,17 @@ public final class LastCopyTracker implements DataLossCheck {
     this.replicationCheck = new ReplicationCheck(context.selfId(), repair, handoff);
     this.hintAge = new HintAge(context.loop(), handoff);
     this.syncAge = new SyncAge(context, membership, health, repair);
-    this.blob =
-        new BlobWriter<>(
-            context,
-            "last-copies",
-            Saved.class,
-            this::createSaved); }
+    this.blob = new BlobWriter<>(context, "last-copies", Saved.class, this::createSaved);
+  }
 
   private Saved createSaved() {
     long lineageId = context.lineage().id();
     return loss == null
         ? new Saved(lineageId, true, null)
-        : new Saved(null, loss.areDisksIntact, new Progress(lineageId, loss.confirmedNodes, loss.relatedNodes));
+        : new Saved(
+            null,
+            loss.areDisksIntact,
+            new Progress(lineageId, loss.confirmedNodes, loss.relatedNodes));
   }
 
   public void start(Supplier<CompletableFuture<Long>> readCommittedEpoch) {
@@ -249,10 +249,13 @@ public final class LastCopyTracker implements DataLossCheck {
 
   /** A withdrawn peer is not related, but is still one of the three replicas. */
   private static List<NodeId> listCheckedMembers(ClusterView view, NodeId node) {
-    return Stream.concat(listRelatedMembers(view, node).stream(), view.getPeers(node).stream()).distinct().toList();
+    return Stream.concat(listRelatedMembers(view, node).stream(), view.getPeers(node).stream())
+        .distinct()
+        .toList();
   }
 
-  private <Q, R> CompletableFuture<FanOut.Result<R>> callMembers( ClusterView view, List<NodeId> nodes, Command<Q, R> command, Q argument) {
+  private <Q, R> CompletableFuture<FanOut.Result<R>> callMembers(
+      ClusterView view, List<NodeId> nodes, Command<Q, R> command, Q argument) {
     if (!view.getHolders().areBounded()) {
       return fanOut.callMembers(view, command, argument, QUERY_TIMEOUT_MS);
     }
@@ -261,7 +264,8 @@ public final class LastCopyTracker implements DataLossCheck {
 
   @Override
   public CompletableFuture<List<String>> listMoveRisks(ClusterView view, NodeDescriptor successor) {
-    return callMembers(view, listCheckedMembers(view, successor.id()), GET_POSITIONS, successor.id())
+    return callMembers(
+            view, listCheckedMembers(view, successor.id()), GET_POSITIONS, successor.id())
         .thenCombine(
             listRisks(view, successor.id()),
             (positions, risks) ->
@@ -490,7 +494,7 @@ public final class LastCopyTracker implements DataLossCheck {
       return readCommittedEpoch.get().thenAccept(epoch -> recordCommittedEpoch(tracked, epoch));
     }
     List<NodeId> nodes = listRelatedMembers(view, selfId);
-CompletableFuture<FanOut.Result<Unreplicated>> query =
+    CompletableFuture<FanOut.Result<Unreplicated>> query =
         view.getHolders().areBounded()
             ? callMembers(view, nodes, LIST_UNREPLICATED, new LossQuery(tracked.id, selfId))
             : callMembers(view, nodes, LIST_ALL_UNREPLICATED, tracked.id);
@@ -524,7 +528,8 @@ CompletableFuture<FanOut.Result<Unreplicated>> query =
     Set<NodeId> confirmed = new HashSet<>(responses.keySet());
     responses.values().forEach(it -> it.nodes().forEach(confirmed::remove));
     for (Placement placement : view.getHolders().findListingPlacements(context.selfId())) {
-      if (placement.replicas().stream().filter(node -> !view.getHolders().isWithdrawn(placement, node))
+      if (placement.replicas().stream()
+          .filter(node -> !view.getHolders().isWithdrawn(placement, node))
           .anyMatch(node -> !responses.containsKey(node) && !view.isBanned(node))) {
         placement.replicas().forEach(confirmed::remove);
       }
