@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Fuzzer;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.coordinator.ReadResult;
@@ -187,6 +188,9 @@ class FrameFuzzTest {
     int partitionIndex = threeNodes.getView().getPartitionIndex(entry.key().getSlot());
     threeNodes.callNode(
         first, node -> node.getBackup().restoreEntries(threeNodes.getView(), partitionIndex, body));
+    var check = new RestoreCheck(body.source(), List.of(entry), List.of(entry));
+    threeNodes.callNode(
+        first, node -> node.getBackup().checkRestore(threeNodes.getView(), partitionIndex, check));
   }
 
   /** Causes hints, probes, catch-up and a lookup of keys that are overwritten during it. */
