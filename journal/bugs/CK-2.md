@@ -72,3 +72,13 @@ the undeclared node, and excused the 61 of the other. The old rule excused every
 
 **A reading of the last changes** (the independent tester of the storage fixes, a model) accepted the oracle's rule for quoted refusals, which is looser if at most one owner was reachable and none stored the write, and the new timing of `BackupIT`.
 `readsAKeyWithMuchMetadataInAPipeline` has stricter assertions, but no longer uses the real store. Three rollback scenarios now reboot their host, and their variants without a reboot were not kept.
+
+**`KeyOracle` and the documented limits.** Three exemptions were wider than docs/guarantees.md, and are narrowed. Each has a case in `KeyOracleTest`.
+
+| It excused | Now |
+|---|---|
+| A replaced value, once any member had been overdue and the successor's period was over | A member must still be overdue one absence timeout later. |
+| Any retried value on an old disk or an overdue member | An acknowledgement of an attempt within that period counts. |
+| A missing value, by a write that got `SUPERSEDED` | Only after an old disk or an overdue member. |
+
+It still lets a higher sequence replace a lower one at any time after a fault, although the watermark ends that period.

@@ -35,7 +35,8 @@ A restart whose own context brings the higher sequence gets `HINTED`.
 **Cost.** A replica that missed the higher sequence, or is being refilled, can flag a restart that got only `HINTED`. It is then shown, as in 0.3.0.
 By reading, one window remains after a disk loss: a hint stores the higher sequence between a refill's comparison of the key and its fetch. The flag then waits for the next exchange with the other replica that answered `OK`.
 
-**Tests.** `LateSequenceTest` and `EarlyRestartsTest`.
+**Tests.** `LateSequenceTest` and `EarlyRestartsTest`. The profile `LONG_OUTAGES` now delays handoff while writers restart. The oracle had excused the read, since the higher sequence *may* replace the restart.
+It now rejects a read that lacked a value which remains after convergence. Without flags, 2 of 150 seeds failed (7000014 and 7000103), and none with them.
 
 ## A lower sequence during the same partition
 

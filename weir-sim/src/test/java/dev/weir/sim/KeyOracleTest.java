@@ -266,6 +266,50 @@ class KeyOracleTest {
     assertThat(checkRead("merged", "later")).isPresent();
   }
 
+  @Test
+  void rejectsEarlierReadThatLackedAValueWhichRemains() {
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.HINTED);
+    nowNanos += 65 * SECOND_NANOS;
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    assertThat(checkRead()).isEmpty();
+
+    assertThat(oracle.checkConverged(Set.of("a"), RequestInterval.ofInstant(++nowNanos)))
+        .get().asString().contains("hid (put a");
+  }
+
+  @Test
+  void explainsNoMissingValueByAWriteThatGotSuperseded() {
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
+    sendPut("refused", "first", 5, Set.of(), 0).recordSuperseded();
+    nowNanos += 100 * SECOND_NANOS;
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+
+    assertThat(checkRead()).get().asString().contains("missing: put a");
+  }
+
+  @Test
+  void excusesNoValueOnAnOldDiskWhoseRetryWasAcknowledged() {
+    sendPut("a", "first", 1, Set.of(), 0);
+    oracle.recordOldDisk(Set.of("a"));
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
+    acknowledgeWrite(sendPut("b", "first", 2, Set.of(), 1), WriteOutcome.OK);
+    nowNanos += 65 * SECOND_NANOS;
+
+    assertThat(checkRead("a")).get().asString().contains("visible although replaced");
+  }
+
+  /** A TTL of 10 s, the grace period and the absence timeout add up to 100 s. */
+  @ParameterizedTest
+  @CsvSource({"101, 101, true", "99, 200, false", "200, 99, false"})
+  void excusesReplacedHintOnlyIfItsSuccessorMayBePurged(long overdueSeconds, long readSeconds, boolean isAccepted) {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
+    acknowledgeWrite(sendPut("b", "first", 2, Set.of(), 10), WriteOutcome.OK);
+    oracle.recordOverdueMember(nowNanos + overdueSeconds * SECOND_NANOS);
+    nowNanos += readSeconds * SECOND_NANOS;
+
+    assertThat(checkRead("a").isEmpty()).isEqualTo(isAccepted);
+  }
+
   /** A TTL of 10 s, the grace period and the absence timeout add up to 100 s. */
   @ParameterizedTest
   @CsvSource({
@@ -290,7 +334,7 @@ class KeyOracleTest {
         oracle.addAttempt(
             new WriteRecord("b", false, "first", 0, 2, false, Set.of(), ttlSeconds), interval);
     if (hasOverdueMember) {
-      oracle.recordOverdueMember();
+      oracle.recordOverdueMember(nowNanos);
     }
     acknowledgeWrite(successor, outcome);
 

@@ -55,6 +55,9 @@ public final class KeyOracle {
   /** By value, the latest start of a quorum read that returned it. */
   private final Map<String, Long> lastShownNanos = new HashMap<>();
 
+  /** By value, the first quorum read that lacked it between its {@code OK} and its expiry. */
+  private final Map<String, RequestInterval> firstMisses = new HashMap<>();
+
   /** The writes that were unacknowledged when a disk that may hold them returned to service. */
   private final Set<String> orphanCandidates = new HashSet<>();
 
@@ -63,6 +66,9 @@ public final class KeyOracle {
 
   /** The writes that had no {@code OK} while a member was overdue. */
   private final Set<String> writesBeforePurge = new HashSet<>();
+
+  /** The end of the last period in which a replica may have known of an overdue member. */
+  private long purgeEndNanos;
 
   /** The values of writers that Weir has returned without their writer. */
   private final Set<String> preservedValues = new HashSet<>();
@@ -117,8 +123,9 @@ public final class KeyOracle {
     return Optional.empty();
   }
 
-  /** Records that a member is overdue, so that replicas may purge the key without its writes. */
-  public void recordOverdueMember() {
+  /** Records that a member is overdue, so that replicas may purge the key without its writes until {@code endNanos}. */
+  public void recordOverdueMember(long endNanos) {
+    purgeEndNanos = endNanos;
     attemptsByName.forEach(
         (name, sends) -> {
           if (sends.stream().noneMatch(it -> it.outcome == WriteOutcome.OK)) {
@@ -129,18 +136,35 @@ public final class KeyOracle {
 
   /**
    * An old disk brings back an unacknowledged value once the key has forgotten its successor. So
-   * does an overdue member, for a value that no quorum has.
+   * does an overdue member once the key is purged, for a value that no quorum has.
    */
-  private boolean mayOutlast(WriteRecord write, WriteRecord successor, RequestInterval read) {
-    List<WriteAttempt> sends = getAttempts(write.name());
-    // Both sets include writes that were still in flight.
-    WriteOutcome outcome = sends.size() == 1 ? sends.get(0).outcome : null;
-    return ((orphans.contains(write.name()) && outcome == null)
-            || (writesBeforePurge.contains(write.name()) && outcome != WriteOutcome.OK))
-        && successor.followsInSequence(write)
-        && !isPermanent(successor)
-        && read.endNanos - getAttempts(successor.name()).get(0).interval.startNanos
-            > getRetentionNanos(successor);
+  private boolean mayOutlast(WriteAttempt attempt, WriteRecord successor, RequestInterval read) {
+    if (!successor.followsInSequence(attempt.write) || isPermanent(successor)) {
+      return false;
+    }
+    String name = attempt.write.name();
+    long retentionEndNanos =
+        getAttempts(successor.name()).get(0).interval.startNanos + getRetentionNanos(successor);
+    // Both sets include writes that were still in flight. A later retry can be a new write.
+    List<WriteAttempt> sends =
+        getAttempts(name).stream()
+            .filter(it -> it == attempt || it.interval.endNanos < retentionEndNanos)
+            .toList();
+    boolean mayReturnWithOldDisk =
+        orphans.contains(name)
+            && sends.stream().allMatch(it -> it.outcome == null)
+            && read.endNanos > retentionEndNanos;
+    return mayReturnWithOldDisk
+        || (writesBeforePurge.contains(name)
+            && sends.stream().noneMatch(it -> it.outcome == WriteOutcome.OK)
+            && Math.min(read.endNanos, purgeEndNanos) > retentionEndNanos + absenceTimeoutNanos);
+  }
+
+  /** A write that got {@code SUPERSEDED} has an effect only within those two limits. */
+  private boolean mayTakeEffect(WriteAttempt attempt) {
+    return !attempt.isSuperseded
+        || orphanCandidates.contains(attempt.write.name())
+        || writesBeforePurge.contains(attempt.write.name());
   }
 
   /** The second limit of docs/guarantees.md#absent-nodes, for the successor {@code attempt}. */
@@ -184,6 +208,10 @@ public final class KeyOracle {
       }
     }
     values.forEach(value -> lastShownNanos.merge(value, read.startNanos, Math::max));
+    attempts.stream()
+        .filter(it -> it.isOkBefore(read.startNanos) && !values.contains(it.write.name()))
+        .filter(it -> !mayHaveExpired(it, read))
+        .forEach(it -> firstMisses.putIfAbsent(it.write.name(), read));
     return violation;
   }
 
@@ -206,7 +234,22 @@ public final class KeyOracle {
 
   /** After convergence, a replica reflects every acknowledged write. */
   public Optional<String> checkConverged(Set<String> values, RequestInterval read) {
-    return checkReflects(values, read, attempt -> attempt.outcome != null);
+    return checkReflects(values, read, attempt -> attempt.outcome != null)
+        .or(() -> values.stream().flatMap(it -> checkEarlierMiss(it).stream()).findFirst());
+  }
+
+  /** A value that remains was never replaced, except by an unacknowledged write that was lost. */
+  private Optional<String> checkEarlierMiss(String value) {
+    RequestInterval miss = firstMisses.get(value);
+    if (miss == null || preservedValues.contains(value) || getAttempts(value).size() > 1) {
+      return Optional.empty();
+    }
+    WriteAttempt attempt = getAttempts(value).get(0);
+    return attempts.stream()
+            .filter(it -> it.outcome == null && it.interval.startNanos <= miss.endNanos)
+            .anyMatch(it -> mayReplace(it, attempt))
+        ? Optional.empty()
+        : Optional.of("a quorum read with %s hid (%s)".formatted(miss, attempt));
   }
 
   /** The answer {@code SUPERSEDED} needs a replacer of {@code attempt}, or of its original. */
@@ -349,7 +392,7 @@ public final class KeyOracle {
                       other -> "(" + attempt + ") is visible although replaced by (" + other + ")");
       if (violation.isEmpty()
           && attempt.isSuperseded
-          && attempts.stream().noneMatch(it -> mayOutlast(attempt.write, it.write, read))) {
+          && attempts.stream().noneMatch(it -> mayOutlast(attempt, it.write, read))) {
         violation = Optional.of("superseded value is visible: " + attempt);
       }
       // No retry brings back a value without a TTL that was stored and replaced.
@@ -374,7 +417,7 @@ public final class KeyOracle {
           && replacer.write.contextValues().contains(write.name());
     }
     if (replacer.write.followsInSequence(write)
-        && !mayOutlast(write, replacer.write, read)
+        && !mayOutlast(attempt, replacer.write, read)
         && !mayLagBeyondItsBound(replacer)
         && (attempt.interval.endNanos < replacer.interval.startNanos
             || mustBeRemembered(replacer.write, attempt, read))) {
@@ -385,7 +428,7 @@ public final class KeyOracle {
       boolean isSeen = seenValue.equals(write.name());
       if ((isSeen && getAttempts(seenValue).size() == 1)
           || ((isSeen || seen.followsInSequence(write))
-              && !mayOutlast(write, seen, read)
+              && !mayOutlast(attempt, seen, read)
               && mustBeRemembered(seen, attempt, read))) {
         return true;
       }
@@ -539,7 +582,8 @@ public final class KeyOracle {
       }
       if (!unaccountedAttempts.contains(attempt) && visited.add(attempt)) {
         for (int i = attempts.size() - 1; i >= 0; i--) {
-          if (mayReplace(attempts.get(i), attempt) && isAccountedFor(attempts.get(i), visited)) {
+          WriteAttempt replacer = attempts.get(i);
+          if (mayTakeEffect(replacer) && mayReplace(replacer, attempt) && isAccountedFor(replacer, visited)) {
             accountedAttempts.add(attempt);
             return true;
           }

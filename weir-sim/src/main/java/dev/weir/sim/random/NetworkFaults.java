@@ -21,8 +21,10 @@ final class NetworkFaults {
 
   private static final int RING_COMMAND_ID = 28;
 
+  private static final int HINT_OFFER_ID = 80;
+
   /** Requests for values, and offers of hints. */
-  private static final List<Integer> REPAIR_MESSAGE_IDS = List.of(54, 80);
+  private static final List<Integer> REPAIR_MESSAGE_IDS = List.of(54, HINT_OFFER_ID);
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
@@ -83,6 +85,10 @@ final class NetworkFaults {
 
   Runnable blockRepair() {
     return dropMessages(listAddresses(), REPAIR_MESSAGE_IDS);
+  }
+
+  Runnable blockHandoff() {
+    return dropMessages(listAddresses(), List.of(HINT_OFFER_ID));
   }
 
   Runnable delayRingCommands(NodeId node, long delayMs) {

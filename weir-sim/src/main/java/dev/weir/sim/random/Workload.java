@@ -93,8 +93,10 @@ final class Workload {
   }
 
   private void recordOverdueMembers() {
-    if (!cluster.getView().getOverdueNodes().isEmpty()) {
-      keys.forEach(tracked -> tracked.oracle.recordOverdueMember());
+    if (Stream.concat(Stream.of(cluster.getView()), cluster.getHosts().stream().filter(SimulatedHost::isRunning).map(SimulatedHost::getView))
+        .anyMatch(view -> view != null && !view.getOverdueNodes().isEmpty())) {
+      long nextCheckNanos = simulator.getNanos() + Duration.ofSeconds(1).toNanos();
+      keys.forEach(tracked -> tracked.oracle.recordOverdueMember(nextCheckNanos));
     }
     for (NodeId node : cluster.getView().getFences().fencedNodes()) {
       recordOldDisk(cluster.getHost(node).getDisk().getImage());
@@ -295,16 +297,23 @@ final class Workload {
     return added;
   }
 
-  /** Writes a high sequence, and low ones throughout the time in which the key forgets it. */
+  /**
+   * Writes a high sequence, and low ones throughout the time in which the key forgets it. With
+   * outages of all replicas it mostly writes only one, since a successor would explain its absence.
+   */
   private void restartWriter() {
     TrackedKey added = addIdleKey();
     boolean isDelete = !cluster.getKeyLimits().hasPermanentDeletes() && random.nextBoolean();
     sendWrite(added, added.clients.createHighSequence(isDelete), MAX_RETRY_COUNT);
     long delayMs = gracePeriod.plusSeconds(1).toMillis();
+    boolean writesOnce = faults.isEnabled(Fault.REPLICA_SET_OUTAGE) && random.nextInt(4) > 0;
+    delayMs += writesOnce ? random.nextLong(4_000, 8_000) : 0;
     for (int i = 0; i < RESTARTED_WRITE_COUNT; i++) {
       delayMs += random.nextLong(400);
+      if (i == 0 || !writesOnce) {
       scheduleWhileRunning(
           delayMs, () -> sendWrite(added, added.clients.createNextPut(), MAX_RETRY_COUNT));
+      }
       scheduleWhileRunning(delayMs + 20, () -> sendRead(added));
     }
   }
