@@ -58,6 +58,6 @@ It now merges the marker whenever a copy may exist. In the simulator, 2,400 of 6
 
 A direct attempt of the Java client is such a copy too, which supersedes the unknown outcome above. After a refusal that covers no other attempt, the client sends one more, with `ATTEMPT 2`.
 The coordinator then counts one possible copy from the start. Sending the option with every retry would save that round trip, but 0.3.0 refuses it.
-The outcome stays unknown if no untried node is left, if the first attempt is over 2 s old, or if the key may forget the higher sequence before a concurrent attempt is stamped.
+The outcome stays unknown if the first attempt is over 2 s old, or if the key may forget the higher sequence before a concurrent attempt is stamped.
 
 **Tests.** The `retryOfACopy…` cases and `copyThatMayOutlastTheHigherSequenceOnAPausedReplicaIsAcknowledged` of `RefusedWriteTest`, and `ClientDirectTest.retryOfAnInconclusiveRefusalAnnouncesTheEarlierAttempt`.

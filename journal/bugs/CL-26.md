@@ -17,7 +17,7 @@ That left 5 errors in a demo run at 10,000 writes/s on a busy host. The sampled 
 
 An unknown outcome remains where it is true: for a write with a context and a lost attempt, or if a silent coordinator can outlast a marker that ends.
 
-**Tests.** In `ClientDirectTest`, `countsVotesThatArriveAfterTheirNodesCountedAsSilent`, `quorumRefusalCoversAnEarlierValueButNoContext` and `asksAnotherCoordinatorIfTheFirstRefusalHasNoQuorum` failed without the fix.
+**Tests.** In `ClientDirectTest`, `countsVotesThatArriveAfterTheirNodesCountedAsSilent`, `quorumRefusalCoversAnEarlierValueButNoContext` and `asksAgainIfTheFirstRefusalHasNoQuorum` failed without the fix.
 `OperationTest` and `RefusedWriteTest.refusalOfAQuorumSaysSoAndNamesItsTerm` guard the terms.
 
 **Cost.** The message can begin with `on two replicas, `. What [VE-8](VE-8.md) leaves open for the copies of one attempt applies to those of all attempts. Nodes of 0.2.0 send no such message.
@@ -40,4 +40,4 @@ A build that logged every attempt ran on a busy host. Every sampled unknown outc
 | 2 shared cores, 039099c3 | 0, 0, 132 | 470, 46, 50 | 3, 7, 10 |
 
 Nothing was changed, because these answers are true. Retries outside the budget would add false ones: a read had returned 8 of the 574 writes whose retry got `SUPERSEDED`.
-Of that run's 100 such answers, 81 had two attempts, so the rule above causes most of what VE-8 leaves open. `HINTED` for a disputed write was rejected by reasoning, since only one node holds that write.
+Of that run's 100 such answers, 81 had two attempts, so the rule above causes most of what VE-8 leaves open. `HINTED` for a disputed write was rejected by reasoning, since only one node holds that write. [VE-8](VE-8.md#unknown-outcomes-on-busy-hosts) supersedes that.

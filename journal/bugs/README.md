@@ -43,7 +43,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-5](VE-5.md) | Refused writes entered through a fallback's spare copy | fixed |
 | [VE-6](VE-6.md) | Refused writes lock a key for ever | fixed |
 | [VE-7](VE-7.md) | A retry through a node that had just started revived an expired value | fixed |
-| [VE-8](VE-8.md) | A `SUPERSEDED` write appeared after one disk was lost | partly fixed |
+| [VE-8](VE-8.md) | A `SUPERSEDED` write appeared after one disk was lost | fixed |
 | [VE-9](VE-9.md) | A restarted sequence made a key's quorum reads fail while any member was down | fixed |
 | [VE-10](VE-10.md) | Past 256 writers, a retry revives a deleted value | partly fixed |
 | [VE-11](VE-11.md) | Fast clocks at a restart of all nodes hide live values | fixed, with a documented limit |
@@ -85,7 +85,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-47](VE-47.md) | A clock that starts from an overdue sample records a false lag | fixed |
 | [VE-48](VE-48.md) | A process that is paused at its reboot records a false lag | fixed |
 | [VE-49](VE-49.md) | A missed retry fails the verification | fixed |
-| [VE-50](VE-50.md) | Quorum reads hide a restarted sequence that got `OK` | open |
+| [VE-50](VE-50.md) | Quorum reads hid a restarted sequence that got `OK` | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |

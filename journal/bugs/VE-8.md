@@ -1,12 +1,32 @@
 # VE-8: A `SUPERSEDED` write appeared after one disk was lost
 
-Status: partly fixed
+Status: fixed
 
 Since 0.4.0, [refusals report recent reads](../refusals-and-reads.md). That ends the overlapping read, and a coordinator's unknown outcome without a fault. The oracle and the promise check no longer excuse that read.
-The same entry has the fixes for a direct attempt that had an effect, and for a paused replica. The rest of this entry describes 0.3.0.
+The same entry has the fixes for a direct attempt that had an effect, and for a paused replica.
 
-**Open.** On a busy host without faults, an independent tester (a model) still counted 105 unknown outcomes after a refusal in 22,844 writes (`java_superseded_write_was_read.py --direct --no-fault`). No answer was wrong.
-The client reported 40 of them; its final attempt needs an untried node, which is a suspected cause. A coordinator reported 65, which were not traced.
+## Unknown outcomes on busy hosts
+
+Without faults, an independent tester (a model) still counted 105 unknown outcomes after a refusal in 22,844 writes: 40 from the client and 65 from a coordinator.
+
+**The coordinator** gave up when one replica had refused, one had stored, and the third was cooled. An owner that durably holds the higher sequence and the write's marker now counts as a copy,
+and the write gets `HINTED`. The loss of either disk leaves the write or its successor. A fallback can hold the second copy, as for any write.
+The merge of a marker now carries the value: on an owner that has just lost the higher sequence, a marker alone would remove the only copy.
+
+**The client** had three causes. Its final attempt needed an untried node, and now goes to the one that refused. A build that preferred an untried node waited for a frozen one. It made none if the last reply was another error, or a direct refusal.
+And after a hedge, no refusal with a TTL counted, even once both attempts had been answered.
+
+`java_superseded_write_was_read.py --direct --no-fault` ran with three nodes and both clients on two shared cores, at load averages of 67 to 136. Each run made about 24,000 writes, and none read a `SUPERSEDED` one.
+
+| Build | Unknown after a refusal | No refusal, and no two copies by the deadline |
+|---|---|---|
+| Before | 106 | 19 |
+| After | 14, 0, 16 | 22, 16, 13 |
+
+The last 16 were traced. Neither other replica had replied by the deadline, which fails any write. No run reproduced the client's causes, so only mocks test them.
+A write with a context still has an unknown outcome if the replicas disagree, because its context may take effect.
+
+## Up to 0.3.0
 
 **Found by** the independent design review, and shown on real processes by the independent history tester (both models).
 

@@ -276,7 +276,7 @@ final class Dispatcher {
       if (failure.getDetail().startsWith(SupersededTerm.QUORUM_PREFIX)) {
         operation.recordQuorumRefusal(SupersededTerm.parseMessage(failure.getDetail()));
       }
-      retryForQuorumRefusal(operation, nowNanos);
+      operation.refusingNode = node;
       handleConflict(operation, failure);
       return;
     }
@@ -302,18 +302,24 @@ final class Dispatcher {
   }
 
   /** Asks for an answer that covers the other attempts too. It runs once, so it needs no budget. */
-  private void retryForQuorumRefusal(Operation<?> operation, long nowNanos) {
+  private boolean tryStartFinalAttempt(Operation<?> operation, long nowNanos) {
     if (operation.hasFinalAttempt
         || operation.activeAttemptCount > 0
         || operation.hasContext()
-        || operation.isConflictFinal()) {
-      return;
+        || isExpired(operation, nowNanos)) {
+      return false;
     }
-    Node next = router.selectNode(operation, nowNanos);
-    if (next != null && next.health.getState() != NodeHealth.State.UNRESPONSIVE) {
-      operation.hasFinalAttempt = true;
-      startRetry(operation, next, nowNanos);
+    // This attempt has no failover, so it prefers a node that has just answered.
+    Node next = operation.refusingNode;
+    if (next == null || !next.canAccept(nowNanos)) {
+      next = router.findResponsiveReplica(operation.slot, replica -> true, nowNanos);
     }
+    if (next == null) {
+      return false;
+    }
+    operation.hasFinalAttempt = true;
+    startRetry(operation, next, nowNanos);
+    return true;
   }
 
   private boolean tryReserveRetry(
@@ -584,11 +590,18 @@ final class Dispatcher {
     }
   }
 
-  /** Reports a refusal as an unknown outcome if any attempt may take effect. */
+  /**
+   * Reports a refusal as an unknown outcome if any attempt may take effect, and no final attempt
+   * can decide that.
+   */
   void failOperation(Operation<?> operation, WeirException failure) {
     WeirException conflict = operation.conflictError;
     WeirException reported = conflict == null ? failure : conflict;
     if (conflict != null && !operation.isConflictFinal()) {
+      if (conflict.getCode() == ErrorCode.SUPERSEDED
+          && tryStartFinalAttempt(operation, System.nanoTime())) {
+        return;
+      }
       reported =
           new OutcomeUnknownException(
               ErrorCode.UNAVAILABLE,

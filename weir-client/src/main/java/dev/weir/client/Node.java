@@ -40,7 +40,7 @@ final class Node {
 
   boolean canAccept(long nowNanos) {
     return connection == null
-        ? lastFailure == null || nowNanos - reconnectNanos >= 0
+        ? !retired && (lastFailure == null || nowNanos - reconnectNanos >= 0)
         : connection.canAccept(nowNanos);
   }
 

@@ -43,6 +43,9 @@ final class Operation<T> implements OutboundRequest {
   /** The latest conflict that voided its own attempt. */
   @Nullable WeirException conflictError;
 
+  /** The latest coordinator that reported a conflict. */
+  @Nullable Node refusingNode;
+
   /** Set once a refusal that covered no other attempt has started a last one. */
   boolean hasFinalAttempt;
 
@@ -107,7 +110,11 @@ final class Operation<T> implements OutboundRequest {
   }
 
   void recordCoordinatorSend(long nowNanos) {
-    hasConcurrentAttempts |= unansweredAttemptCount > 0 || quorumTerm == SupersededTerm.TEMPORARY;
+    // This attempt is stamped after every answered one, so only its own refusal covers it.
+    hasConcurrentAttempts = unansweredAttemptCount > 0;
+    if (quorumTerm == SupersededTerm.TEMPORARY) {
+      quorumTerm = SupersededTerm.ENDING;
+    }
     unansweredAttemptCount++;
     sentAttemptCount++;
     possiblyStoredCount++;

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators answer {@code HINTED} here, so an {@code OK} is a direct result. */
 class ClientDirectTest extends ClientTestBase {
@@ -294,7 +293,7 @@ class ClientDirectTest extends ClientTestBase {
   }
 
   @Test
-  void asksAnotherCoordinatorIfTheFirstRefusalHasNoQuorum() {
+  void asksAgainIfTheFirstRefusalHasNoQuorum() {
     var hasRefused = new AtomicBoolean();
     replicas.forEach(node -> node.directReply = ":0\r\n");
     for (MockNode node : cluster.nodes) {
@@ -329,20 +328,19 @@ class ClientDirectTest extends ClientTestBase {
   }
 
   @Test
-  @ExpectedToFail("VE-8: the final attempt needs a node that has had no attempt")
-  void refusalOfTheLastUntriedNodeHasAKnownOutcome() {
-    var attemptCount = new AtomicInteger();
+  void refusalHasAKnownOutcomeWithoutAWorkingUntriedNode() {
+    var coordinator = new AtomicReference<MockNode>();
     replicas.forEach(node -> node.directReply = ":0\r\n");
-    cluster.nodes.stream()
-        .filter(node -> !replicas.contains(node))
-        .forEach(node -> node.setFrozen(true));
-    for (MockNode node : replicas) {
+    for (MockNode node : cluster.nodes) {
       node.dropFilter =
           arguments -> {
-            if (arguments.length > 2 && arguments[0][0] == 'K') {
-              boolean isLast = attemptCount.incrementAndGet() >= replicas.size();
-              String error = isLast ? "-SUPERSEDED replaced\r\n" : "-UNAVAILABLE no quorum\r\n";
-              node.fixedReply = arguments[arguments.length - 2][0] == 'A' ? "+HINTED\r\n" : error;
+            if (arguments.length > 4
+                && arguments[0][0] == 'K'
+                && Arrays.equals(arguments[4], LATE_WRITER.writer)) {
+              coordinator.compareAndSet(null, node);
+              boolean isFinal = arguments[arguments.length - 2][0] == 'A';
+              String reply = isFinal ? "+HINTED\r\n" : "-SUPERSEDED replaced\r\n";
+              node.fixedReply = coordinator.get() == node ? reply : "-UNAVAILABLE no quorum\r\n";
             }
             return false;
           };

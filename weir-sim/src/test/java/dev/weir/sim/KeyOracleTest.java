@@ -274,7 +274,9 @@ class KeyOracleTest {
     assertThat(checkRead()).isEmpty();
 
     assertThat(oracle.checkConverged(Set.of("a"), RequestInterval.ofInstant(++nowNanos)))
-        .get().asString().contains("hid (put a");
+        .get()
+        .asString()
+        .contains("hid (put a");
   }
 
   @Test
@@ -301,7 +303,8 @@ class KeyOracleTest {
   /** A TTL of 10 s, the grace period and the absence timeout add up to 100 s. */
   @ParameterizedTest
   @CsvSource({"101, 101, true", "99, 200, false", "200, 99, false"})
-  void excusesReplacedHintOnlyIfItsSuccessorMayBePurged(long overdueSeconds, long readSeconds, boolean isAccepted) {
+  void excusesReplacedHintOnlyIfItsSuccessorMayBePurged(
+      long overdueSeconds, long readSeconds, boolean isAccepted) {
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
     acknowledgeWrite(sendPut("b", "first", 2, Set.of(), 10), WriteOutcome.OK);
     oracle.recordOverdueMember(nowNanos + overdueSeconds * SECOND_NANOS);

@@ -2,8 +2,14 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.CopyEffect;
+import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Placement;
 import dev.weir.protocol.SupersededTerm;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * Counts the caught-up owners that have refused one stamp of a write for a higher sequence, while
@@ -11,6 +17,10 @@ import dev.weir.protocol.SupersededTerm;
  */
 final class SequenceDispute {
   private final Placement placement;
+
+  /** Also has the refusals of owners that are not caught up. */
+  private final Map<Attempt, WriteReply> refusals = new LinkedHashMap<>();
+
   private int refusingMask;
 
   /** Each recent read of these owners had the higher sequence. */
@@ -32,15 +42,20 @@ final class SequenceDispute {
     this.placement = placement;
   }
 
-  void recordRefusal(NodeId owner, CopyEffect effect, SupersededTerm ownerTerm) {
-    int ownerBit = placement.getOwnerBit(owner);
+  void recordRefusal(Attempt attempt, WriteReply reply, boolean isCaughtUp) {
+    refusals.put(attempt, reply);
+    if (!isCaughtUp) {
+      return;
+    }
+    CopyEffect effect = reply.effect();
+    int ownerBit = placement.getOwnerBit(attempt.peer.getId());
     refusingMask |= ownerBit;
     unreadMask |= effect == CopyEffect.NONE ? ownerBit : 0;
     unaffectedMask |=
         effect == CopyEffect.NONE || effect == CopyEffect.CONCURRENT_READ ? ownerBit : 0;
     if (effect != CopyEffect.LATER_BOUND) {
       markerMask |= ownerBit;
-      term = term.getShorterTerm(ownerTerm);
+      term = term.getShorterTerm(reply.result().term());
     }
   }
 
@@ -48,11 +63,40 @@ final class SequenceDispute {
     markerMask |= placement.getOwnerBit(owner);
   }
 
-  /** Returns true once for each refusing owner that lacks the write's marker. */
-  boolean tryRequestMarker(NodeId owner) {
-    int ownerBit = placement.getOwnerBit(owner) & refusingMask & ~markerMask & ~markerRequestMask;
-    markerRequestMask |= ownerBit;
-    return ownerBit != 0;
+  /** Returns each refusing owner that may lack the write's marker, once. */
+  List<NodeId> startMarkerRequests() {
+    List<NodeId> owners = new ArrayList<>();
+    for (Attempt attempt : refusals.keySet()) {
+      int ownerBit = placement.getOwnerBit(attempt.peer.getId()) & ~markerMask & ~markerRequestMask;
+      if (ownerBit != 0) {
+        markerRequestMask |= ownerBit;
+        owners.add(attempt.peer.getId());
+      }
+    }
+    return owners;
+  }
+
+  boolean isAwaitingMarker() {
+    return (markerRequestMask & ~markerMask) != 0;
+  }
+
+  /** An owner reports a {@link CopyEffect} only once no member runs release 0.3.0. */
+  boolean hasReportedEffect() {
+    return unreadMask != refusingMask;
+  }
+
+  boolean isRefused(Attempt attempt) {
+    return refusals.containsKey(attempt);
+  }
+
+  /** Visits the owners that have the state that the write and then the higher one would leave. */
+  void forEachMergedRefusal(BiConsumer<Attempt, WriteReply> action) {
+    refusals.forEach(
+        (attempt, reply) -> {
+          if ((markerMask & placement.getOwnerBit(attempt.peer.getId())) != 0) {
+            action.accept(attempt, reply);
+          }
+        });
   }
 
   boolean tryStartResend(long ageNanos) {
@@ -85,7 +129,7 @@ final class SequenceDispute {
 
   /** Returns whether a quorum has the state that the write and then the higher one would leave. */
   boolean isMergedOnQuorum() {
-    return isReplacedOnQuorum() && placement.isQuorum(markerMask);
+    return placement.isQuorum(refusingMask & markerMask);
   }
 
   /** Returns how long all refusing owners remember the higher sequence. */

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The nodes' refusals of one stamp of a write, and the answer that they justify.
  *
  * <p>Invariant: {@code SUPERSEDED} follows {@link SupersededRule}, and a write with a context gets
- * no refusal if a node can have stored it.
+ * no refusal if a node can have stored it. Where that rule cannot decide a write without a context,
+ * an owner that durably holds a higher sequence and the write's marker counts as one of its copies.
  */
 final class WriteRefusals {
   /** The loss of that node would make {@code SUPERSEDED} false. */
@@ -40,8 +41,11 @@ final class WriteRefusals {
   /** The nodes that have refused the current stamp for a write that replaces it. */
   private int supersedingNodeCount;
 
-  /** Set once a caught-up owner has refused the current stamp for a higher sequence. */
+  /** Set once an owner has refused the current stamp for a higher sequence. */
   private @Nullable SequenceDispute dispute;
+
+  /** Set once the write has stopped waiting for a quorum of copies or of refusals. */
+  private boolean isQuorumLate;
 
   /** The owners whose watermark refused a restarted sequence. They count for no quorum. */
   private int laggingOwnerMask;
@@ -65,12 +69,11 @@ final class WriteRefusals {
     supersedingNodeCount++;
     recordRefusal(reply.result());
     if (reply.result().hasHigherPosition(write.delta.getVersion().dot())
-        && write.isOwner(attempt)
-        && write.checkEpoch(attempt, reply.epoch())) {
+        && write.isOwner(attempt)) {
       if (dispute == null) {
         dispute = new SequenceDispute(write.placement);
       }
-      dispute.recordRefusal(attempt.peer.getId(), reply.effect(), reply.result().term());
+      dispute.recordRefusal(attempt, reply, write.checkEpoch(attempt, reply.epoch()));
     }
   }
 
@@ -99,22 +102,55 @@ final class WriteRefusals {
       refusal = null;
       resendToLaggingOwners(nowNanos);
     }
-    if (dispute != null && dispute.isReplacedOnQuorum() && !write.hasContext && !isRefusalFinal()) {
-      advanceDispute(dispute, nowNanos);
+    SequenceDispute open = findOpenDispute();
+    if (open != null && open.isReplacedOnQuorum()) {
+      advanceDispute(open, nowNanos);
       return true;
     }
     if (refusal != null && !write.hasQuorum()) {
-      boolean mayStillSucceed =
-          write.expectsQuorum(write.startNanos)
-              && write.getAgeNanos(nowNanos) < Dispatcher.MAX_HEDGE_DELAY_NANOS;
-      // A skipped replica can still complete a quorum, of either copies or refusals. A wait for a
-      // cooled one would delay every later reply of the client's pipeline.
-      if (!mayStillSucceed && (isRefusalFinal() || !write.sender.awaitUsableReplica(nowNanos))) {
-        write.expire();
+      isQuorumLate = isQuorumLate || !tryAwaitQuorum(open, nowNanos);
+      if (isQuorumLate) {
+        advanceWithoutQuorum(open, nowNanos);
       }
       return true;
     }
     return false;
+  }
+
+  private boolean tryAwaitQuorum(@Nullable SequenceDispute open, long nowNanos) {
+    if (write.getAgeNanos(nowNanos) < Dispatcher.MAX_HEDGE_DELAY_NANOS) {
+      if (write.expectsQuorum(write.startNanos)) {
+        return true;
+      }
+    } else if (open != null && write.copies.hasDurableCopy()) {
+      return false;
+    }
+    // A skipped replica can still complete a quorum, of either copies or refusals. A wait for a
+    // cooled one would delay every later reply of the client's pipeline.
+    return !isRefusalFinal() && write.sender.awaitUsableReplica(nowNanos);
+  }
+
+  private void advanceWithoutQuorum(@Nullable SequenceDispute open, long nowNanos) {
+    if (open == null || tryCountTwoCopies(open)) {
+      write.expire();
+      return;
+    }
+    requestMarkers(open);
+    if (!open.isAwaitingMarker()) {
+      write.sender.sendMissingCopies(/* isAwaitingPeerClock= */ false, nowNanos);
+    }
+  }
+
+  /** Returns the dispute of a write that has no context and cannot be refused yet. */
+  private @Nullable SequenceDispute findOpenDispute() {
+    return dispute == null || write.hasContext || isRefusalFinal() ? null : dispute;
+  }
+
+  /** The loss of either copy leaves the write or the sequence that replaces it. */
+  private boolean tryCountTwoCopies(SequenceDispute current) {
+    current.forEachMergedRefusal(
+        (attempt, reply) -> write.copies.recordDurableCopy(attempt, reply, /* isCurrent= */ false));
+    return write.copies.hasTwoCopies();
   }
 
   /**
@@ -124,7 +160,8 @@ final class WriteRefusals {
    */
   private void advanceDispute(SequenceDispute current, long nowNanos) {
     long ageNanos = write.getAgeNanos(nowNanos);
-    List<Attempt> holders = write.copies.listDurableOwners();
+    List<Attempt> holders =
+        write.copies.listDurableOwners().stream().filter(it -> !current.isRefused(it)).toList();
     if (holders.isEmpty()
         && ageNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS
         && write.sender.awaitUsableReplica(nowNanos)) {
@@ -141,16 +178,21 @@ final class WriteRefusals {
     } else if (current.isMergedOnQuorum()) {
       write.expire();
     } else {
-      write.placement.listQuorumMembers().stream()
-          .filter(current::tryRequestMarker)
-          .forEach(owner -> sendMarker(current, owner));
+      requestMarkers(current);
     }
   }
 
+  private void requestMarkers(SequenceDispute current) {
+    if (write.dispatcher.context.features().isOpen() || current.hasReportedEffect()) {
+      current.startMarkerRequests().forEach(owner -> sendMarker(current, owner));
+    }
+  }
+
+  /** Sends the value too, because an owner that has lost the higher sequence must keep it. */
   private void sendMarker(SequenceDispute current, NodeId owner) {
     write.copies.addPossibleCopy();
-    var marker = new KeyEntry(write.key, write.delta.getState().retainVersions(version -> false));
-    long timeoutMs = TimeUnit.NANOSECONDS.toMillis(Dispatcher.MAX_HEDGE_DELAY_NANOS);
+    var marker = new KeyEntry(write.key, write.delta.getState());
+    long timeoutMs = TimeUnit.NANOSECONDS.toMillis(write.getTimeoutNanos());
     Consumer<Boolean> handleResponse =
         isDurable -> {
           if (isDurable) {
@@ -181,16 +223,14 @@ final class WriteRefusals {
 
   /** Answers an expired write, unless no refusal applies. */
   boolean tryFinishWrite() {
+    SequenceDispute open = findOpenDispute();
     if (refusal != null && isRefusedForKeyLimit()) {
       failAsRefused(
           ErrorCode.SIBLINGS, getLimitCause(refusal.status()), describeLimit(refusal.status()));
     } else if (refusal != null && refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED) {
       failAsRefused(
           ErrorCode.OVERLOADED, RefusalCause.METADATA_RATE, describeLimit(refusal.status()));
-    } else if (dispute != null
-        && dispute.isMergedOnQuorum()
-        && !write.hasContext
-        && !isRefusalFinal()) {
+    } else if (open != null && (open.isMergedOnQuorum() || tryCountTwoCopies(open))) {
       write.succeed(WriteOutcome.HINTED);
     } else if (refusal != null) {
       failAsRefused(ErrorCode.SUPERSEDED, RefusalCause.REPLACED, describeSuperseded(refusal));

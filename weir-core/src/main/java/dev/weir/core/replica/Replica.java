@@ -421,6 +421,9 @@ public final class Replica {
         result.countsForQuorum() && sentEffect == effect
             ? getQuorumEpoch(partitionIndex)
             : ReplicaProtocol.NO_EPOCH;
+    boolean mayCountAsCopy =
+        result.status() == ApplyResult.Status.DURABLE
+            || result.status() == ApplyResult.Status.SUPERSEDED;
     var reply =
         new WriteReply(
             header.requestId(),
@@ -429,7 +432,7 @@ public final class Replica {
             sentEffect,
             null,
             getFenceEpoch(coordinator),
-            result.status() == ApplyResult.Status.DURABLE ? findNewerHolders(header) : null);
+            mayCountAsCopy ? findNewerHolders(header) : null);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 

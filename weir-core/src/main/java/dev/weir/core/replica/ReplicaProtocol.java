@@ -380,7 +380,7 @@ public final class ReplicaProtocol {
           KeyEntry.VALUES_CODEC,
           Codec.BOOLEAN);
 
-  /** Durably merges the marker of a write that was refused with {@link CopyEffect#LATER_BOUND}. */
+  /** Durably merges a refused write, of which the higher sequence leaves at most the marker. */
   public static final RpcMethod<KeyEntry, Boolean> MERGE_MARKER =
       new RpcMethod<>(
           8,

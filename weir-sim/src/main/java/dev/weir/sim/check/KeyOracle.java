@@ -123,7 +123,10 @@ public final class KeyOracle {
     return Optional.empty();
   }
 
-  /** Records that a member is overdue, so that replicas may purge the key without its writes until {@code endNanos}. */
+  /**
+   * Records that a member is overdue, so that replicas may purge the key without its writes until
+   * {@code endNanos}.
+   */
   public void recordOverdueMember(long endNanos) {
     purgeEndNanos = endNanos;
     attemptsByName.forEach(
@@ -583,7 +586,9 @@ public final class KeyOracle {
       if (!unaccountedAttempts.contains(attempt) && visited.add(attempt)) {
         for (int i = attempts.size() - 1; i >= 0; i--) {
           WriteAttempt replacer = attempts.get(i);
-          if (mayTakeEffect(replacer) && mayReplace(replacer, attempt) && isAccountedFor(replacer, visited)) {
+          if (mayTakeEffect(replacer)
+              && mayReplace(replacer, attempt)
+              && isAccountedFor(replacer, visited)) {
             accountedAttempts.add(attempt);
             return true;
           }

@@ -340,7 +340,10 @@ final class FaultInjector {
     long durationMs = random.nextLong(40_000);
     if (faults.isEnabled(Fault.FALLING_SEQUENCE) && durationMs < 10_000) {
       // A writer can then restart its sequence on replicas that lack the higher one.
-      undos.scheduleUndo("resume handoff", durationMs + random.nextLong(10_000, 20_000), networkFaults.blockHandoff());
+      undos.scheduleUndo(
+          "resume handoff",
+          durationMs + random.nextLong(10_000, 20_000),
+          networkFaults.blockHandoff());
     }
     outageEndNanos = simulator.getNanos() + durationMs * 1_000_000;
     List<NodeId> replicas = pickRandom(random, cluster.getView().getPlacements()).replicas();

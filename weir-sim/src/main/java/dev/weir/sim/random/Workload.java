@@ -93,7 +93,11 @@ final class Workload {
   }
 
   private void recordOverdueMembers() {
-    if (Stream.concat(Stream.of(cluster.getView()), cluster.getHosts().stream().filter(SimulatedHost::isRunning).map(SimulatedHost::getView))
+    if (Stream.concat(
+            Stream.of(cluster.getView()),
+            cluster.getHosts().stream()
+                .filter(SimulatedHost::isRunning)
+                .map(SimulatedHost::getView))
         .anyMatch(view -> view != null && !view.getOverdueNodes().isEmpty())) {
       long nextCheckNanos = simulator.getNanos() + Duration.ofSeconds(1).toNanos();
       keys.forEach(tracked -> tracked.oracle.recordOverdueMember(nextCheckNanos));
@@ -311,8 +315,8 @@ final class Workload {
     for (int i = 0; i < RESTARTED_WRITE_COUNT; i++) {
       delayMs += random.nextLong(400);
       if (i == 0 || !writesOnce) {
-      scheduleWhileRunning(
-          delayMs, () -> sendWrite(added, added.clients.createNextPut(), MAX_RETRY_COUNT));
+        scheduleWhileRunning(
+            delayMs, () -> sendWrite(added, added.clients.createNextPut(), MAX_RETRY_COUNT));
       }
       scheduleWhileRunning(delayMs + 20, () -> sendRead(added));
     }

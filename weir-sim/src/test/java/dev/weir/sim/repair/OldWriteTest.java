@@ -452,14 +452,14 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  void singleRefusalIsReportedAsUnknownWhenNoQuorumForms() {
+  void singleRefusalCountsAsACopyWhenNoQuorumForms() {
     fixture.runSeconds(1);
     fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first);
     second.getLoop().pause();
 
-    assertThat(putSequence(first, 1, 0).getErrorMessage())
-        .startsWith("UNAVAILABLE")
-        .contains("is replaced by sequence 2");
+    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(cluster.getDurableValues(first, KEY)).containsExactly("writer:2");
+    assertThat(cluster.getDurableValues(third, KEY)).containsAnyOf("writer:1", "writer:2");
   }
 
   @Test

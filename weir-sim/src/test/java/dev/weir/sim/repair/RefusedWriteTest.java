@@ -175,7 +175,7 @@ class RefusedWriteTest extends SingleKeyScenario {
   /** The copy's permanent marker is an effect, so the write preceded the higher sequence. */
   @Test
   void copyThatOutlastsTheHigherSequenceIsAcknowledgedWithItsMarkerOnAQuorum() {
-    storeExpiringSequenceOnTwoReplicas();
+    storeExpiringSequence(first, second);
 
     assertThat(putSequence(third, 50, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
     assertThat(fixture.getValues(third, KEY)).containsExactly("writer:50");
@@ -190,7 +190,7 @@ class RefusedWriteTest extends SingleKeyScenario {
   /** The Java client reports an unknown outcome unless the refusal covers its earlier attempt. */
   @Test
   void retryOfACopyThatOutlastsTheHigherSequenceHasAKnownOutcome() {
-    storeExpiringSequenceOnTwoReplicas();
+    storeExpiringSequence(first, second);
     var client = new DirectClient(cluster.getSimulator(), () -> 200_000);
     client.pollClocks(replicas);
     fixture.runSeconds(0.005);
@@ -249,14 +249,35 @@ class RefusedWriteTest extends SingleKeyScenario {
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:100");
   }
 
-  private void storeExpiringSequenceOnTwoReplicas() {
+  @Test
+  void onlyRefusingReplicaGetsTheMarkerOfAWriteThatOutlastsItsHigherSequence() {
+    third.crash();
+    fallbacks.forEach(SimulatedHost::crash);
+    storeExpiringSequence(first);
+
+    assertThat(putSequence(second, 50, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(getState(first).vector().countMarkers()).isEqualTo(2);
+  }
+
+  @Test
+  void writeThatOneReplicaRefusesWhileTwoArePausedGetsItsSecondCopyOnAFallback() {
+    fixture.runSeconds(1);
+    second.getLoop().pause();
+    third.getLoop().pause();
+    fixture.storeState(KEY, createWrite("writer", 10, fixture.getNowMs()), first);
+
+    assertThat(putSequence(first, 9, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(fallbacks).anyMatch(it -> cluster.getDurableValues(it, KEY).contains("writer:9"));
+  }
+
+  private void storeExpiringSequence(SimulatedHost... hosts) {
     fixture.runSeconds(1);
     fixture.disableExchange();
     Version higher = createWrite("writer", 100, fixture.getNowMs()).versions().get(0);
     Version expiring =
         Version.ofValue(
             higher.dot(), higher.writtenAtMs(), higher.writtenAtMs() + 1_000, new byte[1]);
-    fixture.storeState(KEY, KeyState.ofWrite(expiring, VersionVector.EMPTY), first, second);
+    fixture.storeState(KEY, KeyState.ofWrite(expiring, VersionVector.EMPTY), hosts);
   }
 
   @Test
@@ -266,7 +287,7 @@ class RefusedWriteTest extends SingleKeyScenario {
     third.crash();
     fixture.storeState(KEY, createWrite("writer", 10, fixture.getNowMs()), first);
 
-    assertThat(putSequence(second, 9, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(putSequence(second, 9, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
     first.replaceDisk(new DiskImage());
     replicas.forEach(SimulatedHost::start);
     cluster.getNetwork().heal();
@@ -343,7 +364,7 @@ class RefusedWriteTest extends SingleKeyScenario {
     fixture.storeState(KEY, createWrite("writer", 10, fixture.getNowMs()), first);
     long startMs = fixture.getNowMs();
 
-    assertThat(putSequence(second, 9, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(putSequence(second, 9, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
 
     assertThat(fixture.getNowMs() - startMs).as("simulated milliseconds").isLessThan(50);
   }
