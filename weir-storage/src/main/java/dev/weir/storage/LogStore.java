@@ -547,7 +547,10 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public void setPurgeTimeMs(int partitionIndex, long timeMs) {
-    index.getOrCreateSummary(partitionIndex).setPurgeTimeMs(timeMs);
+    // Every partition of the ring gets timeMs=0, and a summary takes heap and reserved disk space.
+    if (timeMs != getPurgeTimeMs(partitionIndex)) {
+      index.getOrCreateSummary(partitionIndex).setPurgeTimeMs(timeMs);
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.protocol.Slots;
 import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -50,6 +51,25 @@ class DiskSpaceTest extends StoreTestBase {
           fixture.volume.writeForeignBytes(Math.max(0, excessBytes));
           return excessBytes <= 0;
         });
+  }
+
+  /** A node clears the purge time of each partition that it does not own. */
+  @Test
+  void clearingPurgeTimesAllocatesNothingForAbsentPartitions() {
+    fixture.writeKeys(0, 1, number -> PUT);
+    LogStore store = fixture.store;
+
+    fixture.loop.execute(
+        () -> {
+          store.setPurgeTimeMs(0, 1);
+          for (int partitionIndex = 0; partitionIndex < Slots.SLOT_COUNT; partitionIndex++) {
+            store.setPurgeTimeMs(partitionIndex, 0);
+          }
+        });
+
+    assertThat(fixture.loop.get(() -> store.getPurgeTimeMs(0))).isZero();
+    assertThat(isAccepted(1, PUT, Origin.REPAIR)).isTrue();
+    assertThat(fixture.loop.get(store.index.summaries::size)).isEqualTo(1);
   }
 
   @Test
