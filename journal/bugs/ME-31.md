@@ -18,4 +18,7 @@ It must also be complete to their watermarks, so that it holds no value whose re
 
 **Cost.** Those reads wait for the slowest replica. Protocol version 5 has one more read status.
 
-**What remains.** Range reads, backups and the sequence check of a write with a writer and a context have their own quorum rules, which were not changed. `FullReplicaReadTest.backupReadsThePartition` is the expected failure.
+**Range reads, scans and backups** follow the same rule once every member runs 0.4.0. A flag in the page marks such a copy (`FullReplicaReadTest.backupAndRangeReadNeedAllThreeReplicas`).
+
+**What remains.** The sequence check of a write with a writer and a context needs a quorum that durably holds the context's markers, which a full replica cannot store. A backup still fails at a key with over 2 MiB of values.
+`FullReplicaReadTest.writeWithWriterAndContextSucceeds` is the expected failure.

@@ -127,7 +127,7 @@ public final class Node {
     LossRecords losses = repair.getCatchUp().getLossRecords();
     lossEpochs = new LossEpochRaiser(context, topology, operations, losses);
     backupReplica =
-        new BackupReplica(context, topology, scheduler, replica, handoff, losses::listLossPeriods);
+        new BackupReplica(context, createCopyGuard(), scheduler, handoff, losses::listLossPeriods);
     backup = new BackupCoordinator(context, topology, health::isUsable);
     activity = new ActivityMonitor(context, coordinator, scheduler, health);
     admin =
@@ -161,11 +161,20 @@ public final class Node {
     lastCopies.start(operations::readCommittedEpoch);
     lossEpochs.start();
     backupReplica.start();
-    new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
+    new RangeReplica(context, createCopyGuard()).start();
     new ChangeSource(
             context, topology, replica, repair.getCatchUp().getLossRecords()::listLossPeriods)
         .start(repair.getCatchUp()::isCaughtUp);
     new ExpiryClock(context).start();
+  }
+
+  /** Release 0.3.0 cannot decode the reply of a copy that needs all replicas. */
+  private CopyGuard createCopyGuard() {
+    return new CopyGuard(
+        context.selfId(),
+        topology,
+        replica,
+        index -> context.features().isOpen() && repair.countsWithAllReplicas(index));
   }
 
   private QuorumRole getQuorumRole() {

@@ -5,6 +5,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.replica.PageFlags;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
@@ -43,7 +44,11 @@ final class BackupProtocol {
   record WriteRequest(int partitionIndex, long horizonMs, BackupPage page) {}
 
   /** With {@code omitsLastKey}, the page has no entry for its last key, which needs parts. */
-  record ReadResponse(BackupPage page, boolean omitsLastKey) {}
+  record ReadResponse(BackupPage page, boolean omitsLastKey, boolean needsAllReplicas) {
+    ReadResponse(BackupPage page, boolean omitsLastKey) {
+      this(page, omitsLastKey, false);
+    }
+  }
 
   record ReadPartRequest(int partitionIndex, long placementEpoch, PartRequest part) {}
 
@@ -80,9 +85,15 @@ final class BackupProtocol {
           Codec.of(
               (response, output) -> {
                 BackupPage.CODEC.encode(response.page(), output);
-                output.writeBoolean(response.omitsLastKey());
+                output.writeByte(
+                    PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
               },
-              input -> new ReadResponse(BackupPage.CODEC.decode(input), input.readBoolean())));
+              input -> {
+                BackupPage page = BackupPage.CODEC.decode(input);
+                int flags = input.readByte();
+                return new ReadResponse(
+                    page, PageFlags.omitsLastKey(flags), PageFlags.needsAllReplicas(flags));
+              }));
 
   static final RpcMethod<ReadPartRequest, KeyState> READ_PART =
       new RpcMethod<>(

@@ -13,7 +13,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.restore.RestoreRule;
-import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.Scheduler;
@@ -30,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -64,16 +64,15 @@ public final class BackupReplica {
 
   public BackupReplica(
       NodeContext context,
-      Topology topology,
+      CopyGuard guard,
       Scheduler scheduler,
-      Replica replica,
       Handoff handoff,
       IntFunction<List<LossPeriod>> lossPeriods) {
     this.context = context;
     this.store = context.store();
-    this.guard = new CopyGuard(context.selfId(), topology, replica);
+    this.guard = guard;
     this.scheduler = scheduler;
-    this.replica = replica;
+    this.replica = guard.replica();
     this.handoff = handoff;
     this.lossPeriods = lossPeriods;
     this.writeTimeoutMs =
@@ -112,8 +111,15 @@ public final class BackupReplica {
 
   /** Omits a key whose values exceed {@link ValueBudget#MAX_PART_BYTES}. */
   private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
-    checkReadable(sender, request);
-    return scanRange(sender, request, request.afterKey())
+    var needsAllReplicas = new AtomicBoolean();
+    Runnable check =
+        () -> {
+          if (guard.checkMergeable(sender, request.partitionIndex(), request.placementEpoch())) {
+            needsAllReplicas.set(true);
+          }
+        };
+    check.run();
+    return scanRange(check, request, request.afterKey())
         .thenCompose(
             scanned -> {
               Set<KeyEntry> known = new HashSet<>(request.knownEntries());
@@ -129,19 +135,21 @@ public final class BackupReplica {
               var page = new BackupPage(unknown, scanned.lastKey());
               return unknown.isEmpty()
                   ? CompletableFuture.completedFuture(new ReadResponse(page, false))
-                  : loadValues(sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
-            });
+                  : loadValues(check, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
+            })
+        .thenApply(
+            response ->
+                new ReadResponse(response.page(), response.omitsLastKey(), needsAllReplicas.get()));
   }
 
   /** Returns the metadata of at least one key of the range, unless the range has none. */
   private CompletableFuture<BackupPage> scanRange(
-      NodeId sender, ReadRequest request, @Nullable Key afterKey) {
+      Runnable check, ReadRequest request, @Nullable Key afterKey) {
     Key lastKey = request.lastKey();
     // A bounded range is another replica's page; the slack covers the keys that it lacked.
     int limit = lastKey == null ? PAGE_KEY_COUNT : 2 * PAGE_KEY_COUNT;
     return submitRead(
-            sender,
-            request,
+            check,
             Math.max(request.knownEntries().size(), lastKey == null ? limit : 0)
                 * BackupPage.KEY_COST_BYTES,
             () ->
@@ -160,18 +168,17 @@ public final class BackupReplica {
                 return CompletableFuture.completedFuture(new BackupPage(entries, null));
               }
               return entries.isEmpty()
-                  ? scanRange(sender, request, scannedKey)
+                  ? scanRange(check, request, scannedKey)
                   : CompletableFuture.completedFuture(
                       new BackupPage(entries, entries.get(entries.size() - 1).key()));
             });
   }
 
   private CompletableFuture<ReadResponse> loadValues(
-      NodeId sender, ReadRequest request, BackupPage listed) {
+      Runnable check, ReadRequest request, BackupPage listed) {
     List<Key> keys = listed.entries().stream().map(KeyEntry::key).toList();
     return submitRead(
-            sender,
-            request,
+            check,
             Math.min(
                 ValueBudget.MAX_PART_BYTES,
                 listed.getCostBytes() - keys.size() * BackupPage.KEY_COST_BYTES),
@@ -208,22 +215,26 @@ public final class BackupReplica {
   /** The copy must count throughout {@code read}, or the result could lack acknowledged writes. */
   private <T> CompletableFuture<T> submitRead(
       NodeId sender, ReadRequest request, long costBytes, Supplier<CompletableFuture<T>> read) {
+    return submitRead(
+        () -> guard.checkReadable(sender, request.partitionIndex(), request.placementEpoch()),
+        costBytes,
+        read);
+  }
+
+  private <T> CompletableFuture<T> submitRead(
+      Runnable check, long costBytes, Supplier<CompletableFuture<T>> read) {
     return submitStep(
         costBytes,
         BackupProtocol.TIMEOUT_MS,
         () -> {
-          checkReadable(sender, request);
+          check.run();
           return read.get()
               .thenApply(
                   result -> {
-                    checkReadable(sender, request);
+                    check.run();
                     return result;
                   });
         });
-  }
-
-  private void checkReadable(NodeId sender, ReadRequest request) {
-    guard.checkReadable(sender, request.partitionIndex(), request.placementEpoch());
   }
 
   private CompletableFuture<BackupPage> checkRestore(NodeId sender, CheckRequest check) {

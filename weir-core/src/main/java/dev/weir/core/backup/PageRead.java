@@ -68,7 +68,11 @@ final class PageRead {
   }
 
   private void addCopy(NodeId source, ReadResponse response) {
-    quorum.recordSuccess(source);
+    if (response.needsAllReplicas()) {
+      quorum.recordUncountedReply();
+    } else {
+      quorum.recordSuccess(source);
+    }
     copies.add(response.page().toKeyPage());
     if (response.page().lastKey() != null) {
       lastKey = response.page().lastKey();

@@ -11,6 +11,7 @@ final class Quorum {
   private final Placement placement;
   private final List<String> failures = new ArrayList<>();
   private int ownerMask;
+  private int uncountedReplyCount;
 
   Quorum(Placement placement) {
     this.placement = placement;
@@ -20,12 +21,19 @@ final class Quorum {
     ownerMask |= placement.getOwnerBit(node);
   }
 
+  /** Records the reply of a copy that counts only with all replicas. */
+  void recordUncountedReply() {
+    uncountedReplyCount++;
+  }
+
   void recordFailure(Throwable failure) {
     failures.add(String.valueOf(failure.getMessage()));
   }
 
   boolean isReached() {
-    return placement.isQuorum(ownerMask);
+    return placement.isQuorum(ownerMask)
+        || (!placement.isFenced()
+            && Integer.bitCount(ownerMask) + uncountedReplyCount == placement.replicas().size());
   }
 
   void requireReached() {

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the start of a range from a quorum of replicas in parallel, and merges their pages. While
  * the quorum is late, it asks every replica that has no request pending, at growing intervals.
  *
- * <p>Invariant: all merged pages come from replicas that were caught up in one placement epoch.
+ * <p>Invariant: all merged pages come from replicas that were caught up in one placement epoch, or
+ * that pass {@code CopyGuard.checkMergeable}.
  */
 final class QuorumScan {
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
@@ -160,7 +161,8 @@ final class QuorumScan {
     for (NodeId owner : getView().listOwners(placement, dependencies.isUsable(), selfId)) {
       boolean isNeeded = asksAll || !placement.isQuorum(pendingMask | answeredMask);
       boolean isAsked =
-          (placement.getOwnerBit(owner) & (pendingMask | answeredMask | failedMask)) != 0;
+          (placement.getOwnerBit(owner) & (pendingMask | answeredMask | failedMask)) != 0
+              || responses.containsKey(owner);
       if (isNeeded && !isAsked && (placement.isReplica(owner) || placement.isFenced())) {
         askOwner(owner);
       }
@@ -198,10 +200,13 @@ final class QuorumScan {
   }
 
   private void handleResponse(NodeId owner, Response response) {
-    answeredMask |= placement.getOwnerBit(owner);
     responses.put(owner, response);
-    if (placement.isQuorum(answeredMask)) {
+    answeredMask |= response.needsAllReplicas() ? 0 : placement.getOwnerBit(owner);
+    if (placement.isQuorum(answeredMask)
+        || (!placement.isFenced() && responses.size() == placement.replicas().size())) {
       result.complete(mergeResponses());
+    } else if (response.needsAllReplicas()) {
+      askOwners(true);
     }
   }
 

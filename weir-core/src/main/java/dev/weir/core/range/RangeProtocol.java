@@ -5,6 +5,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.replica.PageFlags;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
@@ -25,18 +26,26 @@ final class RangeProtocol {
    *
    * @param omitsLastKey the page has no entry for its last key, whose values are too large for it
    */
-  record Response(long watermarkMs, KeyPage page, boolean omitsLastKey) {}
+  record Response(long watermarkMs, KeyPage page, boolean omitsLastKey, boolean needsAllReplicas) {}
 
   private static final Codec<Response> RESPONSE_CODEC =
       Codec.of(
           (response, output) -> {
             output.writeLong(response.watermarkMs());
             KeyPage.VALUES_CODEC.encode(response.page(), output);
-            output.writeBoolean(response.omitsLastKey());
+            output.writeByte(
+                PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
           },
-          input ->
-              new Response(
-                  input.readLong(), KeyPage.VALUES_CODEC.decode(input), input.readBoolean()));
+          input -> {
+            long watermarkMs = input.readLong();
+            KeyPage page = KeyPage.VALUES_CODEC.decode(input);
+            int flags = input.readByte();
+            return new Response(
+                watermarkMs,
+                page,
+                PageFlags.omitsLastKey(flags),
+                PageFlags.needsAllReplicas(flags));
+          });
 
   static final RpcMethod<Request, Response> READ =
       createMethod(

@@ -43,28 +43,35 @@ public final class RangeReplica {
 
   private CompletableFuture<Response> readPage(NodeId sender, Request request) {
     int partitionIndex = request.partitionIndex();
-    guard.checkReadable(sender, partitionIndex, request.placementEpoch());
+    boolean neededAllReplicas =
+        guard.checkMergeable(sender, partitionIndex, request.placementEpoch());
     long startWatermarkMs = guard.replica().getCompleteTimeMs(partitionIndex);
     return guard
         .replica()
         .readRange(partitionIndex, request.range(), request.limit())
         .thenApply(
             page -> {
-              guard.checkReadable(sender, partitionIndex, request.placementEpoch());
+              boolean needsAllReplicas =
+                  guard.checkMergeable(sender, partitionIndex, request.placementEpoch());
               long watermarkMs =
                   guard.replica().getReadWatermarkMs(partitionIndex, startWatermarkMs);
-              return createResponse(watermarkMs, page, request.limit());
+              return createResponse(
+                  watermarkMs, page, request.limit(), neededAllReplicas || needsAllReplicas);
             });
   }
 
-  private static Response createResponse(long watermarkMs, KeyPage page, PageLimit limit) {
+  private static Response createResponse(
+      long watermarkMs, KeyPage page, PageLimit limit, boolean needsAllReplicas) {
     List<KeyEntry> entries = page.entries();
     for (int i = 0; i < entries.size(); i++) {
       if (limit.isOversized(entries.get(i).state())) {
         return new Response(
-            watermarkMs, new KeyPage(entries.subList(0, i), entries.get(i).key()), true);
+            watermarkMs,
+            new KeyPage(entries.subList(0, i), entries.get(i).key()),
+            true,
+            needsAllReplicas);
       }
     }
-    return new Response(watermarkMs, page, false);
+    return new Response(watermarkMs, page, false, needsAllReplicas);
   }
 }

@@ -2,12 +2,20 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas have no space for the writes that they missed, and reboot. */
@@ -64,19 +72,47 @@ class FullReplicaReadTest extends SingleKeyScenario {
     assertReadIsUnavailable();
   }
 
-  @Test
-  @ExpectedToFail("ME-31: only reads of single keys merge all three replicas")
-  void backupReadsThePartition() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupAndRangeReadNeedAllThreeReplicas(boolean isReplicaDown) {
     missWriteAndReboot();
+    if (isReplicaDown) {
+      second.crash();
+    }
 
     var page =
         cluster.submitCall(
-            third,
+            first,
             node ->
                 node.getBackup().readPage(cluster.getView(), fixture.getPartitionIndex(KEY), null));
+    var range = new Response<RangeResult>();
+    var query =
+        new RangeQuery(
+            Key.of(KEY), KeyRange.ofPrefix(Key.of(KEY).getOrderHash(), new byte[0], false), 10);
+    first
+        .getLoop()
+        .execute(
+            () -> first.getNode().getRanges().readRange(query, first.getLoop().getNanos(), range));
     fixture.runSeconds(30);
 
-    assertThat(page).isCompleted();
+    if (isReplicaDown) {
+      assertThat(page).isCompletedExceptionally();
+      assertThat(range.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    } else {
+      assertThat(page).isCompleted();
+      assertThat(page.join().entries()).extracting(KeyEntry::key).containsExactly(Key.of(KEY));
+      assertThat(range.getResult().entries()).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("ME-31: the sequence check needs two replicas that are caught up")
+  void writeWithWriterAndContextSucceeds() {
+    missWriteAndReboot();
+    byte[] context =
+        cluster.waitForResponse(cluster.submitRead(third, KEY, false)).getResult().context();
+
+    assertThat(writeKey(third, "other", 2, "next", context, 0).getErrorCode()).isNull();
   }
 
   private void missWriteAndReboot() {
