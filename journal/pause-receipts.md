@@ -31,6 +31,8 @@ These were rejected by reasoning. [copy-age.md](copy-age.md#left-open) has seven
 | The tag names a direct write's recipients | A secondary's request does not list them. |
 | Tags only while a peer is silent | No node notices a pause at once. |
 | Publish the whole lag at once, and withdraw most of it | Expired values would reappear on the running nodes. |
+| A node vouches for each stored version that is under no known lag | Until the second node reports, the first publishes no lag, and repair spreads its lagging writes. A store has also freed the values whose TTL is shorter than the pause. |
+| Saved receipts | Not built. They would outlast a restart. After a reboot the clock jumps, so the node would also need durable proof that it had not paused too. |
 | A lag lists the lagging writes by hash | A pair that stays cut off adds 8 bytes for each write to the saved and exchanged clock state, for a whole TTL. |
 
 ## Cost
