@@ -511,7 +511,7 @@ public final class CatchUp {
   private CompletableFuture<Long> runSync(int partitionIndex, NodeId source, Attempt attempt) {
     SyncOptions options =
         SyncOptions.of(WorkClass.CATCH_UP)
-            .withMinPlacementEpoch(attempt.placementEpoch)
+            .withMinPlacementEpoch(attempt.placementEpoch).withBlocksQuorum(blocksQuorum(partitionIndex))
             .withCancellation(() -> !isCurrent(partitionIndex, attempt));
     LateRollbackDetector.Status sourceStatus = diskCheck.findRollbacks(source);
     return sync.syncFrom(partitionIndex, source, options)
@@ -540,6 +540,11 @@ public final class CatchUp {
                         return 0L;
                       });
             });
+  }
+
+  private boolean blocksQuorum(int partitionIndex) {
+    return !isCaughtUp(partitionIndex)
+        && context.getOtherReplicas(partitionIndex).stream().anyMatch(replica -> isExcluded(partitionIndex, replica));
   }
 
   /** A source at a later epoch means that this node's list of replicas is out of date. */

@@ -1,4 +1,5 @@
 package dev.weir.core.repair.sync;
+import java.util.function.IntSupplier;
 
 import dev.weir.core.runtime.EventLoop;
 import java.util.Comparator;
@@ -14,11 +15,10 @@ import java.util.function.LongSupplier;
  * <p>Thread ownership: the event loop.
  */
 final class SourceSlots {
-  /** Short pulls mostly wait for round trips, which this many overlap. */
-  private static final int SLOT_COUNT = 4;
+  
 
   /**
-   * The same while a long pull runs. Two keep the source busy, and more would only keep their
+   * The limit while a long pull runs. Two keep the source busy, and more would only keep their
    * partitions from a source that finishes earlier.
    */
   private static final int LONG_PULL_SLOT_COUNT = 2;
@@ -39,7 +39,7 @@ final class SourceSlots {
       LongSupplier latencyNanos,
       LongSupplier remainingKeyCount) {}
 
-  private final EventLoop loop;
+  private final EventLoop loop; private final IntSupplier maxSlotCount;
   private final TreeSet<Request> queued =
       new TreeSet<>(
           Comparator.comparingInt(Request::usableCopyCount)
@@ -48,7 +48,7 @@ final class SourceSlots {
   private final Set<Request> granted = new HashSet<>();
   private long requestCount;
 
-  SourceSlots(EventLoop loop) {
+  SourceSlots(EventLoop loop, IntSupplier maxSlotCount) { this.maxSlotCount = maxSlotCount;
     this.loop = loop;
   }
 
@@ -71,7 +71,9 @@ final class SourceSlots {
     return maxNanos;
   }
 
-  boolean isGranted(Request request) {
+  boolean hasGrantedSlot() { return !granted.isEmpty(); }
+
+boolean isGranted(Request request) {
     return granted.contains(request);
   }
 
@@ -103,7 +105,6 @@ final class SourceSlots {
 
   private int getSlotCount() {
     return granted.stream().anyMatch(it -> it.remainingKeyCount().getAsLong() > LONG_PULL_KEY_COUNT)
-        ? LONG_PULL_SLOT_COUNT
-        : SLOT_COUNT;
+        ? Math.min(LONG_PULL_SLOT_COUNT, maxSlotCount.getAsInt()) : maxSlotCount.getAsInt();
   }
 }

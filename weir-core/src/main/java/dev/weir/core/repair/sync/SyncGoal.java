@@ -16,7 +16,9 @@ record SyncGoal(
     SyncOptions options,
     Function<SyncSession, CompletableFuture<SyncResult>> pull) {
 
-  /** What a pull compares. Each value includes those before it. */
+  static final int QUORUM_PRIORITY = -1;
+
+/** What a pull compares. Each value includes those before it. */
   enum Scope {
     SOME_BUCKETS,
     ALL_BUCKETS,
@@ -25,7 +27,7 @@ record SyncGoal(
   }
 
   /** A lower value runs first. A comparison of leaves can take hours, so it yields in its class. */
-  int getPriority() {
+  int getPriority() { if (options.blocksQuorum()) { return QUORUM_PRIORITY; }
     return 2 * options.workClass().ordinal() + (scope.compareTo(Scope.LEAVES) >= 0 ? 1 : 0);
   }
 
