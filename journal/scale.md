@@ -94,7 +94,15 @@ node for `INFO`.
 
 ## More partitions by default
 
-A cluster can grow 20-fold if it starts with about 400 replicas per node. The default gives 64 to 128, and stays, because the fleet's load pays for more.
+The default leaves 12 replicas per node after a 20-fold growth, or at 1,000 nodes. `PlacementSolverTest` grows rings of 3 to 11 nodes 20-fold, and finds every node within 10% of the mean.
+
+| Nodes | 3 | 6 | 12 | 30 | 120 | 1,000 |
+|---|---|---|---|---|---|---|
+| Partitions in 0.3.0 | 256 | 256 | 512 | 1,024 | 4,096 | 16,384 |
+| Now | 256 | 512 | 1,024 | 4,096 | 4,096 | 16,384 |
+
+**Wrong at first.** I assumed that balance needs 20 replicas per node, so 400 to 800 at the start, and kept the old default for the cost below. With 12, a node starts with at most 480.
+The number of run files does not change, since the partitions of a window share them. The number of runs in them is proportional, and was not measured. The process tests pass their own counts.
 
 `benchmarks/run fleet-cpu --nodes 5 --duration-factor 0.3` ran alternately, twice each, with 21 to 23% of steal time. That is too noisy to size the cost.
 

@@ -60,7 +60,9 @@ def run_scenario():
         for index, name in enumerate(OLD_NAMES + NEW_NAMES):
             cluster.assign_port(name, index)
         cluster.start_nodes(OLD_NAMES)
-        exit_status, output = cluster.run_cli("n0", "cluster", "init", "--expect-nodes", NODE_COUNT)
+        exit_status, output = cluster.run_cli(
+            "n0", "cluster", "init", "--expect-nodes", NODE_COUNT, "--partitions", 256
+        )
         require_precondition(exit_status == 0, output)
         port = cluster.ports["n0"]
         if "--control" in sys.argv:

@@ -26,7 +26,8 @@ def run_scenario():
         for index in range(4):
             cluster.assign_port(f"n{index}", index)
         cluster.start_nodes(list(cluster.ports))
-        require_precondition(cluster.run_cli("n2", "cluster", "init", "--expect-nodes", 4)[0] == 0, "no cluster")
+        exit_status, _ = cluster.run_cli("n2", "cluster", "init", "--expect-nodes", 4, "--partitions", 256)
+        require_precondition(exit_status == 0, "no cluster")
         port = cluster.ports["n2"]
         keys = build_keys("vehicle", 300)
         write_keys(port, keys)

@@ -511,7 +511,8 @@ public final class CatchUp {
   private CompletableFuture<Long> runSync(int partitionIndex, NodeId source, Attempt attempt) {
     SyncOptions options =
         SyncOptions.of(WorkClass.CATCH_UP)
-            .withMinPlacementEpoch(attempt.placementEpoch).withBlocksQuorum(blocksQuorum(partitionIndex))
+            .withMinPlacementEpoch(attempt.placementEpoch)
+            .withBlocksQuorum(blocksQuorum(partitionIndex))
             .withCancellation(() -> !isCurrent(partitionIndex, attempt));
     LateRollbackDetector.Status sourceStatus = diskCheck.findRollbacks(source);
     return sync.syncFrom(partitionIndex, source, options)
@@ -544,7 +545,8 @@ public final class CatchUp {
 
   private boolean blocksQuorum(int partitionIndex) {
     return !isCaughtUp(partitionIndex)
-        && context.getOtherReplicas(partitionIndex).stream().anyMatch(replica -> isExcluded(partitionIndex, replica));
+        && context.getOtherReplicas(partitionIndex).stream()
+            .anyMatch(replica -> isExcluded(partitionIndex, replica));
   }
 
   /** A source at a later epoch means that this node's list of replicas is out of date. */

@@ -22,8 +22,11 @@ public final class PlacementSolver {
 
   private static final int MIN_PARTITIONS_PER_NODE = 64;
 
-  /** Keeps a small cluster balanced until it has grown to about 40 nodes. */
-  private static final int MIN_DEFAULT_PARTITION_COUNT = 256;
+  private static final int GROWTH_FACTOR = 20;
+  private static final int MAX_GROWN_NODE_COUNT = 1_000;
+
+  /** One replica more or less then changes a node's load by about {@link #TOLERANCE}. */
+  private static final int MIN_PARTITIONS_PER_GROWN_NODE = 12;
 
   /** Replicas move only for a larger deviation than this. Every move copies a partition. */
   private static final double TOLERANCE = 0.08;
@@ -77,9 +80,13 @@ public final class PlacementSolver {
   }
 
   public static int getDefaultPartitionCount(int nodeCount) {
-    int count = MIN_DEFAULT_PARTITION_COUNT;
-    while (count < Slots.SLOT_COUNT
-        && (1 - TOLERANCE) * count * REPLICA_COUNT < MIN_PARTITIONS_PER_NODE * nodeCount) {
+    double minReplicaCount =
+        Math.max(
+            MIN_PARTITIONS_PER_NODE * nodeCount / (1 - TOLERANCE),
+            MIN_PARTITIONS_PER_GROWN_NODE
+                * Math.min(MAX_GROWN_NODE_COUNT, GROWTH_FACTOR * nodeCount));
+    int count = 1;
+    while (count < Slots.SLOT_COUNT && count * REPLICA_COUNT < minReplicaCount) {
       count *= 2;
     }
     return count;

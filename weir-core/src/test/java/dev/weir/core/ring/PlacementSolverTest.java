@@ -60,6 +60,21 @@ class PlacementSolverTest {
     assertThat(ring.countOccurrences(Placement::replicas).getMin()).isGreaterThanOrEqualTo(64);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 3", "5, 1", "6, 3", "11, 1"})
+  void defaultRingStaysBalancedAfterGrowingTwentyFold(int nodeCount, int zoneCount) {
+    TestRing ring = createRing(nodeCount, zoneCount, 1);
+
+    List.of(1, 2, 4, 6, 6).forEach(factor -> ring.addNodes(factor * nodeCount));
+
+    IntSummaryStatistics replicas = ring.countOccurrences(Placement::replicas);
+    assertThat(replicas.getCount()).isEqualTo(20L * nodeCount);
+    assertThat((double) replicas.getMin()).isGreaterThanOrEqualTo(0.9 * replicas.getAverage());
+    assertThat((double) replicas.getMax()).isLessThanOrEqualTo(1.1 * replicas.getAverage());
+    assertThat(ring.countPeers().getMax()).isLessThanOrEqualTo(16);
+    assertSpread(ring, NodeDescriptor::zone);
+  }
+
   @Test
   void slotRangeOfNewRingHasFewFirstReplicas() {
     List<Placement> placements = createRing(120, 3, 1).getView().getPlacements();

@@ -31,7 +31,7 @@ class FormationTest {
 
     var dryRun =
         cluster.callNode(cluster.getHost(3), node -> node.getOperations().initCluster(0, 0, true));
-    assertThat(dryRun.message()).contains("5 nodes with 256 partitions");
+    assertThat(dryRun.message()).contains("5 nodes with 512 partitions");
     assertThat(cluster.getHosts()).allMatch(host -> host.getView() == null);
 
     var result =

@@ -29,7 +29,8 @@ class CatchUpOrderTest {
     rebooted.start();
     CatchUp catchUp = rebooted.getNode().getRepair().getCatchUp();
 
-    cluster.runUntil(() -> blockedPartitions.stream().allMatch(catchUp::isCaughtUp), Duration.ofSeconds(9));
+    cluster.runUntil(
+        () -> blockedPartitions.stream().allMatch(catchUp::isCaughtUp), Duration.ofSeconds(9));
     assertThat(catchUp.countPartitionsNotCaughtUp()).isPositive();
     cluster.runUntil(() -> catchUp.countPartitionsNotCaughtUp() == 0, Duration.ofSeconds(30));
   }

@@ -34,14 +34,13 @@ public final class PartitionSync {
   private static final long TICK_MS = 500;
   private static final int PARALLEL_VERIFY_COUNT = 4;
 
-  
-/** Short pulls mostly wait for round trips, which this many overlap at one source. */
+  /** Short pulls mostly wait for round trips, which this many overlap at one source. */
   private static final int SLOT_COUNT = 4;
 
   /** A partition without a quorum has one source, so no other could serve it sooner. */
   private static final int QUORUM_SLOT_COUNT = 16;
 
-private static final long RECOVERY_WINDOW_BYTES = 4 << 20;
+  private static final long RECOVERY_WINDOW_BYTES = 4 << 20;
   private static final long WATERMARK_WINDOW_BYTES = 1 << 20;
   private static final long ROUTINE_WINDOW_BYTES =
       UnacknowledgedBytes.MAX_BYTES - RECOVERY_WINDOW_BYTES - WATERMARK_WINDOW_BYTES;
@@ -231,15 +230,20 @@ private static final long RECOVERY_WINDOW_BYTES = 4 << 20;
             getPuller(goal.options().workClass()).getSource(goal.source()),
             slots.computeIfAbsent(
                 new SlotKey(goal.source(), goal.getPriority()),
-                key -> new SourceSlots(context.loop(), () -> getSlotCount(key.priority())))); }
+                key -> new SourceSlots(context.loop(), () -> getSlotCount(key.priority()))));
+  }
 
   /** A node that has just started lacks CPU time, so its other pulls would delay the quorums. */
   private int getSlotCount(int priority) {
     if (priority == SyncGoal.QUORUM_PRIORITY) {
       return QUORUM_SLOT_COUNT;
     }
-    boolean isQuorumBlocked = slots.entrySet().stream()
-        .anyMatch(entry -> entry.getKey().priority() == SyncGoal.QUORUM_PRIORITY && entry.getValue().hasGrantedSlot());
+    boolean isQuorumBlocked =
+        slots.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey().priority() == SyncGoal.QUORUM_PRIORITY
+                        && entry.getValue().hasGrantedSlot());
     return isQuorumBlocked ? 1 : SLOT_COUNT;
   }
 

@@ -1,11 +1,11 @@
 package dev.weir.core.repair.sync;
-import java.util.function.IntSupplier;
 
 import dev.weir.core.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,7 +15,6 @@ import java.util.function.LongSupplier;
  * <p>Thread ownership: the event loop.
  */
 final class SourceSlots {
-  
 
   /**
    * The limit while a long pull runs. Two keep the source busy, and more would only keep their
@@ -39,7 +38,8 @@ final class SourceSlots {
       LongSupplier latencyNanos,
       LongSupplier remainingKeyCount) {}
 
-  private final EventLoop loop; private final IntSupplier maxSlotCount;
+  private final EventLoop loop;
+  private final IntSupplier maxSlotCount;
   private final TreeSet<Request> queued =
       new TreeSet<>(
           Comparator.comparingInt(Request::usableCopyCount)
@@ -48,7 +48,8 @@ final class SourceSlots {
   private final Set<Request> granted = new HashSet<>();
   private long requestCount;
 
-  SourceSlots(EventLoop loop, IntSupplier maxSlotCount) { this.maxSlotCount = maxSlotCount;
+  SourceSlots(EventLoop loop, IntSupplier maxSlotCount) {
+    this.maxSlotCount = maxSlotCount;
     this.loop = loop;
   }
 
@@ -71,9 +72,11 @@ final class SourceSlots {
     return maxNanos;
   }
 
-  boolean hasGrantedSlot() { return !granted.isEmpty(); }
+  boolean hasGrantedSlot() {
+    return !granted.isEmpty();
+  }
 
-boolean isGranted(Request request) {
+  boolean isGranted(Request request) {
     return granted.contains(request);
   }
 
@@ -105,6 +108,7 @@ boolean isGranted(Request request) {
 
   private int getSlotCount() {
     return granted.stream().anyMatch(it -> it.remainingKeyCount().getAsLong() > LONG_PULL_KEY_COUNT)
-        ? Math.min(LONG_PULL_SLOT_COUNT, maxSlotCount.getAsInt()) : maxSlotCount.getAsInt();
+        ? Math.min(LONG_PULL_SLOT_COUNT, maxSlotCount.getAsInt())
+        : maxSlotCount.getAsInt();
   }
 }

@@ -18,7 +18,7 @@ record SyncGoal(
 
   static final int QUORUM_PRIORITY = -1;
 
-/** What a pull compares. Each value includes those before it. */
+  /** What a pull compares. Each value includes those before it. */
   enum Scope {
     SOME_BUCKETS,
     ALL_BUCKETS,
@@ -27,7 +27,10 @@ record SyncGoal(
   }
 
   /** A lower value runs first. A comparison of leaves can take hours, so it yields in its class. */
-  int getPriority() { if (options.blocksQuorum()) { return QUORUM_PRIORITY; }
+  int getPriority() {
+    if (options.blocksQuorum()) {
+      return QUORUM_PRIORITY;
+    }
     return 2 * options.workClass().ordinal() + (scope.compareTo(Scope.LEAVES) >= 0 ? 1 : 0);
   }
 

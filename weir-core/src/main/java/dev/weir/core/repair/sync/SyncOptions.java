@@ -18,10 +18,12 @@ public record SyncOptions(
     long minPlacementEpoch,
     SyncGoal.Scope scope,
     Consumer<SyncProgress> progressListener,
-    BooleanSupplier isCancelled, boolean blocksQuorum) {
+    BooleanSupplier isCancelled,
+    boolean blocksQuorum) {
 
   public static SyncOptions of(WorkClass workClass) {
-    return new SyncOptions(workClass, 0, SyncGoal.Scope.ALL_BUCKETS, progress -> {}, () -> false, false);
+    return new SyncOptions(
+        workClass, 0, SyncGoal.Scope.ALL_BUCKETS, progress -> {}, () -> false, false);
   }
 
   public SyncOptions withMinPlacementEpoch(long epoch) {
@@ -39,18 +41,22 @@ public record SyncOptions(
   }
 
   private SyncOptions withScope(SyncGoal.Scope newScope) {
-    return new SyncOptions(workClass, minPlacementEpoch, newScope, progressListener, isCancelled, blocksQuorum);
+    return new SyncOptions(
+        workClass, minPlacementEpoch, newScope, progressListener, isCancelled, blocksQuorum);
   }
 
   public SyncOptions withProgressListener(Consumer<SyncProgress> listener) {
-    return new SyncOptions(workClass, minPlacementEpoch, scope, listener, isCancelled, blocksQuorum);
+    return new SyncOptions(
+        workClass, minPlacementEpoch, scope, listener, isCancelled, blocksQuorum);
   }
 
   public SyncOptions withBlocksQuorum(boolean isBlocking) {
-    return new SyncOptions(workClass, minPlacementEpoch, scope, progressListener, isCancelled, isBlocking);
+    return new SyncOptions(
+        workClass, minPlacementEpoch, scope, progressListener, isCancelled, isBlocking);
   }
 
   public SyncOptions withCancellation(BooleanSupplier condition) {
-    return new SyncOptions(workClass, minPlacementEpoch, scope, progressListener, condition, blocksQuorum);
+    return new SyncOptions(
+        workClass, minPlacementEpoch, scope, progressListener, condition, blocksQuorum);
   }
 }

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class SourceSlotsTest {
   private final Simulator simulator = new Simulator(1);
-  private final SourceSlots slots = new SourceSlots(new SimulatedLoop(simulator, "receiver"), () -> 4);
+  private final SourceSlots slots =
+      new SourceSlots(new SimulatedLoop(simulator, "receiver"), () -> 4);
   private long remainingKeyCount = 100_000;
   private final List<SourceSlots.Request> requests =
       IntStream.range(0, 10)
