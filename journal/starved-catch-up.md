@@ -16,3 +16,8 @@ The scheduler's limit was mostly a wrong guess: the target had none, and the sou
 
 With the first change alone, the rate was 700 to 1,000 keys/s, in one run at another load. The second has a simulator test and no measurement.
 Nodes whose clients alone take all their CPU time still miss promise 3.
+
+## The warm-up
+
+Clients avoid a node that has just returned, so it looked idle, and ran its [synthetic cluster](warm-up.md). In one refill on a busy host, those threads competed with the catch-up for the first 18 s.
+Missing and repaired keys now end the warm-up. That was checked on one real node, and has no test.

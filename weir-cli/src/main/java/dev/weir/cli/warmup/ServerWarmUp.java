@@ -6,6 +6,7 @@ import dev.weir.cli.api.Polling;
 import dev.weir.cli.local.LocalCluster;
 import dev.weir.core.Node;
 import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.replica.Replica;
 import dev.weir.server.ServerSettings;
 import dev.weir.server.WeirServer;
@@ -131,6 +132,12 @@ public final class ServerWarmUp {
   private void checkIdle() {
     if (server.queryNode(ServerWarmUp::countRequests) > MAX_REAL_REQUEST_COUNT) {
       throw new CancellationException("the node has load of its own");
+    }
+    // Clients avoid a node that has just returned, so it can be busy without any request.
+    RepairStatus repair = server.queryNode(node -> node.getRepair().getStatus());
+    long missingKeyCount = repair.catchUp() == null ? 0 : repair.catchUp().remainingCount();
+    if (repair.keysRepaired() + missingKeyCount > MAX_REAL_REQUEST_COUNT) {
+      throw new CancellationException("the node is catching up");
     }
   }
 
