@@ -36,6 +36,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-29](ST-29.md) | A signal during a start destroys the evidence of an intact directory | fixed |
 | [ST-30](ST-30.md) | Intermittent read errors destroy intact values | partly fixed |
 | [ST-31](ST-31.md) | A node whose disk reads block is `HEALTHY` | fixed |
+| [ST-32](ST-32.md) | A ring of 16,384 partitions fills the heap and the disk of empty nodes | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
