@@ -16,14 +16,15 @@ The merge of a marker now carries the value: on an owner that has just lost the 
 **The client** had three causes. Its final attempt needed an untried node, and now goes to the one that refused. A build that preferred an untried node waited for a frozen one. It made none if the last reply was another error, or a direct refusal.
 And after a hedge, no refusal with a TTL counted, even once both attempts had been answered.
 
-`java_superseded_write_was_read.py --direct --no-fault` ran with three nodes and both clients on two shared cores, at load averages of 67 to 136. Each run made about 24,000 writes, and none read a `SUPERSEDED` one.
+`java_superseded_write_was_read.py --direct --no-fault` ran with three nodes and both clients on two shared cores, at load averages of 67 to 136. Each earlier run made about 24,000 writes, and none read a `SUPERSEDED` one.
 
 | Build | Unknown after a refusal | No refusal, and no two copies by the deadline |
 |---|---|---|
 | Before | 106 | 19 |
-| After | 14, 0, 16 | 22, 16, 13 |
+| First version of the fix | 14, 0, 16 | 22, 16, 13 |
+| ae753de8, on less busy cores, with 29,304 writes | 0 | 0 |
 
-The last 16 were traced. Neither other replica had replied by the deadline, which fails any write. No run reproduced the client's causes, so only mocks test them.
+The 16 were traced. Neither other replica had replied by the deadline, which fails any write. No run reproduced the client's causes, so only mocks test them.
 A write with a context still has an unknown outcome if the replicas disagree, because its context may take effect.
 
 ## Up to 0.3.0
