@@ -37,7 +37,8 @@ final class KeyErrors {
       PartitionKey key, KeyState current, KeyState delta, Origin origin, long watermarkMs) {
     try {
       WriteRule.Decision decision =
-          WriteRule.decideWrite(current, delta, origin, watermarkMs, KeyLimits.DEFAULT, readTime);
+          WriteRule.decideWrite(
+              current, delta, origin, watermarkMs, KeyLimits.DEFAULT, readTime.withKey(key.key()));
       decision.state().checkInvariant();
       return decision;
     } catch (RuntimeException e) {

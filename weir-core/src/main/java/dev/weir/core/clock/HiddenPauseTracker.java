@@ -7,6 +7,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.LagSource;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.WriteFingerprint;
 import dev.weir.core.version.WriteRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +105,12 @@ public final class HiddenPauseTracker {
   void recordWrite(
       @Nullable NodeId coordinator, Key key, Version version, long boundMs, long nowMs) {
     var issuer = new WriteSeries.Issuer(coordinator, version.timelineTag());
-    log.recordWrite(issuer, version, version.getHash(key), boundMs, nowMs);
+    log.recordWrite(
+        issuer,
+        version,
+        WriteFingerprint.computeFingerprint(key.getHash(), version),
+        boundMs,
+        nowMs);
   }
 
   /** Returns the nonce for a heartbeat to {@code peers}, which follows all writes so far. */
@@ -112,6 +118,15 @@ public final class HiddenPauseTracker {
     var nonce = new StampNonce(stampMs, Key.HASHER.hashLongLongToLong(reporterId, monotonicNanos));
     log.closeSegment(nonce, peers, previousRoundStartMs);
     return nonce;
+  }
+
+  /** Returns one bit for each of {@code nodes} whose heartbeats have stopped. */
+  int computeSilenceMask(List<NodeId> nodes, long stampMs) {
+    int mask = 0;
+    for (int i = 0; i < nodes.size(); i++) {
+      mask |= !nodes.get(i).equals(selfId) && log.isSilent(nodes.get(i), stampMs) ? 1 << i : 0;
+    }
+    return mask;
   }
 
   public void recordPeerNonce(NodeId peer, StampNonce nonce, long stampMs) {
@@ -187,15 +202,17 @@ public final class HiddenPauseTracker {
   public Receipts listReceipts(List<Receipts.Filter> filters) {
     Map<Integer, Receipts.Filter> filtersByTag = new HashMap<>();
     filters.forEach(filter -> filtersByTag.put(filter.timelineTag(), filter));
-    LongStream hashes =
-        LongStream.concat(
-            log.streamPeerNonces().mapToLong(StampNonce::value),
-            JumpHistory.streamHashes(log.streamSegments(), filtersByTag, Map.of()));
+    Stream<Receipts.Write> writes =
+        JumpHistory.streamWrites(log.streamSegments(), filtersByTag, Map.of());
     // A jump that a suspension explains is not in the history, and outdates its evidence.
     if (continuousSinceMs == ownReport.maxStampMs) {
-      hashes = LongStream.concat(hashes, jumps.streamReceipts(filtersByTag));
+      writes = Stream.concat(writes, jumps.streamReceipts(filtersByTag));
     }
-    return new Receipts(continuousSinceMs, !lacksEvidence, hashes.boxed().toList());
+    return new Receipts(
+        continuousSinceMs,
+        !lacksEvidence,
+        log.streamPeerNonces().map(StampNonce::value).toList(),
+        writes.toList());
   }
 
   public void recordReceipts(NodeId peer, Receipts receipts) {

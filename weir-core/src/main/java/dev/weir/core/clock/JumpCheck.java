@@ -4,7 +4,6 @@ import dev.weir.core.clock.ReceiptLog.Segment;
 import dev.weir.core.clock.WriteSeries.Issuer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Interval;
-import dev.weir.core.version.StampFingerprint;
 import dev.weir.core.version.WriteRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Finds those writes before one jump of the stamp clock that may lag.
@@ -27,11 +27,14 @@ import java.util.stream.LongStream;
 final class JumpCheck {
   /** The writes in {@code range}, except those with one of the sorted {@code exclusions}. */
   record WriteSet(WriteRange range, List<Long> exclusions) {
-    boolean containsFingerprint(long fingerprint) {
-      long stampMs = StampFingerprint.getStampMs(fingerprint);
-      return range.minStampMs() <= stampMs
-          && stampMs <= range.maxStampMs()
-          && Collections.binarySearch(exclusions, fingerprint) < 0;
+    WriteSet {
+      exclusions = exclusions.stream().sorted().distinct().toList();
+    }
+
+    boolean contains(StampedWrite write) {
+      return range.minStampMs() <= write.stampMs()
+          && write.stampMs() <= range.maxStampMs()
+          && Collections.binarySearch(exclusions, write.fingerprint()) < 0;
     }
   }
 
@@ -112,14 +115,15 @@ final class JumpCheck {
         stampsWithoutEntries.add(new Interval(range.minStampMs(), range.maxStampMs()));
       }
       for (int i = series.getEntryCount() - 1; i >= 0; i--) {
-        long stampMs = StampFingerprint.getStampMs(series.getFingerprint(i));
-        boolean hasReceipt = hasReceipt(series.getHash(i));
+        StampedWrite write = series.getEntry(i);
+        long stampMs = write.stampMs();
+        boolean hasReceipt = hasReceipt(write.fingerprint());
         if (hasReceipt && hasOneClock && stampMs < sinceMs) {
           minStampMs = Math.max(minStampMs, stampMs);
         }
         if (!hasReceipt && stampMs >= minStampMs && stampMs < sinceMs) {
           laggingStamps.add(new Interval(stampMs, stampMs));
-          laggingFingerprints.add(series.getFingerprint(i));
+          laggingFingerprints.add(write.fingerprint());
         }
       }
     }
@@ -132,27 +136,34 @@ final class JumpCheck {
         allWrites, laggingStamps, listExclusions(issuer, sortedLagging, stampsWithoutEntries));
   }
 
-  /** Returns the sorted fingerprints of {@code issuer} that no lagging write can share. */
-  private long[] listExclusions(
+  /**
+   * Returns the writes that are known not to lag, in the order of their stamps. A peer's receipts
+   * include direct writes that never reached this node.
+   */
+  private List<StampedWrite> listExclusions(
       Issuer issuer, long[] sortedLagging, List<Interval> stampsWithoutEntries) {
-    return segments.stream()
-        .map(segment -> segment.seriesByIssuer.get(issuer))
-        .filter(Objects::nonNull)
-        .flatMapToLong(WriteSeries::streamFingerprints)
-        .filter(fingerprint -> Arrays.binarySearch(sortedLagging, fingerprint) < 0)
-        .filter(
-            fingerprint -> {
-              long stampMs = StampFingerprint.getStampMs(fingerprint);
-              return stampsWithoutEntries.stream()
-                  .noneMatch(it -> it.min() <= stampMs && stampMs <= it.max());
-            })
-        .sorted()
-        .toArray();
+    Stream<StampedWrite> ownWrites =
+        segments.stream()
+            .map(segment -> segment.seriesByIssuer.get(issuer))
+            .filter(Objects::nonNull)
+            .flatMap(WriteSeries::streamEntries)
+            .filter(write -> Arrays.binarySearch(sortedLagging, write.fingerprint()) < 0);
+    Stream<StampedWrite> peerWrites =
+        evidence.stream().flatMap(it -> it.listWrites(issuer.getReceiptTag()).stream());
+    return Stream.concat(
+            ownWrites.filter(
+                write ->
+                    stampsWithoutEntries.stream()
+                        .noneMatch(
+                            it -> it.min() <= write.stampMs() && write.stampMs() <= it.max())),
+            peerWrites)
+        .sorted(Comparator.comparingLong(StampedWrite::stampMs))
+        .toList();
   }
 
   /** Covers all lagging stamps, and starts a new range at each stamp that is only excluded. */
   private static List<WriteSet> splitRange(
-      WriteRange writes, List<Interval> laggingStamps, long[] sortedExclusions) {
+      WriteRange writes, List<Interval> laggingStamps, List<StampedWrite> sortedExclusions) {
     laggingStamps.sort(Comparator.comparingLong(Interval::min));
     List<WriteSet> sets = new ArrayList<>();
     List<Long> exclusions = new ArrayList<>();
@@ -160,13 +171,13 @@ final class JumpCheck {
     long endMs = startMs - 1;
     int index = 0;
     for (Interval next : laggingStamps) {
-      for (; index < sortedExclusions.length; index++) {
-        long stampMs = StampFingerprint.getStampMs(sortedExclusions[index]);
+      for (; index < sortedExclusions.size(); index++) {
+        long stampMs = sortedExclusions.get(index).stampMs();
         if (stampMs > next.max()) {
           break;
         }
         if (stampMs >= next.min()) {
-          exclusions.add(sortedExclusions[index]);
+          exclusions.add(sortedExclusions.get(index).fingerprint());
         } else if (startMs <= endMs) {
           sets.add(new WriteSet(writes.raiseMinStamp(startMs).limitStamps(endMs), exclusions));
           exclusions = new ArrayList<>();

@@ -1,10 +1,11 @@
 package dev.weir.core.clock;
 
 import dev.weir.core.net.NodeId;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /**
  * What peers have said between one jump of the stamp clock and the next. Each had the same clock as
@@ -15,12 +16,15 @@ import java.util.stream.LongStream;
 final class JumpEvidence {
   static final long UNKNOWN_MS = Long.MAX_VALUE;
 
+  private static final long RECEIPT_HEAP_BYTES = 56;
+
   private final Map<NodeId, Long> continuousSinceMsByPeer = new HashMap<>();
 
   /** {@link Receipts#isFinal} of the peers that have sent receipts. */
   private final Map<NodeId, Boolean> finalityByPeer = new HashMap<>();
 
-  private long[] sortedHashes = {};
+  private final LongOpenHashSet hashes = new LongOpenHashSet();
+  private final Map<Integer, List<StampedWrite>> writesByTag = new HashMap<>();
 
   /** The clock of {@code peer} equals this one, and has not jumped since {@code sinceMs}. */
   void recordAnswer(NodeId peer, long sinceMs) {
@@ -39,12 +43,14 @@ final class JumpEvidence {
   void recordReceipts(NodeId peer, Receipts receipts) {
     finalityByPeer.put(peer, receipts.isFinal());
     if (receipts.continuousSinceMs() == getContinuousSinceMs(peer)) {
-      sortedHashes =
-          LongStream.concat(
-                  Arrays.stream(sortedHashes),
-                  receipts.hashes().stream().mapToLong(it -> it).filter(it -> !hasReceipt(it)))
-              .sorted()
-              .toArray();
+      hashes.addAll(receipts.nonces());
+      for (Receipts.Write receipt : receipts.writes()) {
+        if (hashes.add(receipt.write().fingerprint())) {
+          writesByTag
+              .computeIfAbsent(receipt.timelineTag(), tag -> new ArrayList<>())
+              .add(receipt.write());
+        }
+      }
     }
   }
 
@@ -57,14 +63,20 @@ final class JumpEvidence {
   }
 
   boolean hasReceipt(long hash) {
-    return Arrays.binarySearch(sortedHashes, hash) >= 0;
+    return hashes.contains(hash);
+  }
+
+  List<StampedWrite> listWrites(int timelineTag) {
+    return writesByTag.getOrDefault(timelineTag, List.of());
   }
 
   long getReceiptBytes() {
-    return (long) Long.BYTES * sortedHashes.length;
+    return RECEIPT_HEAP_BYTES * hashes.size();
   }
 
   void dropReceipts() {
-    sortedHashes = new long[0];
+    hashes.clear();
+    hashes.trim();
+    writesByTag.clear();
   }
 }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -180,7 +179,7 @@ final class JumpHistory {
     for (Jump jump : jumps) {
       jump.laggingWrites.forEach(
           (issuer, ranges) -> {
-            int tag = issuer.timelineTag();
+            int tag = issuer.getReceiptTag();
             for (WriteSet writes : ranges) {
               WriteRange range = writes.range();
               var filter = new Receipts.Filter(tag, range.minStampMs(), range.maxStampMs());
@@ -191,35 +190,31 @@ final class JumpHistory {
     return List.copyOf(filtersByTag.values());
   }
 
-  /** Returns the hashes of the selected writes before the jumps that do not lag. */
-  LongStream streamReceipts(Map<Integer, Receipts.Filter> filtersByTag) {
+  /** Returns the selected writes before the jumps that do not lag. */
+  Stream<Receipts.Write> streamReceipts(Map<Integer, Receipts.Filter> filtersByTag) {
     updateSelection();
     return jumps.stream()
-        .flatMapToLong(it -> streamHashes(it.segments.stream(), filtersByTag, it.laggingWrites));
+        .flatMap(it -> streamWrites(it.segments.stream(), filtersByTag, it.laggingWrites));
   }
 
-  static LongStream streamHashes(
+  static Stream<Receipts.Write> streamWrites(
       Stream<Segment> segments,
       Map<Integer, Receipts.Filter> filtersByTag,
       Map<Issuer, List<WriteSet>> laggingWrites) {
     return segments
         .flatMap(segment -> segment.seriesByIssuer.entrySet().stream())
-        .flatMapToLong(
+        .flatMap(
             entry -> {
-              Receipts.Filter filter = filtersByTag.get(entry.getKey().timelineTag());
+              int tag = entry.getKey().getReceiptTag();
+              Receipts.Filter filter = filtersByTag.get(tag);
               List<WriteSet> ranges = laggingWrites.getOrDefault(entry.getKey(), List.of());
               return filter != null && filter.overlapsStamps(entry.getValue().getRange())
-                  ? entry.getValue().streamOnTimeHashes(it -> !containsFingerprint(ranges, it))
-                  : LongStream.empty();
+                  ? entry
+                      .getValue()
+                      .streamOnTimeEntries()
+                      .filter(write -> ranges.stream().noneMatch(it -> it.contains(write)))
+                      .map(write -> new Receipts.Write(tag, write))
+                  : Stream.empty();
             });
-  }
-
-  private static boolean containsFingerprint(List<WriteSet> sets, long fingerprint) {
-    for (WriteSet writes : sets) {
-      if (writes.containsFingerprint(fingerprint)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -60,11 +60,11 @@ final class ReceiptLog {
   private List<Segment> closedSegments = new ArrayList<>();
   private Segment openSegment = new Segment();
 
-  void recordWrite(Issuer issuer, Version version, long hash, long boundMs, long nowMs) {
+  void recordWrite(Issuer issuer, Version version, long fingerprint, long boundMs, long nowMs) {
     openSegment
         .seriesByIssuer
         .computeIfAbsent(issuer, unused -> new WriteSeries())
-        .addWrite(version, hash, boundMs, isOnTime(version.timestampMs(), nowMs));
+        .addWrite(version, fingerprint, boundMs, isOnTime(version.timestampMs(), nowMs));
   }
 
   void recordPeerNonce(NodeId peer, StampNonce nonce, long nowMs) {
@@ -74,6 +74,11 @@ final class ReceiptLog {
         silences.add(new Silence(previous, nowMs));
       }
     }
+  }
+
+  boolean isSilent(NodeId peer, long nowMs) {
+    StampNonce nonce = lastNoncesByPeer.get(peer);
+    return nonce == null || !isOnTime(nonce.stampMs(), nowMs);
   }
 
   private static boolean isOnTime(long stampMs, long nowMs) {

@@ -9,9 +9,12 @@ import java.util.List;
  *
  * @param continuousSinceMs that clock after its last start or jump
  * @param isFinal false if the node's own check of a jump can still add writes
- * @param hashes version hashes and values of {@link StampNonce}
+ * @param nonces values of {@link StampNonce}
  */
-public record Receipts(long continuousSinceMs, boolean isFinal, List<Long> hashes) {
+public record Receipts(
+    long continuousSinceMs, boolean isFinal, List<Long> nonces, List<Write> writes) {
+  record Write(int timelineTag, StampedWrite write) {}
+
   /** Selects the writes with {@code timelineTag} in an inclusive range of stamps. */
   public record Filter(int timelineTag, long minStampMs, long maxStampMs) {
     public static final Codec<List<Filter>> LIST_CODEC =
@@ -36,14 +39,32 @@ public record Receipts(long continuousSinceMs, boolean isFinal, List<Long> hashe
     }
   }
 
-  private static final Codec<List<Long>> HASHES_CODEC =
-      Codec.listOf(Codec.of((hash, output) -> output.writeLong(hash), input -> input.readLong()));
+  private static final Codec<List<Long>> NONCES_CODEC =
+      Codec.listOf(Codec.of((nonce, output) -> output.writeLong(nonce), input -> input.readLong()));
+
+  private static final Codec<List<Write>> WRITES_CODEC =
+      Codec.listOf(
+          Codec.of(
+              (it, output) ->
+                  output
+                      .writeInt(it.timelineTag)
+                      .writeLong(it.write.stampMs())
+                      .writeLong(it.write.fingerprint()),
+              input ->
+                  new Write(
+                      input.readInt(), new StampedWrite(input.readLong(), input.readLong()))));
 
   public static final Codec<Receipts> CODEC =
       Codec.of(
           (receipts, output) -> {
             output.writeLong(receipts.continuousSinceMs).writeBoolean(receipts.isFinal);
-            HASHES_CODEC.encode(receipts.hashes, output);
+            NONCES_CODEC.encode(receipts.nonces, output);
+            WRITES_CODEC.encode(receipts.writes, output);
           },
-          input -> new Receipts(input.readLong(), input.readBoolean(), HASHES_CODEC.decode(input)));
+          input ->
+              new Receipts(
+                  input.readLong(),
+                  input.readBoolean(),
+                  NONCES_CODEC.decode(input),
+                  WRITES_CODEC.decode(input)));
 }

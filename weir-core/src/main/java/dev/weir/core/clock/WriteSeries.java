@@ -1,13 +1,12 @@
 package dev.weir.core.clock;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.version.StampFingerprint;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.WriteFingerprint;
 import dev.weir.core.version.WriteRange;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,28 +21,31 @@ final class WriteSeries {
    *
    * @param coordinator null for a direct write
    */
-  record Issuer(@Nullable NodeId coordinator, int timelineTag) {}
+  record Issuer(@Nullable NodeId coordinator, int timelineTag) {
+    int getReceiptTag() {
+      return IssuerTag.clearSilentReplicas(timelineTag);
+    }
+  }
 
   private static final long[] NO_ENTRIES = {};
 
   private WriteRange range = WriteRange.EMPTY;
 
   /**
-   * Pairs of a hash and a {@link StampFingerprint}, which is negated if the write did not arrive on
-   * time.
+   * Pairs of a {@link WriteFingerprint} and a stamp, which is negated if the write did not arrive
+   * on time.
    */
   private long[] entries = NO_ENTRIES;
 
   private int entryCount;
 
-  void addWrite(Version version, long hash, long boundMs, boolean isOnTime) {
+  void addWrite(Version version, long fingerprint, long boundMs, boolean isOnTime) {
     range = range.merge(WriteRange.ofWrite(version, boundMs));
     if (2 * entryCount == entries.length) {
       entries = Arrays.copyOf(entries, Math.max(8, 2 * entries.length));
     }
-    entries[2 * entryCount] = hash;
-    long fingerprint = StampFingerprint.computeFingerprint(version);
-    entries[2 * entryCount + 1] = isOnTime ? fingerprint : -fingerprint;
+    entries[2 * entryCount] = fingerprint;
+    entries[2 * entryCount + 1] = isOnTime ? version.timestampMs() : -version.timestampMs();
     entryCount++;
   }
 
@@ -71,23 +73,17 @@ final class WriteSeries {
     return (long) Long.BYTES * entries.length;
   }
 
-  long getHash(int index) {
-    return entries[2 * index];
+  StampedWrite getEntry(int index) {
+    return new StampedWrite(Math.abs(entries[2 * index + 1]), entries[2 * index]);
   }
 
-  long getFingerprint(int index) {
-    return Math.abs(entries[2 * index + 1]);
+  Stream<StampedWrite> streamEntries() {
+    return IntStream.range(0, entryCount).mapToObj(this::getEntry);
   }
 
-  LongStream streamFingerprints() {
-    return IntStream.range(0, entryCount).mapToLong(this::getFingerprint);
-  }
-
-  LongStream streamOnTimeHashes(LongPredicate isFingerprintSelected) {
+  Stream<StampedWrite> streamOnTimeEntries() {
     return IntStream.range(0, entryCount)
-        .filter(
-            index ->
-                entries[2 * index + 1] > 0 && isFingerprintSelected.test(getFingerprint(index)))
-        .mapToLong(this::getHash);
+        .filter(index -> entries[2 * index + 1] > 0)
+        .mapToObj(this::getEntry);
   }
 }

@@ -100,7 +100,9 @@ final class LocalSequenceReader {
             keyIndexes.stream().map(keys::get).toList(),
             (state, i) ->
                 sequences[keyIndexes.get(i)] =
-                    findHighestSequence(state, context.stamps().getReadTime()));
+                    findHighestSequence(
+                        state,
+                        context.stamps().getReadTime().withKey(keys.get(keyIndexes.get(i)))));
   }
 
   private static long findHighestSequence(KeyState state, ReadTime time) {

@@ -33,9 +33,10 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
       ReadTime time,
       ReadSource source) {
     List<Version> siblings = new ArrayList<>(state.selectVisibleVersions(watermarkMs).versions());
-    siblings.removeIf(version -> !time.isLive(version));
+    ReadTime keyTime = time.withKey(key);
+    siblings.removeIf(version -> !keyTime.isLive(version));
     siblings.sort(NEWEST_FIRST);
-    return new ReadResult(issuer.createToken(key, state, watermarkMs, time), siblings, source);
+    return new ReadResult(issuer.createToken(key, state, watermarkMs, keyTime), siblings, source);
   }
 
   public long getValueBytes() {

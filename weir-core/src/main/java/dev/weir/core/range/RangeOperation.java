@@ -140,7 +140,7 @@ final class RangeOperation {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
 
-    if (time.hasLiveVersion(state.selectVisibleVersions(watermarkMs))) {
+    if (time.withKey(key).hasLiveVersion(state.selectVisibleVersions(watermarkMs))) {
       ReadResult result =
           ReadResult.of(
               coordinator.getContextIssuer(), key, state, watermarkMs, time, ReadSource.QUORUM);

@@ -49,7 +49,7 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
     public void addKey(Key key, KeyState state) {
       keyCount++;
       metadata.addState(state);
-      liveKeyCount += limit.time.hasLiveVersion(state) ? 1 : 0;
+      liveKeyCount += limit.time.withKey(key).hasLiveVersion(state) ? 1 : 0;
       byteCount +=
           key.getBytes().length
               + limit.countLiveBytes(state)

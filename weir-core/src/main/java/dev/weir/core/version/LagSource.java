@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param maxLagMs the highest sum of jumps that any node has recorded for {@code writes}
  * @param measuredMs the highest sum of jumps among those nodes
  * @param isFinal whether the clock of one of them has been confirmed
- * @param exclusions the sorted {@link StampFingerprint}s that no lagging one of the writes has
+ * @param exclusions the sorted {@link WriteFingerprint}s that no lagging one of the writes has
  */
 public record LagSource(
     long timelineId,
@@ -77,9 +77,11 @@ public record LagSource(
     return List.copyOf(sourcesById.values());
   }
 
-  boolean contains(Version version) {
+  boolean contains(long keyHash, Version version) {
     return writes.contains(version)
-        && Collections.binarySearch(exclusions, StampFingerprint.computeFingerprint(version)) < 0;
+        && Collections.binarySearch(
+                exclusions, WriteFingerprint.computeFingerprint(keyHash, version))
+            < 0;
   }
 
   /** Returns the highest lag that the writes of this timeline can have. */

@@ -8,6 +8,7 @@ import dev.weir.core.codec.Codec;
  * restore.
  *
  * @param restores the restores whose values keep their absolute expiry time without a downtime
+ * @param keyHash see {@link #withKey}; 0 finds a superset of the values live
  */
 public record ReadTime(
     long wallMs,
@@ -16,7 +17,8 @@ public record ReadTime(
     Downtime downtime,
     RestorePeriod restores,
     OffsetHistory offsets,
-    BackwardStep backwardStep) {
+    BackwardStep backwardStep,
+    long keyHash) {
   public static final ReadTime INITIAL = new ReadTime(0, 0, StampLag.NONE, Downtime.NONE);
 
   /**
@@ -46,10 +48,36 @@ public record ReadTime(
         wallMs, stampMs, lag, downtime, RestorePeriod.NONE, OffsetHistory.EMPTY, BackwardStep.NONE);
   }
 
+  public ReadTime(
+      long wallMs,
+      long stampMs,
+      StampLag lag,
+      Downtime downtime,
+      RestorePeriod restores,
+      OffsetHistory offsets,
+      BackwardStep backwardStep) {
+    this(wallMs, stampMs, lag, downtime, restores, offsets, backwardStep, /* keyHash= */ 0);
+  }
+
+  /** Returns this time for the versions of {@code key}, which a {@link LagSource} may exclude. */
+  public ReadTime withKey(Key key) {
+    return lag.sources().isEmpty()
+        ? this
+        : new ReadTime(
+            wallMs, stampMs, lag, downtime, restores, offsets, backwardStep, key.getHash());
+  }
+
   /** Returns the time of a read that runs when {@code write} is stamped. */
   public ReadTime withTimesOf(Version write) {
     return new ReadTime(
-        write.writtenAtMs(), write.timestampMs(), lag, downtime, restores, offsets, backwardStep);
+        write.writtenAtMs(),
+        write.timestampMs(),
+        lag,
+        downtime,
+        restores,
+        offsets,
+        backwardStep,
+        keyHash);
   }
 
   public static ReadTime ofWallTime(long wallMs) {
@@ -61,7 +89,7 @@ public record ReadTime(
     if (version.kind() != Version.Kind.VALUE) {
       return false;
     }
-    long lagMs = lag.getLagMs(version);
+    long lagMs = lag.getLagMs(keyHash, version);
     long countedMs = stampMs - lagMs;
     long overdueMs = countedMs - version.getExpiryStampMs();
     return (version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version, lagMs))

@@ -42,20 +42,25 @@ public record StampLag(
     this(writes, lagMs, offsetMs, List.of(), List.of());
   }
 
+  /** Returns an upper bound, since no exclusion applies without the key. */
   public long getLagMs(Version version) {
+    return getLagMs(/* keyHash= */ 0, version);
+  }
+
+  long getLagMs(long keyHash, Version version) {
     return writes.contains(version)
             && gaps.stream().noneMatch(gap -> gap.contains(version.timestampMs()))
         ? Math.min(
-            getLimitMs(version),
+            getLimitMs(keyHash, version),
             Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
         : 0;
   }
 
-  private long getLimitMs(Version version) {
+  private long getLimitMs(long keyHash, Version version) {
     return Math.min(
         lagMs,
         sources.stream()
-            .filter(source -> source.contains(version))
+            .filter(source -> source.contains(keyHash, version))
             .mapToLong(LagSource::getLimitMs)
             .max()
             .orElse(0));

@@ -150,7 +150,7 @@ public final class MemoryStore implements Store {
             origin,
             partition.watermarkMs,
             disk.getKeyLimits(),
-            readTime);
+            readTime.withKey(key));
     KeyState loggedDelta = decision.loggedDelta();
     if (loggedDelta != null) {
       partition.setState(key, decision.state());

@@ -219,6 +219,55 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     assertExpired("undated");
   }
 
+  /** Only one node of the pair is a replica of these keys. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 6})
+  void directWriteThatThePairNeverReceivedExpires(double delaySeconds) {
+    List<SimulatedHost> running = new ArrayList<>();
+    String hashTag = "";
+    for (int index = 0; !running.remove(first) || running.contains(second); index++) {
+      hashTag = "{" + index + "}";
+      running = new ArrayList<>(cluster.getReplicas(hashTag));
+    }
+    suspendPair();
+    fixture.runSeconds(delaySeconds);
+    submitDirectWrite(running, hashTag + "unseen");
+    resumePair();
+    writeThrough(first, "lagging");
+    var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
+    for (int index = 0; index < 80; index++) {
+      client.pollClocks(pair);
+      fixture.runSeconds(0.005);
+      client.write(pair, createRequest(hashTag + index), new Response<>());
+      fixture.runSeconds(0.1);
+    }
+    assertThat(cluster.getDurableValues(first, hashTag + 79)).hasSize(1);
+    rejoinPair();
+
+    assertThat(cluster.readValues(third, hashTag + "unseen")).isEmpty();
+    assertLive("lagging");
+  }
+
+  @Test
+  void reportThatIsDatedInOnlyOneOfTwoKeysExpiresThere() {
+    restrictFramesOfThePair(Set.of());
+    var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
+    client.pollClocks(replicas);
+    fixture.runSeconds(0.005);
+    for (String prefix : List.of("undated", "earlier")) {
+      client.write(
+          prefix.equals("undated") ? pair : replicas,
+          new WriteRequest(Key.of(findKey(prefix)), new byte[1], new byte[1], 1, null, TTL_SECONDS),
+          new Response<>());
+    }
+    fixture.runSeconds(0.1);
+    pausePair();
+    rejoinPair();
+
+    assertExpired("earlier");
+    assertLive("undated");
+  }
+
   @Test
   void valueWithTheStampAndTagOfAnUndatedOneExpires() {
     restrictFramesOfThePair(Set.of());
