@@ -63,6 +63,7 @@ class Fixture(ExitStack):
         generator_cpu_counts=None,
         extra_cpu_counts=(),
         advertised_host=None,
+        prepare_nodes=lambda fixture: None,
     ):
         options = self.options
         node_count = options.nodes + spare_count
@@ -86,6 +87,7 @@ class Fixture(ExitStack):
             options, self.directory, node_cpus, zone_count, settings, advertised_host=advertised_host
         )
         self.callback(self.cluster.close)
+        prepare_nodes(self)
         self.cluster.start()
         self.threads = ThreadMonitor(self.cluster.nodes)
         self.enter_context(repeat_in_background(THREAD_SAMPLE_SECONDS, self.threads.take_sample))

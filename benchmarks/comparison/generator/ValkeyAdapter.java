@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * the primary and one replica have synced, so each primary gets several connections.
  */
 final class ValkeyAdapter implements Client {
-  private static final int CONNECTIONS_PER_PRIMARY = Integer.getInteger("vc", 2);
+  private static final int CONNECTIONS_PER_PRIMARY = 64;
   private static final byte[] TTL_ARGUMENT = Protocol.toByteArray(TTL_SECONDS);
 
   private record Request(Report report, Consumer<Throwable> onReply) {}
