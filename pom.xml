@@ -30,7 +30,7 @@
     <!-- The optimizing compiler would more than double the CPU time of a short test JVM. -->
     <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
     <!-- The argLine of the modules whose model tests run long enough to gain from it. -->
-    <optimizing.argLine>-XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:CICompilerCount=3</optimizing.argLine>
+    <optimizing.argLine>-XX:+UseParallelGC -XX:ParallelGCThreads=8</optimizing.argLine>
     <!-- processing and classfile report annotations of dependencies, not this project's code. -->
     <javac.lint>-Xlint:all,-processing,-classfile</javac.lint>
     <!-- Netty returns a future from every write; keys and values are byte arrays; wire formats use ordinals. -->
@@ -302,13 +302,21 @@
     </profile>
     <profile>
       <!-- -Dquick skips the format check, lint, Error Prone and NullAway. -->
-      <id>static-analysis</id>
+      <id>all-checks</id>
       <activation>
         <property>
           <name>!quick</name>
         </property>
       </activation>
+      <modules>
+        <module>tools/static-analysis</module>
+      </modules>
+    </profile>
+    <profile>
+      <id>static-analysis</id>
       <build>
+        <!-- The compiler would skip sources whose classes an ordinary build has produced. -->
+        <directory>${project.basedir}/target/static-analysis</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
@@ -358,7 +366,7 @@
             <artifactId>spotless-maven-plugin</artifactId>
             <executions>
               <execution>
-                <phase>verify</phase>
+                <phase>test-compile</phase>
                 <goals>
                   <goal>check</goal>
                 </goals>

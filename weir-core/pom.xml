@@ -14,7 +14,7 @@
   <description>The replication protocol as single-threaded state machines.</description>
 
   <properties>
-    <argLine>${optimizing.argLine}</argLine>
+    <argLine>${optimizing.argLine} -Djunit.jupiter.execution.parallel.enabled=true</argLine>
   </properties>
 
   <dependencies>

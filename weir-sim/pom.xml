@@ -15,6 +15,8 @@
 
   <properties>
     <argLine>${optimizing.argLine}</argLine>
+    <!-- The tests run concurrently in one JVM, which compiles the node's code only once. -->
+    <forkCount>1</forkCount>
   </properties>
 
   <dependencies>

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * move between them, retry there and restart their sequences. The oracle uses only the identities
  * of the writes and real time.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class OriginModelTest {
   private static final long FIRST_SEED = Long.getLong("restore.firstSeed", 0);
   private static final long GRACE_MS = 60_000;

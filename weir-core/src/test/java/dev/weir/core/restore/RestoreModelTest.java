@@ -33,6 +33,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * cluster shows exactly the unexpired values that it has received, apart from those that a client
  * replaced, either there or before a restored backup.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RestoreModelTest {
   private static final long FIRST_SEED = Long.getLong("restore.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("restore.seeds", 300);

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs one key with tiny limits on an up-to-date replica. Old disks, fallbacks and lagging replicas
  * merge the same writes in any order and grouping, and must never change what that replica shows.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class FloorModelTest {
   private static final int SEED_COUNT = Integer.getInteger("weir.model_seed_count", 1_000);
   private static final int FIRST_SEED = Integer.getInteger("weir.model_first_seed", 0);

@@ -19,13 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three zones is absent, so that no copy moves and no watermark advances. */
-@Execution(ExecutionMode.CONCURRENT)
 class PurgeTest {
   private static final String KEY = "key";
 

@@ -45,15 +45,12 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
-@Execution(ExecutionMode.CONCURRENT)
 class BackupTest {
   private static final int CLOCK_MESSAGE_ID = 19;
   private static final int RESTORE_MESSAGE_ID = 113;

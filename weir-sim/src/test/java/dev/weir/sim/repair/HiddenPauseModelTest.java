@@ -14,13 +14,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random hidden pauses of up to 5 of 7 hosts and random partitions shorten no TTL. */
-@Execution(ExecutionMode.CONCURRENT)
 class HiddenPauseModelTest {
   private static final int TTL_SECONDS = 240;
 

@@ -27,13 +27,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
-@Execution(ExecutionMode.CONCURRENT)
 class LaggingStampTest extends SingleKeyScenario {
   private static final int OUTAGE_SECONDS = 100;
   private static final int RANGE_MESSAGE_ID = 112;

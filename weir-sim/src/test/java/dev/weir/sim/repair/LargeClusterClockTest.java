@@ -8,13 +8,10 @@ import dev.weir.sim.SimulatedHost;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The clock rules in a cluster whose nodes exchange frames with only a few of the members. */
-@Execution(ExecutionMode.CONCURRENT)
 class LargeClusterClockTest extends SingleKeyScenario {
   private static final int STOP_SECONDS = 40;
 
