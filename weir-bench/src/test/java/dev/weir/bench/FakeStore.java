@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -80,6 +81,10 @@ public final class FakeStore implements Store {
 
   private final List<Long> lostKeyReadTimesNanos = new ArrayList<>();
   private final AtomicReference<Runnable> nextLocalReadAction = new AtomicReference<>(() -> {});
+
+  /** Bounds the queue of an open-loop load, behind which a check would starve on a slow host. */
+  private final Semaphore writePermits = new Semaphore(256);
+
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private final Random random = new Random(7);
   private final Map<String, KeyState> states = new HashMap<>();
@@ -91,7 +96,10 @@ public final class FakeStore implements Store {
   @Override
   public void write(Write write, Consumer<String> onReply) {
     writeCount.incrementAndGet();
-    schedule(() -> handleWrite(write)).thenAccept(onReply);
+    writePermits.acquireUninterruptibly();
+    schedule(() -> handleWrite(write))
+        .whenComplete((reply, failure) -> writePermits.release())
+        .thenAccept(onReply);
   }
 
   private String handleWrite(Write write) {

@@ -166,7 +166,8 @@ class ReleaseArchiveTest {
 
   private static void assertSuperseded(
       WeirClient client, String key, String writer, JsonNode sequence) {
-    var options = WriteOptions.ofWriter(writer, sequence.asLong() - 1);
+    // A write that outlasts the higher sequence's TTL gets HINTED if one replica is slow.
+    var options = WriteOptions.ofWriter(writer, sequence.asLong() - 1).withTtl(Duration.ofHours(1));
     assertThatThrownBy(() -> client.put(encode(key), encode("old"), options).join(), "%s", key)
         .cause()
         .isInstanceOfSatisfying(
