@@ -12,6 +12,7 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Slots;
 import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
+import java.util.List;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -239,8 +240,13 @@ class DiskSpaceTest extends StoreTestBase {
 
   @Test
   void reclaimsGarbageThatExceedsTheRoomForValuesBeforeTheDiskIsLow() {
-    fixture.writeKeysInBursts(0, 10_000, 100, number -> PUT);
-    fixture.writeKeysInBursts(0, 10_000, 100, number -> number % 10 == 0 ? PUT : DELETE);
+    for (KeyState delta : List.of(PUT, DELETE)) {
+      for (int first = 0; first < 10_000; first += 100) {
+        fixture.writeKeysInBursts(first, first + 100, 100, number -> number % 10 == 0 ? PUT : delta);
+        // Until it is measured, a write is charged three times its size.
+        measureDisk(1);
+      }
+    }
     fixture.writeCheckpoint();
     DiskSpace space = fixture.store.diskSpace;
     waitUntil(
