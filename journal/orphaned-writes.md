@@ -59,4 +59,4 @@ The price is a sibling that only a context or its TTL removes. Nodes of 0.3.0 do
 | Hide the value without freeing it | An acknowledged value is hidden too, which is the bug of 0.3.0. |
 
 **Mixed clusters.** A node of 0.3.0 still asks the other replicas before it discards. This release answers as if it had a `DATA_LOSS` record, which vetoes the discard.
-`unobserved_rollback_discards_writes.py --unrecorded --mixed` checks that on real processes. `ReleaseArchiveTest` restores a `discarded/` directory of 0.3.0.
+`unobserved_rollback_discards_writes.py --unrecorded --mixed` checks that on real processes. `ReleaseArchiveIT` restores a `discarded/` directory of 0.3.0.

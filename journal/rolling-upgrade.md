@@ -10,5 +10,5 @@ An update now needs all reports from one round (`FeatureGateTest.waitsForAMember
 
 **Older releases.** Protocol 4 is deleted, so 0.2.0 upgrades through 0.3.0 or stops all nodes. The migrations of formats 1 and 2 stay, because backups outlive a protocol.
 
-**Tests.** `ReleaseArchiveTest` opens directories and backups that 0.3.0 wrote. Their expected values come from the acknowledged writes, not from reads. `rolling_upgrade.py` upgrades real processes under load.
+**Tests.** `ReleaseArchiveIT` opens directories and backups that 0.3.0 wrote. Their expected values come from the acknowledged writes, not from reads. `rolling_upgrade.py` upgrades real processes under load.
 Two new simulator tests first passed with their fixes removed: in one the leader changed, and in the other the replicas had merged their bounds before the migration. Both were corrected.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes the release at LAST_WEIR_LAUNCHER write the archives that ReleaseArchiveTest reads.
+"""Makes the release at LAST_WEIR_LAUNCHER write the archives that ReleaseArchiveIT reads.
 
 The argument is an output directory, which receives data-directories.zip and backups.zip. Each has an expected.json, which
 comes from the acknowledged writes and not from reads. The release must then return those values from a copy of the archives.

@@ -12,9 +12,9 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Slots;
 import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
-import java.util.List;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.BeforeEach;
@@ -242,7 +242,8 @@ class DiskSpaceTest extends StoreTestBase {
   void reclaimsGarbageThatExceedsTheRoomForValuesBeforeTheDiskIsLow() {
     for (KeyState delta : List.of(PUT, DELETE)) {
       for (int first = 0; first < 10_000; first += 100) {
-        fixture.writeKeysInBursts(first, first + 100, 100, number -> number % 10 == 0 ? PUT : delta);
+        fixture.writeKeysInBursts(
+            first, first + 100, 100, number -> number % 10 == 0 ? PUT : delta);
         // Until it is measured, a write is charged three times its size.
         measureDisk(1);
       }

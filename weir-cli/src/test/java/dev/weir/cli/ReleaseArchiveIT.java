@@ -49,7 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * cluster, discarded values, a clock lag, and an acknowledged loss of values that the backup {@code
  * before-loss} has. The backup {@code final} lacks only the hinted writes.
  */
-class ReleaseArchiveTest {
+class ReleaseArchiveIT {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String HOST = "127.0.0.1";
