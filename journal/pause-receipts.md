@@ -15,7 +15,9 @@ the last clock sample, and other nodes' values with those stamps too. Two pauses
 | Each node keeps a hash of the writes that arrived within 1 s of its clock (`ReceiptLog`), for 2.5 s around the present and around each peer's last heartbeat. A node fetches these receipts after a jump. | `directWriteThatARunningReplicaReceivedExpires`, `directWriteBetweenTwoWithoutAReceiptExpires` |
 | A receipt also dates the earlier writes of the same coordinator. | `receiptOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator` |
 | A heartbeat has a stamp and a nonce. Its receipt dates all that its sender had stored, and the sender passes that on to its partner. | `heartbeatOfEitherNodeDatesAWriteThatOnlyThePairStored` |
-| A range excludes the dated writes in its milliseconds by a hash of their dots. A mismatch only keeps the lag. | `valueWithTheStampAndTagOfAnUndatedOneExpires` |
+| A range excludes dated writes by a 64-bit fingerprint that includes the key. A mismatch only keeps the lag. The first form had 20 bits and no key. | `valueWithTheStampAndTagOfAnUndatedOneExpires`, `reportThatIsDatedInOnlyOneOfTwoKeysExpiresThere` |
+| Peers' receipts are exclusions too. A direct write's tag marks the replicas that were silent for 1 s, so running and lagging replicas share a tag only while receipts are kept. | `directWriteThatThePairNeverReceivedExpires` |
+| A node saves its receipts once a peer has been silent for 1 s (`ReceiptArchive`). They count after a restart in the same boot. After a jump they need a peer that was sampled before it and has not jumped. | `valueExpiresAlthoughItsRunningReplicaRestartsDuringThePause`, `valueExpiresAlthoughRunningHostsRebootInTurnDuringThePause`, `savedReceiptOfALaggingClockDatesNoWrite` |
 | Each published range has its own id, and a final measurement of 0 withdraws it. | `lateReceiptWithdrawsAPublishedLag` |
 | A write lags by the jumps until the clock was next shown correct (`JumpHistory`). This replaces the gaps between pauses, and the rule that joined the parts of a jump. | `eachOfTwoPausesHasItsOwnLength` |
 
@@ -32,10 +34,14 @@ These were rejected by reasoning. [copy-age.md](copy-age.md#left-open) has seven
 | Tags only while a peer is silent | No node notices a pause at once. |
 | Publish the whole lag at once, and withdraw most of it | Expired values would reappear on the running nodes. |
 | A node vouches for each stored version that is under no known lag | Until the second node reports, the first publishes no lag, and repair spreads its lagging writes. A store has also freed the values whose TTL is shorter than the pause. |
-| Saved receipts | Not built. They would outlast a restart. After a reboot the clock jumps, so the node would also need durable proof that it had not paused too. |
+| A starting node takes the last seconds of its store as receipts | It knows the time of its crash only to 3 s, and not at all if its saves stalled. A repaired lagging write could be among them. |
 | A lag lists the lagging writes by hash | A pair that stays cut off adds 8 bytes for each write to the saved and exchanged clock state, for a whole TTL. |
 
+**Wrong guess.** Saved receipts first failed after every reboot. The guard against a copied directory compared whole descriptors, which include the boot id, so a rebooted peer's answers never counted. It now compares addresses.
+
 ## Cost
+
+Each silence of a peer, also after an ordinary crash, makes a node encode and save 20 bytes for each such write of 5 s, in at most 32 blobs.
 
 A version with a TTL has 4 more bytes, and a heartbeat 16. Each such write costs its replicas one hash and 16 bytes of heap for 2.5 s. The log keeps at most 16 MiB of entries,
 and the earlier jumps of a report about as much again. With a member down, a check that cannot date a write now always takes its 2 s. The effect on throughput was not measured.

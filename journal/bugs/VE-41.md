@@ -56,13 +56,15 @@ Their clocks exclude the pause, so they run the same steps at the same readings 
 but the value is older by P in the first history. Hiding it by that age would end its TTL early in the second, so Weir answers for the second.
 `HiddenPauseExpiryTest.writeThatNoRunningNodeCanDateIsShownAndStored` runs both, and checks that reads show the value and both disks hold it.
 
+### Why evidence without a trace is the same limit
+
+Suppose that a running node received a frame that the pair sent after the write, and that no memory or disk has a record of it. In the second history above, let the pair send that frame at the same reading of its clocks, and let it be lost.
+All nodes again end in the same state. This covers frames other than writes, heartbeats and samples that changed no state, and heartbeats whose receipts a restart dropped.
+Release 0.3.0 records no issuer and no receipt, so a pause in a mixed cluster keeps the ranges of the earlier fix.
+
 ### Still open
 
-In these cases the nodes had, or could have kept, what dates a value. It expires late by the pause, and nothing is lost. Only the first has a test.
+A running replica can hold a copy without a receipt. The copy's position in its log still dates it until the file is freed, so no proof applies. The value expires late by the pause, and nothing is lost.
 
-- Receipts are in memory, so a restart or a jump drops them (`valueExpiresAlthoughItsRunningReplicaRestartsDuringThePause`, expected to fail).
-  So do the log's limit of 16 MiB and 60 s after the peer's return. A node keeps them only for its replication peers.
-- A direct write that the reporter never received shares the lag of a range with its stamp, replicas and fallback.
-- An exclusion has no key. A dated value shares the lag of an undated one with the same tag, millisecond and 20-bit hash of its dot.
-- Only writes, heartbeats and clock samples date a write. One that no running node received, in the up to 300 ms since the last heartbeat, stays undated although another frame followed it.
-- There are no tags or receipts until every member has been upgraded.
+- The replica stops before it has saved the receipt, in the first 1.4 s of the pause (`valueExpiresAlthoughItsRunningReplicaRestartsAsThePauseStarts`, expected to fail), or reboots before its next clock sample.
+- By reading: it is no replication peer of the pair, its disk fails, or it needs over 16 MiB or 32 blobs for receipts. A write without a TTL has no receipt, and so dates no earlier one.

@@ -98,6 +98,10 @@ public final class HiddenPauseTracker {
     jumps = new JumpHistory(selfId);
   }
 
+  ReceiptLog getLog() {
+    return log;
+  }
+
   public long getContinuousSinceMs() {
     return continuousSinceMs;
   }

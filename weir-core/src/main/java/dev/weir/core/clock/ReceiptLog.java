@@ -4,6 +4,7 @@ import dev.weir.core.clock.WriteSeries.Issuer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +54,7 @@ final class ReceiptLog {
   static final long MAX_ENTRY_BYTES = 16 << 20;
 
   /** The time that a peer has to fetch its receipts after its return. */
-  private static final long SILENCE_RETENTION_MS = 60_000;
+  static final long SILENCE_RETENTION_MS = 60_000;
 
   private final Map<NodeId, StampNonce> lastNoncesByPeer = new HashMap<>();
   private final List<Silence> silences = new ArrayList<>();
@@ -145,6 +146,35 @@ final class ReceiptLog {
     lastNoncesByPeer.clear();
     silences.clear();
     return segments;
+  }
+
+  Map<NodeId, StampNonce> getLastNonces() {
+    return Collections.unmodifiableMap(lastNoncesByPeer);
+  }
+
+  long getClosedUntilMs() {
+    return openSegment.startMs;
+  }
+
+  /**
+   * Copies the closed segments that end after {@code afterMs}, until {@code output} has {@code
+   * minCount} writes. Returns the stamp up to which it has copied.
+   */
+  long copyOnTimeWrites(long afterMs, int minCount, List<Receipts.Write> output) {
+    for (Segment segment : closedSegments) {
+      if (segment.endMs > afterMs) {
+        segment.seriesByIssuer.forEach(
+            (issuer, series) ->
+                series
+                    .streamOnTimeEntries()
+                    .forEach(
+                        write -> output.add(new Receipts.Write(issuer.getReceiptTag(), write))));
+      }
+      if (output.size() >= minCount) {
+        return segment.endMs;
+      }
+    }
+    return getClosedUntilMs();
   }
 
   Stream<Segment> streamSegments() {

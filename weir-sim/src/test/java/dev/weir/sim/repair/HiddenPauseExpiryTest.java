@@ -288,8 +288,75 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     }
   }
 
+  /** With 3, no node that witnessed the start of the pause keeps its monotonic clock. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void valueExpiresAlthoughRunningHostsRebootInTurnDuringThePause(int rebootCount) {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(replicas, "earlier");
+    suspendPair();
+    for (SimulatedHost host :
+        List.of(third, fallbacks.get(0), fallbacks.get(1)).subList(0, rebootCount)) {
+      rebootHost(host);
+    }
+    rebootHost(third);
+    resumePair();
+    writeDirectly(pair, "lagging");
+    rejoinPair();
+
+    assertExpired("earlier");
+    assertLive("lagging");
+  }
+
+  private void rebootHost(SimulatedHost host) {
+    fixture.runSeconds(5);
+    host.cutPower();
+    fixture.runSeconds(3);
+    host.start();
+  }
+
+  /** The third replica pauses too, and saves its receipt of a lagging write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savedReceiptOfALaggingClockDatesNoWrite(boolean reboots) {
+    replicas.forEach(host -> host.getLoop().suspend());
+    separateHosts(replicas);
+    fixture.runSeconds(PAUSE_SECONDS);
+    replicas.forEach(host -> host.setClockSkewMs(-PAUSE_SECONDS * 1_000));
+    replicas.forEach(host -> host.getLoop().resume());
+    writeDirectly(replicas, "lagging");
+    fixture.runSeconds(5);
+    assertThat(third.getNode().getContext().blobs().get("receipts-0")).isNotEmpty();
+    if (reboots) {
+      third.cutPower();
+    } else {
+      third.crash();
+    }
+    third.start();
+    fixture.runSeconds(3);
+    rejoinPair();
+    third.setClockSkewMs(0);
+    fixture.runSeconds(3);
+
+    assertLive("lagging");
+  }
+
   @Test
-  @ExpectedToFail("VE-41: a restart drops a node's receipts")
+  @ExpectedToFail("VE-41: a node saves its receipts only after 1 s of silence")
+  void valueExpiresAlthoughItsRunningReplicaRestartsAsThePauseStarts() {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(replicas, "earlier");
+    suspendPair();
+    fixture.runSeconds(0.1);
+    third.crash();
+    third.start();
+    resumePair();
+    rejoinPair();
+
+    assertExpired("earlier");
+  }
+
+  @Test
   void valueExpiresAlthoughItsRunningReplicaRestartsDuringThePause() {
     restrictFramesOfThePair(Set.of());
     writeDirectly(replicas, "earlier");

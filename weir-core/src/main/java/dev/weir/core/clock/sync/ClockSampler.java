@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.clock.AgeSnapshot;
 import dev.weir.core.clock.ClusterClock;
+import dev.weir.core.clock.ReceiptArchive;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
@@ -51,10 +52,11 @@ public final class ClockSampler {
   /** Every running node records the same, so only one that has stopped needs a peer's. */
   public record History(AgeSnapshot ages, OffsetHistory offsets) {}
 
-  /** {@code history} is null in most samples. */
+  /** {@code history} is null in most samples. Release 0.3.0 omits {@code continuousSinceMs}. */
   record Sample(
       long wallClockMs,
       StampState stamps,
+      @Nullable Long continuousSinceMs,
       @Nullable History history,
       long format1WatermarkMs,
       long format1TimeMs,
@@ -87,6 +89,7 @@ public final class ClockSampler {
   private final Topology topology;
   private final Format1Guard format1Guard;
   private final ReceiptExchange receipts;
+  private final ReceiptArchive archive;
   private final Set<NodeId> pendingSources = new HashSet<>();
 
   /** The sources that the current round has no sample of. */
@@ -106,7 +109,7 @@ public final class ClockSampler {
   /** The peers that were sent the history in this interval, on their present connections. */
   private final Set<NodeId> peersWithHistory = new HashSet<>();
 
-  /** The peers that have connected with two descriptors, as a copied directory does. */
+  /** The peers that have connected from two addresses, as a copied directory does. */
   private final Set<NodeId> movedPeers = new HashSet<>();
 
   /** Whether a sample, even an overdue one, has shown that the cluster has a stamp clock. */
@@ -121,6 +124,8 @@ public final class ClockSampler {
     this.topology = topology;
     this.format1Guard = new Format1Guard(context, topology.getView());
     this.receipts = new ReceiptExchange(context);
+    this.archive =
+        new ReceiptArchive(loop, context.blobs(), context.stamps(), context.lineage().id());
   }
 
   public static CompletableFuture<StampState> fetchStampState(NodeContext context, NodeId peer) {
@@ -138,7 +143,7 @@ public final class ClockSampler {
   }
 
   public void start() {
-    receipts.start();
+    receipts.start(archive);
     readFormat1Time();
     context
         .rpc()
@@ -160,6 +165,10 @@ public final class ClockSampler {
             peersWithHistory.clear();
           }
           advanceJumpCheck();
+          // The reserve of a full disk is for the blobs that a node needs to run.
+          if (context.store().getStatus().error() == null) {
+            archive.saveChanges();
+          }
         });
     sampleSources();
   }
@@ -183,6 +192,7 @@ public final class ClockSampler {
     return new Sample(
         loop.getWallClockMillis(),
         isMember ? context.stamps().getStateForSample() : StampState.NOT_STARTED,
+        context.stamps().getHiddenPauses().getContinuousSinceMs(),
         isMember && peersWithHistory.add(requester)
             ? new History(context.stamps().getAges().takeSnapshot(), context.stamps().getOffsets())
             : null,
@@ -195,7 +205,7 @@ public final class ClockSampler {
     NodeId peer = descriptor.id();
     peersWithHistory.remove(peer);
     NodeDescriptor previous = descriptorsByPeer.put(peer, descriptor);
-    if (previous != null && !previous.equals(descriptor)) {
+    if (previous != null && !previous.hasSameNameAndAddress(descriptor)) {
       movedPeers.add(peer);
     }
 
@@ -358,6 +368,12 @@ public final class ClockSampler {
               sentStampMs,
               movedPeers.contains(source),
               this::includesOtherMembers);
+      Long sinceMs = sample.continuousSinceMs();
+      archive.recordSample(
+          source,
+          sample.stamps(),
+          sentStampMs,
+          sinceMs == null || movedPeers.contains(source) ? 0 : sinceMs);
       unsampledSources.remove(source);
     }
   }

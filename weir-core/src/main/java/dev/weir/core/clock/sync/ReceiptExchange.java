@@ -2,6 +2,7 @@ package dev.weir.core.clock.sync;
 
 import dev.weir.core.clock.ClusterClock;
 import dev.weir.core.clock.HiddenPauseTracker;
+import dev.weir.core.clock.ReceiptArchive;
 import dev.weir.core.clock.Receipts;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.AddressRule;
@@ -43,13 +44,12 @@ final class ReceiptExchange {
     hiddenPauses = context.stamps().getHiddenPauses();
   }
 
-  void start() {
+  void start(ReceiptArchive archive) {
     context
         .rpc()
         .register(
             GET_RECEIPTS,
-            (sender, filters) ->
-                CompletableFuture.completedFuture(hiddenPauses.listReceipts(filters)));
+            (sender, filters) -> CompletableFuture.completedFuture(archive.listReceipts(filters)));
   }
 
   void fetchReceipts(List<NodeId> members) {
