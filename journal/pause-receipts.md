@@ -34,6 +34,7 @@ These were rejected by reasoning. [copy-age.md](copy-age.md#left-open) has seven
 | Tags only while a peer is silent | No node notices a pause at once. |
 | Publish the whole lag at once, and withdraw most of it | Expired values would reappear on the running nodes. |
 | A node vouches for each stored version that is under no known lag | Until the second node reports, the first publishes no lag, and repair spreads its lagging writes. A store has also freed the values whose TTL is shorter than the pause. |
+| A starting node bounds the lag of its last stored writes by its start time | Not built. It is sound, but a start beside a silent peer would scan 7 s of writes, and the limits of the receipts would stay. |
 | A starting node takes the last seconds of its store as receipts | It knows the time of its crash only to 3 s, and not at all if its saves stalled. A repaired lagging write could be among them. |
 | A lag lists the lagging writes by hash | A pair that stays cut off adds 8 bytes for each write to the saved and exchanged clock state, for a whole TTL. |
 
@@ -41,7 +42,8 @@ These were rejected by reasoning. [copy-age.md](copy-age.md#left-open) has seven
 
 ## Cost
 
-Each silence of a peer, also after an ordinary crash, makes a node encode and save 20 bytes for each such write of 5 s, in at most 32 blobs.
+Each silence of a peer, also after an ordinary crash, makes a node save 16 bytes for each such write of 5 s, in at most 32 blobs, one at a time.
+A batch of 30,000 writes first took 23 to 28 ms of the event loop's CPU time, on its first use in each of three JVMs. Copying whole arrays takes 1.4 to 2.3 ms.
 
 A version with a TTL has 4 more bytes, and a heartbeat 16. Each such write costs its replicas one hash and 16 bytes of heap for 2.5 s. The log keeps at most 16 MiB of entries,
 and the earlier jumps of a report about as much again. With a member down, a check that cannot date a write now always takes its 2 s. The effect on throughput was not measured.

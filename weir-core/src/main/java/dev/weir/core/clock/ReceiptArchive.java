@@ -8,7 +8,6 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.version.Key;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +30,7 @@ import java.util.stream.IntStream;
  */
 public final class ReceiptArchive {
   /**
-   * Describes one blob of {@link Receipts}.
+   * Describes one blob of {@link SavedReceipts}.
    *
    * @param silentPeers the silent peers that have not been sampled since {@code createdMs}
    * @param returnMs when the latest of the others was sampled
@@ -56,7 +55,7 @@ public final class ReceiptArchive {
   private static final String INDEX_BLOB_NAME = "receipts";
   private static final int SLOT_COUNT = 32;
 
-  /** A batch ends with the segment that reaches this count, which is 500 KB. */
+  /** A batch ends with the segment that reaches this count, which is 400 KB. */
   private static final int BATCH_WRITE_COUNT = 25_000;
 
   private final EventLoop loop;
@@ -166,13 +165,10 @@ public final class ReceiptArchive {
         isIndexOutdated |= batch.silentPeers.addAll(silentPeers);
       }
     }
-    List<Receipts.Write> writes = new ArrayList<>();
-    savedUntilMs = log.copyOnTimeWrites(savedUntilMs, BATCH_WRITE_COUNT, writes);
-    if (!writes.isEmpty()) {
-      List<Long> nonces = log.streamPeerNonces().map(StampNonce::value).toList();
-      byte[] content =
-          Receipts.CODEC.toBytes(
-              new Receipts(continuousSinceMs, /* isFinal= */ true, nonces, writes));
+    List<ReceiptLog.Segment> segments = log.listClosedSegments(savedUntilMs, BATCH_WRITE_COUNT);
+    savedUntilMs = segments.isEmpty() ? endMs : segments.get(segments.size() - 1).getEndMs();
+    if (!segments.isEmpty()) {
+      byte[] content = SavedReceipts.encodeBatch(log.getLastNonces().values(), segments);
       int slot = selectSlot();
       long hash = Key.HASHER.hashBytesToLong(content);
       batchesBySlot.put(
@@ -255,11 +251,7 @@ public final class ReceiptArchive {
           if (verifiedSlots.contains(slot)
               && content != null
               && Key.HASHER.hashBytesToLong(content) == batch.contentHash) {
-            Receipts saved = Receipts.CODEC.fromBytes(content);
-            nonces.addAll(saved.nonces());
-            saved.writes().stream()
-                .filter(it -> tags.contains(it.timelineTag()))
-                .forEach(writes::add);
+            SavedReceipts.decodeBatch(content, tags, nonces, writes);
           }
         });
     boolean isFinal = recent.isFinal() && verifiedSlots.size() == batchesBySlot.size();

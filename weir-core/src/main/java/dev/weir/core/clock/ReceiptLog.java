@@ -37,8 +37,20 @@ final class ReceiptLog {
     private long endMs = Long.MAX_VALUE;
     private boolean hasEntries = true;
 
+    int countEntries() {
+      int count = 0;
+      for (WriteSeries series : seriesByIssuer.values()) {
+        count += series.getEntryCount();
+      }
+      return count;
+    }
+
     long computeEntryBytes() {
       return seriesByIssuer.values().stream().mapToLong(WriteSeries::getEntryBytes).sum();
+    }
+
+    long getEndMs() {
+      return endMs;
     }
 
     void dropEntries() {
@@ -157,24 +169,19 @@ final class ReceiptLog {
   }
 
   /**
-   * Copies the closed segments that end after {@code afterMs}, until {@code output} has {@code
-   * minCount} writes. Returns the stamp up to which it has copied.
+   * Lists the closed segments that end after {@code afterMs}, until they have {@code minCount}
+   * entries.
    */
-  long copyOnTimeWrites(long afterMs, int minCount, List<Receipts.Write> output) {
+  List<Segment> listClosedSegments(long afterMs, int minCount) {
+    List<Segment> segments = new ArrayList<>();
+    int count = 0;
     for (Segment segment : closedSegments) {
-      if (segment.endMs > afterMs) {
-        segment.seriesByIssuer.forEach(
-            (issuer, series) ->
-                series
-                    .streamOnTimeEntries()
-                    .forEach(
-                        write -> output.add(new Receipts.Write(issuer.getReceiptTag(), write))));
-      }
-      if (output.size() >= minCount) {
-        return segment.endMs;
+      if (segment.endMs > afterMs && count < minCount && segment.countEntries() > 0) {
+        segments.add(segment);
+        count += segment.countEntries();
       }
     }
-    return getClosedUntilMs();
+    return segments;
   }
 
   Stream<Segment> streamSegments() {

@@ -4,6 +4,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteFingerprint;
 import dev.weir.core.version.WriteRange;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +72,10 @@ final class WriteSeries {
 
   long getEntryBytes() {
     return (long) Long.BYTES * entries.length;
+  }
+
+  void copyEntries(LongBuffer output) {
+    output.put(entries, 0, 2 * entryCount);
   }
 
   StampedWrite getEntry(int index) {
