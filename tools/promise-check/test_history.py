@@ -9,11 +9,11 @@ def create_write(value, start, outcome="OK", **options):
     return Write("key", value, start, start + 1, outcome, **options)
 
 
-def list_violations(writes, values, source="QUORUM", start=10, is_converged=False, wrong_clock_windows=()):
+def list_violations(writes, values, source="QUORUM", start=10, is_converged=False, **windows):
     versions = {write.value: (write.writer, write.sequence) for write in writes}
     siblings = [(value, *versions.get(value, (None, None))) for value in values]
     read = Read("key", start, start + 1, source, siblings, is_converged=is_converged)
-    return [violation.kind for violation in check_history(writes, [read], Conditions(20, wrong_clock_windows))]
+    return [violation.kind for violation in check_history(writes, [read], Conditions(20, **windows))]
 
 
 class HistoryTest(unittest.TestCase):
@@ -94,6 +94,22 @@ class HistoryTest(unittest.TestCase):
         self.assertEqual(list_violations(writes, [], start=40), ["lost write"])
         writes.append(create_write("b", 35, "SUPERSEDED", writer="w", sequence=2))
         self.assertEqual(list_violations(writes, ["a"], start=40), ["false SUPERSEDED"])
+
+    def test_allows_handoff_to_replace_only_a_lower_sequence_of_the_same_partition(self):
+        for outcome, windows, expected in (
+            ("HINTED", [(0, 35)], []),
+            ("HINTED", [], ["lost write"]),
+            ("HINTED", [(0, 29)], ["lost write"]),
+            ("HINTED", [(0, 10), (25, 35)], ["lost write"]),
+            ("HINTED", [(0, 50)], ["lost write"]),
+            ("OK", [(0, 35)], ["lost write"]),
+        ):
+            writes = [
+                create_write("high", 0, outcome, writer="w", sequence=9, ttl_seconds=1),
+                create_write("a", 30, writer="w", sequence=1),
+            ]
+            with self.subTest(outcome=outcome, windows=windows):
+                self.assertEqual(list_violations(writes, [], start=40, partition_windows=windows), expected)
 
     def test_requires_permanent_marker_of_delete_with_writer(self):
         delete = create_write(None, 0, writer="w", sequence=9)
