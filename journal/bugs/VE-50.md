@@ -33,7 +33,10 @@ A restart whose own context brings the higher sequence gets `HINTED`.
 | No hiding | That reopens [VE-9](VE-9.md). |
 
 **Cost.** A replica that missed the higher sequence, or is being refilled, can flag a restart that got only `HINTED`. It is then shown, as in 0.3.0.
-By reading, one window remains after a disk loss: a hint stores the higher sequence between a refill's comparison of the key and its fetch. The flag then waits for the next exchange with the other replica that answered `OK`.
+
+**A hint during a refill.** The first fix flagged only when a sync compared the key. A hint that arrived between that comparison and the fetch left the refilled replica without a flag, and a quorum without the source hid the restart.
+The store now gets a replica's state as `Origin.REPLICA_COPY`, and flags in the step that merges it. A second comparison after each fetch was rejected, because it costs a lookup for every refilled key. Only a key that arrives in parts gets one.
+The first test passed without the fix: a catch-up repeats a pass that began in the node's first seconds. `refilledReplicaShowsARestartIfAHintArrivesBetweenTheComparisonAndTheFetch` delays the pass.
 
 **Tests.** `LateSequenceTest` and `EarlyRestartsTest`. The profile `LONG_OUTAGES` now delays handoff while writers restart. The oracle had excused the read, since the higher sequence *may* replace the restart.
 It now rejects a read that lacked a value which remains after convergence. Without flags, 2 of 150 seeds failed (7000014 and 7000103), and none with them.
@@ -42,7 +45,7 @@ It now rejects a read that lacked a value which remains after convergence. Witho
 
 The first expected-failure test did not reproduce this bug. It wrote sequence 2 while the fallbacks were still cut off. No horizon advances then, so that write's horizon was 11 s below the bound.
 The hint *replaced* it, and no read hid anything. That is the order of sequences: the key remembers the higher one until the watermark passes it, and promise 1 says that a node without the key's state can acknowledge a lower one.
-`LateSequenceTest.higherSequenceReplacesALowerOneThatWasWrittenDuringTheSamePartition` has this history. The promise check would report it as a lost write, because it takes any `OK` after the TTL and grace period for the end of that period.
+`LateSequenceTest.higherSequenceReplacesALowerOneThatWasWrittenDuringTheSamePartition` has this history. The promise check allows it only if both writes fall into one period that `--partition` declares, and only in reads that end after that period.
 
 | Way to keep that write, rejected by reasoning | Reason |
 |---|---|

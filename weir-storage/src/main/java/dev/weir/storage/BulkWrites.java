@@ -3,6 +3,7 @@ package dev.weir.storage;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
@@ -37,13 +38,15 @@ final class BulkWrites {
 
   private static final class Page extends OperationQueue.Operation {
     final int partitionIndex;
+    final Origin origin;
     final Consumer<ApplyResult> callback;
     final long costBytes;
     List<KeyEntry> deltas;
 
-    Page(int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+    Page(int partitionIndex, List<KeyEntry> deltas, Origin origin, Consumer<ApplyResult> callback) {
       this.partitionIndex = partitionIndex;
       this.deltas = deltas;
+      this.origin = origin;
       this.callback = callback;
       this.costBytes = RepairWrites.computeCostBytes(deltas);
     }
@@ -87,12 +90,13 @@ final class BulkWrites {
     this.repairWrites = new RepairWrites(resources, index, log, writer);
   }
 
-  void applyPage(int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+  void applyPage(
+      int partitionIndex, List<KeyEntry> deltas, Origin origin, Consumer<ApplyResult> callback) {
     if (queuedBytes > RepairWrites.MAX_QUEUED_BYTES) {
       writer.refuseWrite(callback);
       return;
     }
-    var page = new Page(partitionIndex, deltas, callback);
+    var page = new Page(partitionIndex, deltas, origin, callback);
     queue.add(page);
     unforwardedPages.addOperation(page);
     queuedBytes += page.costBytes;
@@ -228,7 +232,8 @@ final class BulkWrites {
   }
 
   private void forwardPage(Page page) {
-    repairWrites.applyPage(page.partitionIndex, page.deltas, page.costBytes, page.callback);
+    repairWrites.applyPage(
+        page.partitionIndex, page.deltas, page.origin, page.costBytes, page.callback);
     unforwardedPages.finishOperation(page);
   }
 

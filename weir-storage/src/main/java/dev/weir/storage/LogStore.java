@@ -296,8 +296,8 @@ public final class LogStore implements Store, AutoCloseable {
     var owner = new PartitionKey(partitionIndex, key);
     remover.cancelRemoval(owner);
 
-    if (origin == Origin.REPAIR) {
-      repairWrites.applyPage(partitionIndex, List.of(new KeyEntry(key, delta)), callback);
+    if (origin == Origin.REPAIR || origin == Origin.REPLICA_COPY) {
+      repairWrites.applyPage(partitionIndex, List.of(new KeyEntry(key, delta)), origin, callback);
     } else if (origin == Origin.CLIENT && (diskSpace.isLow() || deferredDeletes.hasDeletes())) {
       deferredDeletes.applyWrite(owner, delta, callback);
     } else {
@@ -307,10 +307,10 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public void applyRepairs(
-      int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+      int partitionIndex, List<KeyEntry> deltas, Origin origin, Consumer<ApplyResult> callback) {
     KeyIndex.listPartitionKeys(partitionIndex, deltas).forEach(remover::cancelRemoval);
 
-    repairWrites.applyPage(partitionIndex, deltas, callback);
+    repairWrites.applyPage(partitionIndex, deltas, origin, callback);
   }
 
   @Override

@@ -35,14 +35,20 @@ final class RepairWrites {
   private static final class Page extends OperationQueue.Operation {
     final int partitionIndex;
     final List<KeyEntry> deltas;
+    final Origin origin;
     final Consumer<ApplyResult> callback;
     final long costBytes;
     boolean isRefused;
 
     Page(
-        int partitionIndex, List<KeyEntry> deltas, long costBytes, Consumer<ApplyResult> callback) {
+        int partitionIndex,
+        List<KeyEntry> deltas,
+        Origin origin,
+        long costBytes,
+        Consumer<ApplyResult> callback) {
       this.partitionIndex = partitionIndex;
       this.deltas = deltas;
+      this.origin = origin;
       this.callback = callback;
       this.costBytes = costBytes;
     }
@@ -82,12 +88,16 @@ final class RepairWrites {
 
   /** A value that is not loaded must be durable at its location. */
   void applyPage(
-      int partitionIndex, List<KeyEntry> deltas, long costBytes, Consumer<ApplyResult> callback) {
+      int partitionIndex,
+      List<KeyEntry> deltas,
+      Origin origin,
+      long costBytes,
+      Consumer<ApplyResult> callback) {
     if (queuedBytes > MAX_QUEUED_BYTES) {
       writer.refuseWrite(callback);
       return;
     }
-    var page = new Page(partitionIndex, deltas, costBytes, callback);
+    var page = new Page(partitionIndex, deltas, origin, costBytes, callback);
     queue.add(page);
     unfinishedPages.addOperation(page);
     queuedBytes += page.costBytes;
@@ -160,7 +170,7 @@ final class RepairWrites {
 
   private void mergeDelta(Page page, PartitionKey key, KeyState current, KeyState delta) {
     if (writer.canAccept(key, delta, Origin.REPAIR)) {
-      writer.storeDelta(key, current, /* isNewKey= */ false, delta, Origin.REPAIR);
+      writer.storeDelta(key, current, /* isNewKey= */ false, delta, page.origin);
     } else {
       page.isRefused = true;
     }

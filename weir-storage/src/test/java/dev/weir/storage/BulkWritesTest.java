@@ -8,8 +8,12 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.storage.index.Rows;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,7 +59,7 @@ class BulkWritesTest extends StoreTestBase {
           var results = new ArrayList<CompletableFuture<ApplyResult>>();
           for (List<KeyEntry> page : Futures.splitList(entries, 100)) {
             var result = new CompletableFuture<ApplyResult>();
-            fixture.store.applyRepairs(0, page, result::complete);
+            fixture.store.applyRepairs(0, page, Origin.REPAIR, result::complete);
             results.addAll(Collections.nCopies(page.size(), result));
           }
           return results;
@@ -86,6 +90,36 @@ class BulkWritesTest extends StoreTestBase {
       fixture.verifyKeys(0, 2000, BulkWritesTest::createMixedPut);
     }
     fixture.verifySummary(0);
+  }
+
+  @Test
+  void replicaCopyKeepsItsRestartVisibleAcrossAPowerLoss() throws IOException {
+    fixture.writeKeys(0, 200, number -> createDatedPut(100, NOW_MS - 2 * HOUR_MS));
+    List<KeyEntry> page =
+        IntStream.range(0, 200)
+            .mapToObj(number -> new KeyEntry(getKey(number), createDatedPut(2, NOW_MS)))
+            .toList();
+    var result = new CompletableFuture<ApplyResult>();
+    fixture.loop.execute(
+        () -> fixture.store.applyRepairs(0, page, Origin.REPLICA_COPY, result::complete));
+    assertResults(List.of(result), ApplyResult.DURABLE);
+    KeyState stored = fixture.read(0, getKey(7));
+
+    fixture.restartAfterPowerLoss();
+
+    StoreFixture.verifyValues(stored);
+    assertThat(
+            EarlyRestarts.hideValues(stored, 0, Long.MAX_VALUE)
+                .hasVersion(Writes.createDot("writer", 2)))
+        .isTrue();
+    assertThat(fixture.read(0, getKey(7))).isEqualTo(stored);
+  }
+
+  private static KeyState createDatedPut(long sequence, long timeMs) {
+    var dot = Writes.createDot("writer", sequence);
+    Version version = Version.ofValue(dot, timeMs, timeMs + HOUR_MS, Writes.createValue(dot, 1000));
+    return KeyState.ofDatedWrite(
+        version, Bounds.computeNewWriteBoundMs(version, /* graceMs= */ 5_000), VersionVector.EMPTY);
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
@@ -347,6 +348,7 @@ public final class BackupReplica {
     store.applyRepairs(
         partitionIndex,
         entries,
+        Origin.REPAIR,
         result -> {
           // The partition may have moved meanwhile.
           entries.forEach(entry -> handoff.recordHint(partitionIndex, entry.key(), false));

@@ -49,8 +49,22 @@ public final class WriteRule {
     if (origin == Origin.REPAIR) {
       return acceptDelta(current, delta, mergeUnchecked(current, delta));
     }
+    if (origin == Origin.REPLICA_COPY) {
+      return acceptCopy(current, delta, watermarkMs);
+    }
     KeyState write = WriterBranches.routeWrite(current, delta);
     return decideClientWrite(current, write, origin, watermarkMs, limits, readTime);
+  }
+
+  /** The flags that {@code copy} calls for are logged with it, because a replay has no origin. */
+  private static Decision acceptCopy(KeyState current, KeyState copy, long watermarkMs) {
+    KeyState merged = mergeUnchecked(current, copy);
+    KeyState flags = EarlyRestarts.createFlags(copy, merged, watermarkMs);
+    if (flags.isEmpty()) {
+      return acceptDelta(current, copy, merged);
+    }
+    KeyState delta = copy.merge(flags);
+    return acceptDelta(current, delta, mergeUnchecked(current, delta));
   }
 
   /**

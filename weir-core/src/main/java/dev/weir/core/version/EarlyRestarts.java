@@ -52,6 +52,12 @@ public final class EarlyRestarts {
         : KeyState.EMPTY;
   }
 
+  /** As {@link #createFlags(KeyState, KeyState)}, but empty if {@code watermarkMs} collects all. */
+  public static KeyState createFlags(KeyState copy, KeyState merged, long watermarkMs) {
+    KeyState flags = createFlags(copy, merged);
+    return flags.isEmpty() || flags.collect(watermarkMs).isEmpty() ? KeyState.EMPTY : flags;
+  }
+
   /** Returns {@code merged} with {@link #createFlags}, or that object if there are none. */
   public static KeyState addFlags(KeyState copy, KeyState merged) {
     KeyState flags = createFlags(copy, merged);

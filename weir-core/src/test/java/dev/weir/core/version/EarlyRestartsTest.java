@@ -9,6 +9,7 @@ import dev.weir.core.restore.StateImport;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class EarlyRestartsTest {
@@ -22,6 +23,20 @@ class EarlyRestartsTest {
   void restartIsHiddenOnlyIfTheCopyHadTheHigherSequenceFirst() {
     assertThat(readSequences(WriteRule.mergeUnchecked(higher, restart))).isEmpty();
     assertThat(readSequences(WriteRule.mergeUnchecked(restart, higher))).containsExactly(2L);
+  }
+
+  @Test
+  void replicaCopyWithARestartIsShownAfterTheHigherSequenceAndInAReplay() {
+    WriteRule.Decision decision = WriteRule.decideWrite(higher, restart, Origin.REPLICA_COPY, 0);
+
+    assertThat(readSequences(decision.state())).containsExactly(2L);
+    assertThat(WriteRule.mergeUnchecked(higher, Objects.requireNonNull(decision.loggedDelta())))
+        .isEqualTo(decision.state());
+    assertThat(
+            readSequences(
+                WriteRule.decideWrite(higher, higher.merge(restart), Origin.REPLICA_COPY, 0)
+                    .state()))
+        .isEmpty();
   }
 
   @Test

@@ -61,23 +61,27 @@ class LateSequenceTest extends SingleKeyScenario {
 
   @Test
   void refilledReplicaShowsARestartThatOnlyOneOfItsSourcesShows() {
-    KeyState higher = restartBeforeHandoff();
-    cluster
-        .getNetwork()
-        .setFrameFilter(
-            (from, to, id) ->
-                id != HINT_OFFER_MESSAGE_ID
-                    && (from.equals(first.getId())
-                        || (id != FETCH_MESSAGE_ID && id != DESCRIBE_MESSAGE_ID)));
-    storeRestartAfterHigherSequence(higher, third);
-    first.replaceDisk(new DiskImage());
-    first.start();
+    startRefillFromUnequalSources();
     fixture.storeState(KEY, getState(third), first);
-    fixture.waitUntil(() -> fixture.isCaughtUp(first, KEY), TIMEOUT);
-    assertThat(getState(second).vector().countMarkers()).isOne();
-    second.crash();
 
-    assertReadsReturn("writer:2", List.of(third, first));
+    assertRefilledReplicaShowsRestart();
+  }
+
+  @Test
+  void refilledReplicaShowsARestartIfAHintArrivesBetweenTheComparisonAndTheFetch() {
+    KeyState higher = startRefillFromUnequalSources();
+    // A pass that begins soon after the start is repeated, which would compare the key again.
+    dropMessages(HINT_OFFER_MESSAGE_ID, DESCRIBE_MESSAGE_ID, FETCH_MESSAGE_ID);
+    fixture.runSeconds(10);
+    allowOnlyRefill();
+    long fetchCount = cluster.getNetwork().getFrameCount(FETCH_MESSAGE_ID);
+    cluster.getNetwork().delayFrames(first.getId(), FETCH_MESSAGE_ID, 500);
+    fixture.waitUntil(
+        () -> cluster.getNetwork().getFrameCount(FETCH_MESSAGE_ID) > fetchCount, TIMEOUT);
+    assertThat(getState(first).isEmpty()).isTrue();
+    fixture.storeState(KEY, higher, first);
+
+    assertRefilledReplicaShowsRestart();
   }
 
   /** No period ends while a member is cut off, so the lower sequence is a late write. */
@@ -90,6 +94,34 @@ class LateSequenceTest extends SingleKeyScenario {
 
     assertThat(replicas).allMatch(host -> fixture.getValues(host, KEY).isEmpty());
     assertThat(putSequence(first, 3, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+  }
+
+  /** Only {@code second} shows the restart. Returns the higher sequence. */
+  private KeyState startRefillFromUnequalSources() {
+    KeyState higher = restartBeforeHandoff();
+    allowOnlyRefill();
+    storeRestartAfterHigherSequence(higher, third);
+    first.replaceDisk(new DiskImage());
+    first.start();
+    return higher;
+  }
+
+  private void allowOnlyRefill() {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != HINT_OFFER_MESSAGE_ID
+                    && (from.equals(first.getId())
+                        || (id != FETCH_MESSAGE_ID && id != DESCRIBE_MESSAGE_ID)));
+  }
+
+  private void assertRefilledReplicaShowsRestart() {
+    fixture.waitUntil(() -> fixture.isCaughtUp(first, KEY), TIMEOUT);
+    assertThat(getState(second).vector().countMarkers()).isOne();
+    second.crash();
+
+    assertReadsReturn("writer:2", List.of(third, first));
   }
 
   private KeyState writeHigherSequenceToFallbacks() {

@@ -9,6 +9,7 @@ import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
@@ -159,7 +160,10 @@ class UpgradeTest extends SingleKeyScenario {
     replayed
         .getStore()
         .applyRepairs(
-            partitionIndex, List.of(new KeyEntry(Key.of("ttl"), permanent)), result -> {});
+            partitionIndex,
+            List.of(new KeyEntry(Key.of("ttl"), permanent)),
+            Origin.REPAIR,
+            result -> {});
     fixture.runSeconds(1);
     assertThat(cluster.getReplicas("ttl"))
         .extracting(host -> host.getStore().getState(partitionIndex, Key.of("ttl")).vector())

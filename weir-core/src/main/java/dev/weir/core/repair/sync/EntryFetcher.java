@@ -13,6 +13,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
 import dev.weir.core.store.PurgeRule;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
@@ -34,7 +35,12 @@ import java.util.function.BiConsumer;
  */
 final class EntryFetcher {
   /** One partition on one source. */
-  record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
+  record Target(SourceClient source, int partitionIndex, WorkClass workClass) {
+    /** Returns the origin of the source's whole states. */
+    Origin getOrigin() {
+      return workClass == WorkClass.HANDOFF ? Origin.REPAIR : Origin.REPLICA_COPY;
+    }
+  }
 
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
@@ -100,7 +106,7 @@ final class EntryFetcher {
    */
   CompletableFuture<Void> compareEntries(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> visitor) {
-    if (target.workClass() == WorkClass.HANDOFF) {
+    if (target.getOrigin() != Origin.REPLICA_COPY) {
       return visitLocalStates(target, entries, visitor);
     }
     List<KeyEntry> deltas = new ArrayList<>();
@@ -109,22 +115,26 @@ final class EntryFetcher {
           if (local.isEmpty() || local.equals(entry.state())) {
             return;
           }
-          KeyState flags = EarlyRestarts.createFlags(entry.state(), local.merge(entry.state()));
-          if (!flags.isEmpty()
-              && !flags.collect(store.getWatermarkMs(target.partitionIndex())).isEmpty()) {
+          KeyState flags =
+              EarlyRestarts.createFlags(
+                  entry.state(),
+                  local.merge(entry.state()),
+                  store.getWatermarkMs(target.partitionIndex()));
+          if (!flags.isEmpty()) {
             deltas.add(new KeyEntry(entry.key(), flags));
           }
         };
     return visitLocalStates(target, entries, visitor.andThen(collectFlags))
-        .thenCompose(visited -> applyEntries(target, deltas));
+        .thenCompose(visited -> applyDeltas(target, deltas, Origin.REPAIR));
   }
 
   /** Completes when all the deltas are durable. */
-  CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas) {
+  private CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas, Origin origin) {
     var durable = new CompletableFuture<Void>();
     store.applyRepairs(
         target.partitionIndex(),
         deltas,
+        origin,
         result -> {
           if (result.status() == ApplyResult.Status.DURABLE) {
             durable.complete(null);
@@ -268,6 +278,8 @@ final class EntryFetcher {
                     .readMetadata(target.partitionIndex(), List.of(entry.key()))
                     .thenCompose(local -> fetchPart(target, transfer, local.get(0)))
                     .thenApply(durable -> transfer.isComplete()))
+        // A part omits markers, so only the whole entry shows which of them the source lacks.
+        .thenCompose(stored -> compareEntries(target, List.of(entry), (remote, local) -> {}))
         .thenApply(unused -> 1);
   }
 
@@ -282,14 +294,19 @@ final class EntryFetcher {
             ValueBudget.MAX_PART_BYTES,
             part -> {
               KeyState delta = transfer.acceptPart(part);
-              return applyEntries(
+              return applyDeltas(
                   target,
-                  delta.isEmpty() ? List.of() : List.of(new KeyEntry(request.key(), delta)));
+                  delta.isEmpty() ? List.of() : List.of(new KeyEntry(request.key(), delta)),
+                  Origin.REPAIR);
             });
   }
 
-  /** Completes when {@code deltas}, whose values are loaded, are durable. */
-  CompletableFuture<Void> applyEntries(Target target, List<KeyEntry> deltas) {
+  /** Completes when {@code entries}, the source's whole states with their values, are durable. */
+  CompletableFuture<Void> applyEntries(Target target, List<KeyEntry> entries) {
+    return applyDeltas(target, entries, target.getOrigin());
+  }
+
+  private CompletableFuture<Void> applyDeltas(Target target, List<KeyEntry> deltas, Origin origin) {
     if (deltas.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -310,7 +327,7 @@ final class EntryFetcher {
     CompletableFuture<Void> durable =
         lateMarkers
             .addPreservedValues(target.partitionIndex(), deltas)
-            .thenCompose(complete -> storeDeltas(target, complete));
+            .thenCompose(complete -> storeDeltas(target, complete, origin));
     return context
         .scheduler()
         .submit(target.workClass(), costBytes, () -> durable)
