@@ -114,8 +114,9 @@ public final class ReceiptArchive {
       return;
     }
     long nowMs = stamps.getMillis();
-    for (int slot : List.copyOf(batchesBySlot.keySet())) {
-      if (getExpiryMs(batchesBySlot.get(slot)) < nowMs) {
+    for (Map.Entry<Integer, Batch> entry : new TreeMap<>(batchesBySlot).entrySet()) {
+      if (getExpiryMs(entry.getValue()) < nowMs) {
+        int slot = entry.getKey();
         batchesBySlot.remove(slot);
         verifiedSlots.remove(slot);
         saveBlob(getBlobName(slot), new byte[0]);
