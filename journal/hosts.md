@@ -49,3 +49,6 @@ Six hosts of 8 cores at 400,000 writes/s have the rate per host of 30 at 2 milli
 
 1. What is the peak of six 8-core hosts over that of six 2-core hosts?
 2. Which rate holds through the triple fault with a whole host sick, and what limits it?
+
+Six hosts cannot show the goal's own case, because one sick host of six is in half of the partitions, and one of 30 in a tenth.
+The question for 30 hosts: which of 0.5, 1 and 2 million writes/s holds through the triple fault?
