@@ -232,19 +232,28 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     suspendPair();
     fixture.runSeconds(delaySeconds);
     submitDirectWrite(running, hashTag + "unseen");
+    Key key = Key.of(hashTag + "unseen");
+    var copy =
+        running.get(0).getDisk().getImage().getState(fixture.getPartitionIndex(hashTag), key);
+    assertThat(getStamps(third).getReadTime().withKey(key).hasLiveVersion(copy)).isTrue();
     resumePair();
-    writeThrough(first, "lagging");
     var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
+    long pauseMs = getStamps(third).getMillis() - getStamps(first).getMillis();
     for (int index = 0; index < 80; index++) {
+      // Jitter widens the offsets of the lagging range, so that they include that of the copy.
+      long skewMs = -pauseMs + (index % 2 == 0 ? 5 : -5);
+      pair.forEach(host -> host.setClockSkewMs(skewMs));
       client.pollClocks(pair);
       fixture.runSeconds(0.005);
       client.write(pair, createRequest(hashTag + index), new Response<>());
       fixture.runSeconds(0.1);
     }
     assertThat(cluster.getDurableValues(first, hashTag + 79)).hasSize(1);
+    writeThrough(first, "lagging");
     rejoinPair();
 
-    assertThat(cluster.readValues(third, hashTag + "unseen")).isEmpty();
+    // The simulated store has freed the value by now, but a file with later values would keep it.
+    assertThat(getStamps(third).getReadTime().withKey(key).hasLiveVersion(copy)).isFalse();
     assertLive("lagging");
   }
 
