@@ -77,3 +77,22 @@ still fell 100 s behind, and `weir bench` ended before its consumer had caught u
 
 **Pages shrank to two entries** for keys with 30 writers, which another tester (a model) found. A store read ends at its metadata limit, in partition order, but a cursor needs a prefix of each log.
 A reply now takes up to 16 store reads, and the first keys of a page that is still truncated are read again. This may also explain part of the collapse above, which was not measured again.
+
+## Costs against the targets
+
+At `1f90f2c5` on the idle machine, a further `change-feed` run had a lag p99 of 58 ms, a write p99 of 7.42 and then 8.26 ms, and 0.54 repeats per value.
+
+`benchmarks/run feed-cpu` alternates three modes on 6 healthy nodes with 20,000 overwrites/s. Polling reads each of 200,000 keys every 10 s, 500 to a `KV.MGET`.
+These are medians of three rounds, without the compilers' CPU time.
+
+| | No reader | Feed | Polling | Feed over polling |
+|---|---|---|---|---|
+| Server CPU per write, µs | 79.2 | 96.5 | 101.5 | 0.77 |
+| Write p99, ms | 4.38 | 4.61 | 6.37 | |
+| Server CPU per write with 6% steal and a profiler, µs | 123.5 | 157.0 | 174.1 | 0.66 |
+
+**The target of a quarter is missed by design.** Each entry is a read of all three replicas with a signed context, which is the work of a poll. Only the batching differs.
+To reach 5.6 µs, one replica would have to send the state with its listing and the others only its hash, with today's read after a mismatch. That also saves a round trip. It was not built.
+
+Without a consumer, the change log had 72 of 6,994 samples of async-profiler outside the compilers, or 1.0%: 17 to append, and 55 to compress and write.
+Those 30 s include one scan of the keys. The profile misses the kernel's later write-back, and no node without the log was compared.

@@ -549,7 +549,7 @@ These ran once each on 15b3198c, with the closed-loop clients and their rules.
 | A restore refuses an incomplete chain. | Six missing, damaged or exchanged files and directories | `--dry-run` refused all six, and accepted a copied chain. |
 
 In three keys, a lower sequence got `OK` in one cluster after the other's higher sequence had expired, but within the grace period. The rules for one cluster report that; a merge of two origins counts it as a restart.
-`weir replication run` exits at its start if the node of `--host` is down.
+`weir replication run` exited at its start if the node of `--host` was down, which was [fixed afterwards](replication.md#starting-while-a-node-is-down).
 
 ### The upgrade from 0.3.0
 
