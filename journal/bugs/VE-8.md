@@ -63,3 +63,6 @@ None was read after its answer. `java_superseded_write_was_read.py` passed once 
 One replica had stored the write, so the key keeps its permanent marker. That replica cannot tell this from a write that got `OK` first, whose marker must stay.
 A build that counted these refusals answered `SUPERSEDED`, as 0.2.0 does, but the marker remained, and it refuses a restarted sequence for ever ([VE-5](VE-5.md)). The true answer was kept.
 Avoiding both needs a round trip before any node stores a plain write. `RefusedWriteTest.writeThatRacesAHigherSequenceWithATtlIsSupersededWithoutEffect` is expected to fail, and failed on that build too.
+
+**A refusal that counted as a stored restart.** Seed 6008532 of 56bd8c21 got `UNAVAILABLE` for too few copies, although every node had refused the write.
+An owner that counted as a copy for holding the higher sequence also cancelled another owner's refusal of the restart. Only an owner that stored the write now does. That seed passes with the change, which has no directed test.

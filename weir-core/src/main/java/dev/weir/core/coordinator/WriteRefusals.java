@@ -98,7 +98,7 @@ final class WriteRefusals {
     // Once an owner has stored a restarted sequence, repair spreads it and no refusal can be true.
     if (refusal != null
         && refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
-        && !write.copies.listDurableOwners().isEmpty()) {
+        && !listStoringOwners().isEmpty()) {
       refusal = null;
       resendToLaggingOwners(nowNanos);
     }
@@ -115,6 +115,14 @@ final class WriteRefusals {
       return true;
     }
     return false;
+  }
+
+  /** Excludes the owners that count as copies for holding a higher sequence. */
+  private List<Attempt> listStoringOwners() {
+    SequenceDispute current = dispute;
+    return write.copies.listDurableOwners().stream()
+        .filter(it -> current == null || !current.isRefused(it))
+        .toList();
   }
 
   private boolean tryAwaitQuorum(@Nullable SequenceDispute open, long nowNanos) {
@@ -160,8 +168,7 @@ final class WriteRefusals {
    */
   private void advanceDispute(SequenceDispute current, long nowNanos) {
     long ageNanos = write.getAgeNanos(nowNanos);
-    List<Attempt> holders =
-        write.copies.listDurableOwners().stream().filter(it -> !current.isRefused(it)).toList();
+    List<Attempt> holders = listStoringOwners();
     if (holders.isEmpty()
         && ageNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS
         && write.sender.awaitUsableReplica(nowNanos)) {

@@ -164,6 +164,12 @@ final class Workload {
             "converged replica " + replica + " holds ",
             observeValues(tracked, ConvergenceChecker.getLiveVersions(replica, state)));
       }
+      // Quorum reads show a HINTED restart only once the key has forgotten the higher sequence.
+      if (!simulator.tryRunUntil(
+          () -> replicas.stream().noneMatch(replica -> hasEarlyRestart(tracked, replica)),
+          Duration.ofSeconds(30))) {
+        throw new AssertionError("the watermark does not pass a restart of key " + name);
+      }
       checkConvergedValues(
           tracked,
           replicas.get(0),
@@ -240,11 +246,15 @@ final class Workload {
   private static boolean showsEarlyRestart(
       TrackedKey tracked, SimulatedHost replica, Set<String> values) {
     KeyState state = replica.getStore().getState(tracked.partitionIndex, tracked.key);
-    return EarlyRestarts.hasEarlyRestart(
-            state,
-            replica.getStore().getWatermarkMs(tracked.partitionIndex),
-            /* purgeDelayMs= */ Long.MAX_VALUE)
+    return hasEarlyRestart(tracked, replica)
         && values.equals(getValueNames(ConvergenceChecker.getLiveVersions(replica, state)));
+  }
+
+  private static boolean hasEarlyRestart(TrackedKey tracked, SimulatedHost replica) {
+    return EarlyRestarts.hasEarlyRestart(
+        replica.getStore().getState(tracked.partitionIndex, tracked.key),
+        replica.getStore().getWatermarkMs(tracked.partitionIndex),
+        /* purgeDelayMs= */ Long.MAX_VALUE);
   }
 
   /** Runs until no replica holds anything of the keys that had only short TTLs and deletes. */
