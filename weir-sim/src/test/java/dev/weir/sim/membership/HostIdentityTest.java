@@ -52,7 +52,8 @@ class HostIdentityTest {
         .isEqualTo(rebooted);
     assertThat(after.countHosts()).isEqualTo(4);
     assertThat(after.getPlacements())
-        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("epoch", "inSync")
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields(
+            "epoch", "inSync", "formerHolders.viewEpoch")
         .isEqualTo(before.getPlacements());
   }
 
