@@ -20,12 +20,17 @@ class FeedPage:
 
 @dataclass
 class FeedLog:
-    """`is_complete` means that the last page is caught up, and was requested after the replicas had converged."""
+    """`is_complete` means that the last page is caught up, and was requested after the replicas had converged.
+
+    `redirecting_nodes` answered MOVED, which none of `final_members` may do.
+    """
 
     name: str
     pages: list = field(default_factory=list)
     errors: list = field(default_factory=list)
     is_complete: bool = False
+    redirecting_nodes: frozenset = frozenset()
+    final_members: frozenset = frozenset()
 
 
 def check_state(history, last_entry, key, page, is_converged):
@@ -40,6 +45,8 @@ def check_feed_log(log, histories, conditions):
     for error in log.errors:
         if error.code not in RETRYABLE_ERROR_CODES:
             yield Violation("refused cursor", f"{log.name}: {error.message}")
+    for node in sorted(log.redirecting_nodes & log.final_members):
+        yield Violation("refused cursor", f"{log.name}: MOVED from the member {node}")
     ok_writes = (write for history in histories.values() for write in history.writes if write.outcome == "OK")
     pending_writes = sorted(ok_writes, key=lambda write: write.end, reverse=True)
     last_entries = {}

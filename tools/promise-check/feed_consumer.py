@@ -35,6 +35,8 @@ class FeedConsumer:
         if not isinstance(reply, list):
             if reply:
                 self.log.errors.append(reply)
+                if reply.code == "MOVED":
+                    self.log.redirecting_nodes |= {node}
             return False
         self.cursor, entries, *caught_up = reply
         origin = f"{client.endpoint.client_name} KV.CHANGES on {node} at {start:.3f}"
@@ -51,6 +53,7 @@ class FeedConsumer:
     def drain_feed(self, deadline):
         self.stop_event.set()
         self.thread.join()
+        self.log.final_members = frozenset(self.workload.cluster.members)
         while not self.log.is_complete and time.monotonic() < deadline:
             self.log.is_complete = self.read_page()
             time.sleep(POLL_INTERVAL_SECONDS)

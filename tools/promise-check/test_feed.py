@@ -20,8 +20,8 @@ def create_page(start, *states, is_caught_up=False, source="QUORUM"):
     return FeedPage(start, start + 1, [Read("key", start, start + 1, source, each) for each in siblings], is_caught_up)
 
 
-def list_violations(writes, *pages, errors=(), is_complete=True):
-    log = FeedLog("consumer", [*pages, create_page(100, is_caught_up=True)], list(errors), is_complete)
+def list_violations(writes, *pages, errors=(), is_complete=True, **nodes):
+    log = FeedLog("consumer", [*pages, create_page(100, is_caught_up=True)], list(errors), is_complete, **nodes)
     return [violation.kind for violation in check_change_feed(Record(Conditions(20), writes=writes, feeds=[log]))]
 
 
@@ -65,3 +65,8 @@ class FeedTest(unittest.TestCase):
         self.assertEqual(list_violations(*arguments, errors=[ErrorReply("UNAVAILABLE", "")]), [])
         self.assertEqual(list_violations(*arguments, errors=[ErrorReply("CURSOREXPIRED", "")]), ["refused cursor"])
         self.assertEqual(list_violations(*arguments, is_complete=False), ["incomplete feed"])
+
+    def test_accepts_moved_only_from_a_removed_node(self):
+        options = {"errors": [ErrorReply("MOVED", "")], "redirecting_nodes": {"n1"}}
+        self.assertEqual(list_violations([], **options, final_members={"n0"}), [])
+        self.assertEqual(list_violations([], **options, final_members={"n0", "n1"}), ["refused cursor"])
