@@ -16,7 +16,7 @@ the last clock sample, and other nodes' values with those stamps too. Two pauses
 | A receipt also dates the earlier writes of the same coordinator. | `receiptOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator` |
 | A heartbeat has a stamp and a nonce. Its receipt dates all that its sender had stored, and the sender passes that on to its partner. | `heartbeatOfEitherNodeDatesAWriteThatOnlyThePairStored` |
 | A range excludes dated writes by a 64-bit fingerprint that includes the key. A mismatch only keeps the lag. The first form had 20 bits and no key. | `valueWithTheStampAndTagOfAnUndatedOneExpires`, `reportThatIsDatedInOnlyOneOfTwoKeysExpiresThere` |
-| Peers' receipts are exclusions too. A direct write's tag marks the replicas that were silent for 1 s, so running and lagging replicas share a tag only while receipts are kept. | `directWriteThatThePairNeverReceivedExpires` |
+| Peers' receipts are exclusions too. | `directWriteThatThePairNeverReceivedExpires` |
 | A node saves its receipts once a peer has been silent for 1 s (`ReceiptArchive`). They count after a restart in the same boot. After a jump they need a peer that was sampled before it and has not jumped. | `valueExpiresAlthoughItsRunningReplicaRestartsDuringThePause`, `valueExpiresAlthoughRunningHostsRebootInTurnDuringThePause`, `savedReceiptOfALaggingClockDatesNoWrite` |
 | Each published range has its own id, and a final measurement of 0 withdraws it. | `lateReceiptWithdrawsAPublishedLag` |
 | A write lags by the jumps until the clock was next shown correct (`JumpHistory`). This replaces the gaps between pauses, and the rule that joined the parts of a jump. | `eachOfTwoPausesHasItsOwnLength` |
@@ -37,6 +37,10 @@ These were rejected by reasoning. [copy-age.md](copy-age.md#left-open) has seven
 | A starting node bounds the lag of its last stored writes by its start time | Not built. It is sound, but a start beside a silent peer would scan 7 s of writes, and the limits of the receipts would stay. |
 | A starting node takes the last seconds of its store as receipts | It knows the time of its crash only to 3 s, and not at all if its saves stalled. A repaired lagging write could be among them. |
 | A lag lists the lagging writes by hash | A pair that stays cut off adds 8 bytes for each write to the saved and exchanged clock state, for a whole TTL. |
+
+**Failed: silent replicas in the tag.** In df1077cf, a direct write's tag marked the replicas that its recipient had not heard for 1 s. That separated running from lagging replicas, but two lagging ones that did not hear each other built different tags.
+One reported its jump and restarted, and the other published a lag for its own tag only. Quorum reads then hid an `OK` value 16 s into a TTL of 30 s. An independent reviewer (a model) found that, and `laggingDirectWriteIsLiveIfOnlyOneRecipientPublishesItsLag` failed until the marks were deleted.
+A report that lists its sender's marks, so that the partner publishes ranges for them too, was not built.
 
 **Wrong guess.** Saved receipts first failed after every reboot. The guard against a copied directory compared whole descriptors, which include the boot id, so a rebooted peer's answers never counted. It now compares addresses.
 

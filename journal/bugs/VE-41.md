@@ -67,4 +67,5 @@ Release 0.3.0 records no issuer and no receipt, so a pause in a mixed cluster ke
 A running replica can hold a copy without a receipt. The copy's position in its log still dates it until the file is freed, so no proof applies. The value expires late by the pause, and nothing is lost.
 
 - The replica stops before it has saved the receipt, in the first 1.4 s of the pause (`valueExpiresAlthoughItsRunningReplicaRestartsAsThePauseStarts`, expected to fail), or reboots before its next clock sample.
+- It got a direct write over 2.5 s into the pause, and the pair later gave the same stamp and tag to lagging ones (`laterDirectWriteThatThePairNeverReceivedExpires`, expected to fail). [One fix](../pause-receipts.md#options) hid live values.
 - By reading: it is no replication peer of the pair, its disk fails, or it needs over 16 MiB or 32 blobs for receipts. A write without a TTL has no receipt, and so dates no earlier one.

@@ -124,15 +124,6 @@ public final class HiddenPauseTracker {
     return nonce;
   }
 
-  /** Returns one bit for each of {@code nodes} whose heartbeats have stopped. */
-  int computeSilenceMask(List<NodeId> nodes, long stampMs) {
-    int mask = 0;
-    for (int i = 0; i < nodes.size(); i++) {
-      mask |= !nodes.get(i).equals(selfId) && log.isSilent(nodes.get(i), stampMs) ? 1 << i : 0;
-    }
-    return mask;
-  }
-
   public void recordPeerNonce(NodeId peer, StampNonce nonce, long stampMs) {
     log.recordPeerNonce(peer, nonce, stampMs);
   }

@@ -149,7 +149,7 @@ final class JumpCheck {
             .flatMap(WriteSeries::streamEntries)
             .filter(write -> Arrays.binarySearch(sortedLagging, write.fingerprint()) < 0);
     Stream<StampedWrite> peerWrites =
-        evidence.stream().flatMap(it -> it.listWrites(issuer.getReceiptTag()).stream());
+        evidence.stream().flatMap(it -> it.listWrites(issuer.timelineTag()).stream());
     return Stream.concat(
             ownWrites.filter(
                 write ->

@@ -179,7 +179,7 @@ final class JumpHistory {
     for (Jump jump : jumps) {
       jump.laggingWrites.forEach(
           (issuer, ranges) -> {
-            int tag = issuer.getReceiptTag();
+            int tag = issuer.timelineTag();
             for (WriteSet writes : ranges) {
               WriteRange range = writes.range();
               var filter = new Receipts.Filter(tag, range.minStampMs(), range.maxStampMs());
@@ -205,7 +205,7 @@ final class JumpHistory {
         .flatMap(segment -> segment.seriesByIssuer.entrySet().stream())
         .flatMap(
             entry -> {
-              int tag = entry.getKey().getReceiptTag();
+              int tag = entry.getKey().timelineTag();
               Receipts.Filter filter = filtersByTag.get(tag);
               List<WriteSet> ranges = laggingWrites.getOrDefault(entry.getKey(), List.of());
               return filter != null && filter.overlapsStamps(entry.getValue().getRange())

@@ -89,11 +89,6 @@ final class ReceiptLog {
     }
   }
 
-  boolean isSilent(NodeId peer, long nowMs) {
-    StampNonce nonce = lastNoncesByPeer.get(peer);
-    return nonce == null || !isOnTime(nonce.stampMs(), nowMs);
-  }
-
   private static boolean isOnTime(long stampMs, long nowMs) {
     return Math.abs(nowMs - stampMs) <= LagTracker.TOLERANCE_MS;
   }

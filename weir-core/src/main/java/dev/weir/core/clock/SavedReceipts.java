@@ -29,7 +29,7 @@ final class SavedReceipts {
     }
     for (Segment segment : segments) {
       for (Map.Entry<Issuer, WriteSeries> entry : segment.seriesByIssuer.entrySet()) {
-        output.put(entry.getKey().getReceiptTag()).put(entry.getValue().getEntryCount());
+        output.put(entry.getKey().timelineTag()).put(entry.getValue().getEntryCount());
         entry.getValue().copyEntries(output);
       }
     }

@@ -237,12 +237,11 @@ public final class StampClock {
    * unconfirmed and has met another such clock, which accepts its stamps, or has met none. In a
    * large cluster, a write can be the first frame between the two.
    */
-  public int getTimelineTag(long issuerHash, List<NodeId> directReplicas) {
+  public int getTimelineTag(long issuerHash) {
     boolean mayLag = lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer);
     return mayLag
         ? (int) (lags.getTimeline().id() >> RANDOM_ID_BITS) | 1
-        : IssuerTag.createTag(
-            issuerHash, hiddenPauses.computeSilenceMask(directReplicas, getMillis()));
+        : ((int) issuerHash << 2) | 2;
   }
 
   /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */

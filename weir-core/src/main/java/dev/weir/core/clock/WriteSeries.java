@@ -22,11 +22,7 @@ final class WriteSeries {
    *
    * @param coordinator null for a direct write
    */
-  record Issuer(@Nullable NodeId coordinator, int timelineTag) {
-    int getReceiptTag() {
-      return IssuerTag.clearSilentReplicas(timelineTag);
-    }
-  }
+  record Issuer(@Nullable NodeId coordinator, int timelineTag) {}
 
   private static final long[] NO_ENTRIES = {};
 

@@ -64,8 +64,7 @@ final class DeltaFactory {
   }
 
   /**
-   * Recipients that hear the same replicas build the same tag, so the lag that one of them reports
-   * covers their copies.
+   * Every recipient builds the same delta, so the lag that one of them reports covers all copies.
    */
   KeyState createDirectDelta(
       WriteRequest request, WriteTime time, List<NodeId> replicas, long fallbackHash) {
@@ -74,11 +73,7 @@ final class DeltaFactory {
       issuerHash += hashNode(replicas.get(i));
     }
     return createTaggedDelta(
-        request,
-        VersionVector.EMPTY,
-        time,
-        createWriterDot(request),
-        context.stamps().getTimelineTag(issuerHash, replicas));
+        request, VersionVector.EMPTY, time, createWriterDot(request), issuerHash);
   }
 
   private static Dot createWriterDot(WriteRequest request) {
@@ -121,12 +116,11 @@ final class DeltaFactory {
    * @throws RefusedException if {@code replaced} covers a generated {@code dot}
    */
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time, Dot dot) {
-    return createTaggedDelta(
-        request, replaced, time, dot, context.stamps().getTimelineTag(selfHash, List.of()));
+    return createTaggedDelta(request, replaced, time, dot, selfHash);
   }
 
   private KeyState createTaggedDelta(
-      WriteRequest request, VersionVector replaced, WriteTime time, Dot dot, int tag) {
+      WriteRequest request, VersionVector replaced, WriteTime time, Dot dot, long issuerHash) {
     byte[] value = request.value();
     long ttlMs = getTtlMs(request);
     boolean hasTtl = ttlMs != Version.NEVER_EXPIRES;
@@ -136,7 +130,10 @@ final class DeltaFactory {
                 ? Version.ofTombstone(dot, time.wallMs())
                 : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
             .withStamp(time.stampMs(), time.horizonMs())
-            .withTimelineTag(hasTtl && context.features().isOpen() ? tag : 0);
+            .withTimelineTag(
+                hasTtl && context.features().isOpen()
+                    ? context.stamps().getTimelineTag(issuerHash)
+                    : 0);
     if (findRefusal(replaced, version) != null) {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;

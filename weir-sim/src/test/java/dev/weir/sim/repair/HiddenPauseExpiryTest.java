@@ -219,10 +219,19 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     assertExpired("undated");
   }
 
+  @Test
+  void directWriteThatThePairNeverReceivedExpires() {
+    assertUnseenDirectWriteExpires(/* delaySeconds= */ 0.2);
+  }
+
+  @Test
+  @ExpectedToFail("VE-41: a node keeps its receipts only for the first 2.5 s of a silence")
+  void laterDirectWriteThatThePairNeverReceivedExpires() {
+    assertUnseenDirectWriteExpires(/* delaySeconds= */ 6);
+  }
+
   /** Only one node of the pair is a replica of these keys. */
-  @ParameterizedTest
-  @ValueSource(doubles = {0.2, 6})
-  void directWriteThatThePairNeverReceivedExpires(double delaySeconds) {
+  private void assertUnseenDirectWriteExpires(double delaySeconds) {
     List<SimulatedHost> running = new ArrayList<>();
     String hashTag = "";
     for (int index = 0; !running.remove(first) || running.contains(second); index++) {
@@ -252,9 +261,9 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     writeThrough(first, "lagging");
     rejoinPair();
 
+    assertLive("lagging");
     // The simulated store has freed the value by now, but a file with later values would keep it.
     assertThat(getStamps(third).getReadTime().withKey(key).hasLiveVersion(copy)).isFalse();
-    assertLive("lagging");
   }
 
   @Test
@@ -377,6 +386,27 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     rejoinPair();
 
     assertExpired("earlier");
+  }
+
+  /** The second node reports its jump, but stops before it has the first one's report. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laggingDirectWriteIsLiveIfOnlyOneRecipientPublishesItsLag(boolean isPairSeparated) {
+    suspendPair();
+    if (isPairSeparated) {
+      separateHosts(List.of(first));
+    }
+    resumePair();
+    fixture.runSeconds(2);
+    writeDirectly(pair, "lagging");
+    cluster.getNetwork().heal();
+    separateHosts(List.of(first));
+    fixture.runSeconds(6);
+    second.crash();
+    second.start();
+    rejoinPair();
+
+    assertLive("lagging");
   }
 
   private void restrictFramesOfThePair(Set<Integer> messageIds) {
