@@ -76,3 +76,7 @@ In the first row, all 45 million copies of those generators were confirmed 40 s 
 - A direct write that two starved replicas delay has no fallback while all three store copies.
 - The logged `UNAVAILABLE` results of healthy phases were nearly all refused lower sequences with an unknown outcome ([VE-8](bugs/VE-8.md)).
 - On the first cluster, the read-back of 180 s of writes had not ended after 150 s. The storage threads took 0.6 cores, probably for point reads from sorted runs.
+
+## Question for a complete run
+
+Nine generators' results are missing above, no write was read back, and coordinated requests have never run at this size. What are the p99 of all generators for each kind of client, and do promises 1 and 3 hold?
