@@ -127,6 +127,7 @@ Both were fenced within 48 s, the watermark's lag fell from 49 s to 17 s, and bo
 
 Both runs passed, on builds without the in-sync replica set; seed 2 passed at 120 nodes with it. The 1,000 nodes had 107 outages, acknowledged all 240,552 writes, and failed 95 of as many reads. Their last watermark passed the loss
 185 s after the fences. That run took 52 minutes and 13 GB on a busy machine.
+Seed 1 passed again at 1,000 nodes with the in-sync replica set and the withdrawal. It had 106 outages, acknowledged all 238,416 writes and failed 98 reads. The fences took 38 s, and the last watermark 178 s more.
 
 A profile of an earlier attempt at 1,000 nodes showed work that grows with the members. Its outages are far more frequent than real ones. The gains were not measured one by one.
 

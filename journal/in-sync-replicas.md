@@ -75,7 +75,29 @@ in [re-replication.md](re-replication.md). One search of 4 nodes, 3 epochs and a
 | 16,667 | Clean | 11 | 5 to 10 | Over 20 | 97.2% |
 
 The fleet's rate misses the target of 15 s, and its reboots therefore overlapped. The store opens no sooner after a clean stop. The wait for writes in flight adds 5 s, and the
-missed writes come from sources that every quorum needs. Neither the start nor the failed writes were profiled.
+missed writes come from sources that every quorum needs. The next section supersedes these figures.
+
+## A rolling reboot under load
+
+A rebooted node uses both of its cores for over 20 s. In a profile at half the fleet's rate, the compilers had 56% and the event loop 28%, with a lag of 60 to 500 ms in the first seconds. A pull has about a dozen steps that each wait that long.
+The partitions without a quorum have one source with 4 slots, and shared the CPU time with all other pulls. The reboots therefore overlapped, and two cold nodes and a dead one overloaded the rest.
+
+| Guess or option | Result |
+|---|---|
+| The warm-up delays the node. | Wrong. Under load it ends before it starts a synthetic node. |
+| The rate limit delays the catch-up. | Mostly wrong. Without it, two reboots took no less time. |
+| Start sooner. | Not changed. Touching the heap alone took 3.4 s on this guest, and [omitting that](storage-growth.md) only moves the cost. |
+| **Give the pulls that block a quorum 16 slots per source, and all others one meanwhile.** | Chosen. |
+
+| Nodes, writes/s | Load | Start to listening, s | Start to last failed read, s | Writes accepted |
+|---|---|---|---|---|
+| 5, 16,667 | That of the last row above | 5 to 9 | 11, 14, 14, 14 | 99.78% |
+| 6, 20,000 | `--plain-writes --distribution uniform` | 6 to 8 | 19, 16, 13, 14 | All but 1 of 3.1 million |
+
+These runs had under 2% of steal time, so **the change's own gain is not separated from that of the quieter host**. Before the change, three runs of the mixed workload needed 21 s or more; it was not run again.
+
+Two kinds of writes still fail while a partition has one replica. One with a writer and a context needs a quorum. One that a higher sequence has overtaken gets an unknown outcome, because no second node confirms the refusal.
+The generator's busiest vehicle sends hundreds of concurrent reports a second, so skewed keys have many of those.
 
 A run with `--small` on an overloaded host accepted only 58% of the writes before its first reboot. It ended with unreadable keys, most likely because their exclusions were incomplete at that reboot.
 

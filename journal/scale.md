@@ -115,6 +115,9 @@ Three empty nodes had caught up after 13 s with 256 partitions and after 48 s wi
 the sync lag 15%. The first now ends early if no key is due, and the second runs every 2 s instead of every 250 ms. The table includes both changes, whose own gain was not measured. The exchange still sends a cursor and
 a summary for each idle partition every second, and a catch-up still syncs each by itself.
 
+A later profile of an idle node with 4,096 replicas was flat. Listing the partitions with data for the handoff had 11%, the polls of maintenance 7%, the ticks of queued watermark syncs 6%, and the exchange about a sixth.
+Caching that list would be the next step. The cost per write of the new default was not measured.
+
 ## Durability on separate machines
 
 A power loss here kills the processes and drops unsynced writes from the data disk.
