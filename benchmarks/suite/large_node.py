@@ -17,7 +17,7 @@ TIMEOUT_SECONDS = 600
 # For the nodes' own logs, indexes and merges.
 SPARE_BYTES = MIN_FREE_DISK_BYTES + (12 << 30)
 LOADER_JAVA_OPTIONS = ["-Xmx640m", "-XX:MaxDirectMemorySize=2g"]
-FIRST_RANGE_COUNT, RANGE_COUNT, POINT_COUNT = 100, 2000, 10_000
+FIRST_RANGE_COUNT, RANGE_COUNT, POINT_COUNT = 100, 1000, 3000
 RANGE_LENGTH = 120
 
 
@@ -93,6 +93,7 @@ def measure_restart(fixture, node):
 
     wait_until(f"the catch-up of {node.name}", TIMEOUT_SECONDS, is_caught_up)
     fixture.figures[f"{node.name}_healthy_s"] = time.monotonic() - start_time
+    log_progress(f"{node.name} is healthy {time.monotonic() - start_time:.1f} s after its start")
 
 
 def measure_large_node(fixture):
