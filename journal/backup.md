@@ -62,3 +62,17 @@ the final restart, and in four the backup outlasted the time allowed for the tar
 
 Incremental backups (the write-time index would give the keys, but not the tombstones collected in between), compression,
 and resuming within one partition's file.
+
+## Compression
+
+A node holds JSON history in a fifth of its size, so an uncompressed backup was larger than all three copies. From format 3 on, the command compresses each page with Zstandard at level 1.
+The checksum covers the stored bytes, so damage is found before decompression. A resumed backup keeps the format of its manifest.
+
+One run each on a loaded machine, with about 29,500 reports of 300 vehicles:
+
+| | JSON | Random values |
+|---|---|---|
+| Backup before and after, MB | 31.7; 5.4 | 32.8; 31.2 |
+| The command's CPU time, with its start, s | 2.5; 2.8 | 3.0; 3.1 |
+
+Compression on the nodes would also save network bytes, but would take their CPU time. It was not tried.

@@ -7,6 +7,7 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.PageCompression;
 import dev.weir.server.backup.PartitionFileWriter;
 import dev.weir.storage.io.DurableFiles;
 import java.io.BufferedInputStream;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
   void writePages(PartitionFileWriter.PageSource source) {
     try {
-      PartitionFileWriter.writePages(path, manifest.formatFileHeader(partitionIndex), source);
+      PartitionFileWriter.writePages(path, manifest, partitionIndex, source);
     } catch (IOException e) {
       throw new CommandException("cannot write " + path + ": " + e, e);
     }
@@ -83,7 +84,12 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
         input.readFully(bytes);
         requireValid(
             input.readLong() == checksum.putByteArray(bytes).getAsLong(), "checksum mismatch");
-        page = decodePage(bytes);
+        try {
+          bytes = manifest.hasCompressedPages() ? PageCompression.decompressPage(bytes) : bytes;
+          page = BackupPage.fromBytes(bytes);
+        } catch (IllegalArgumentException e) {
+          throw createDamageError(String.valueOf(e.getMessage()));
+        }
         isFormat1 |= BackupPage.hasFormat1States(bytes);
         consumer.accept(new RestorePage(page, manifest.toSource(isFormat1)));
       } while (page.lastKey() != null);
@@ -92,14 +98,6 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
       throw createDamageError("it is truncated");
     } catch (IOException e) {
       throw new CommandException("cannot read " + path + ": " + e, e);
-    }
-  }
-
-  private BackupPage decodePage(byte[] bytes) {
-    try {
-      return BackupPage.fromBytes(bytes);
-    } catch (IllegalArgumentException e) {
-      throw createDamageError(String.valueOf(e.getMessage()));
     }
   }
 

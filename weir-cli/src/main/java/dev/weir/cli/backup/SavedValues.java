@@ -62,8 +62,7 @@ final class SavedValues {
       PartitionFile file =
           openShard().getAddedFile(Key.HASHER.hashBytesToLong(page.toBytes()) ^ processSalt);
       if (!Files.exists(file.path())) {
-        PartitionFileWriter.writePages(
-            file.path(), file.manifest().formatFileHeader(0), afterKey -> page);
+        PartitionFileWriter.writePages(file.path(), file.manifest(), 0, afterKey -> page);
       }
     } catch (IOException e) {
       throw new CommandException(

@@ -17,21 +17,27 @@ import dev.weir.core.version.KeyTransfer;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.PageCompression;
+import dev.weir.server.backup.PartitionFileWriter;
 import dev.weir.server.backup.SlotRange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupFilesTest {
@@ -86,7 +92,10 @@ class BackupFilesTest {
     shard.markComplete();
     PartitionFile file = shard.getFile(1);
     byte[] bytes = Files.readAllBytes(file.path());
-    int blockBytes = Integer.BYTES + createPage("a", false).toBytes().length + Long.BYTES;
+    int blockBytes =
+        Integer.BYTES
+            + PageCompression.compressPage(createPage("a", false).toBytes()).length
+            + Long.BYTES;
     int firstBlockIndex = shard.manifest().formatFileHeader(1).length();
     System.arraycopy(bytes, firstBlockIndex, bytes, firstBlockIndex + blockBytes, blockBytes);
     Files.write(file.path(), bytes);
@@ -97,6 +106,57 @@ class BackupFilesTest {
 
     Files.delete(file.path());
     assertRefused(file.path().toString());
+  }
+
+  /** A resumed backup of an earlier release keeps its format. */
+  @ParameterizedTest
+  @CsvSource({"3, false, 1000", "3, true, 100300", "2, false, 100300"})
+  void pageIsCompressedFromFormat3On(int formatVersion, boolean isRandom, long maxFileBytes)
+      throws IOException {
+    byte[] value = new byte[100_000];
+    if (isRandom) {
+      new Random(1).nextBytes(value);
+    }
+    var dot = new Dot(new Actor(true, new byte[1]), 1, 0);
+    KeyState state =
+        KeyState.ofWrite(
+            Version.ofValue(dot, 1, Version.NEVER_EXPIRES, value), VersionVector.EMPTY);
+    var file =
+        new PartitionFile(
+            directory.resolve("file"), 0, createManifest(formatVersion, ALL_SLOTS, "a"));
+
+    file.writePages(afterKey -> new BackupPage(List.of(new KeyEntry(Key.of("a"), state)), null));
+
+    assertThat(Files.size(file.path())).isLessThan(maxFileBytes);
+    List<KeyEntry> entries = new ArrayList<>();
+    file.readPages(page -> entries.addAll(page.entries()));
+    assertThat(entries).hasSize(1);
+    assertThat(entries.get(0).state().versions().get(0).value()).isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', pageBytes=-1",
+    "0102030405060708, pageBytes=-",
+    "28b52ffda000000040, pageBytes=1073741824",
+    "28b52ffd2010, decompression failed"
+  })
+  void invalidFrameWithValidChecksumIsRefused(String frameHex, String expectedMessage)
+      throws IOException {
+    Shard shard = writeShard(ALL_SLOTS, "a");
+    shard.markComplete();
+    String header = shard.manifest().formatFileHeader(0);
+    byte[] frame = HexFormat.of().parseHex(frameHex);
+    Files.write(
+        shard.getFile(0).path(),
+        ByteBuffer.allocate(header.length() + Integer.BYTES + frame.length + Long.BYTES)
+            .put(header.getBytes(UTF_8))
+            .putInt(frame.length)
+            .put(frame)
+            .putLong(PartitionFileWriter.startChecksum(header).putByteArray(frame).getAsLong())
+            .array());
+
+    assertRefused(expectedMessage);
   }
 
   @Test
@@ -184,20 +244,25 @@ class BackupFilesTest {
     Shard shard =
         Shard.create(
             Files.createDirectory(BackupManifest.getDirectory(directory, slots)),
-            new BackupManifest(
-                BackupManifest.FORMAT_VERSION,
-                clusterId,
-                PARTITION_COUNT,
-                slots,
-                "2020-01-01T00:00:00Z",
-                /* stampOffsetMs= */ -1,
-                BackupManifest.Previous.NONE));
+            createManifest(BackupManifest.FORMAT_VERSION, slots, clusterId));
     for (int partitionIndex : shard.listPartitions()) {
       Iterator<BackupPage> pages =
           List.of(createPage("a", false), createPage("b", false), createPage("c", true)).iterator();
       shard.getFile(partitionIndex).writePages(afterKey -> pages.next());
     }
     return shard;
+  }
+
+  private static BackupManifest createManifest(
+      int formatVersion, SlotRange slots, String clusterId) {
+    return new BackupManifest(
+        formatVersion,
+        clusterId,
+        PARTITION_COUNT,
+        slots,
+        "2020-01-01T00:00:00Z",
+        /* stampOffsetMs= */ -1,
+        BackupManifest.Previous.NONE);
   }
 
   private static BackupPage createPage(String name, boolean isLast) {

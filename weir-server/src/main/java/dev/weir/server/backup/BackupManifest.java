@@ -69,6 +69,10 @@ public record BackupManifest(
     return directory.resolve(String.format(Locale.ROOT, "partition-%05d.weir", partitionIndex));
   }
 
+  public boolean hasCompressedPages() {
+    return formatVersion >= 3;
+  }
+
   public String formatFileHeader(int partitionIndex) {
     return String.format(
         Locale.ROOT,

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * block = length:i32, page, checksum:i64
  * </pre>
  *
- * <p>A checksum is the XXH3 of the header and all pages so far, so a block that is lost or moved is
- * noticed too. Only the last page has no last key.
+ * <p>From format 3 on, pages are stored with {@link PageCompression}. A checksum is the XXH3 of the
+ * header and all stored pages so far, so a block that is lost or moved is noticed too. Only the
+ * last page has no last key.
  */
 public final class PartitionFileWriter {
   private PartitionFileWriter() {}
@@ -40,7 +41,10 @@ public final class PartitionFileWriter {
   }
 
   /** The file has its name only once it is whole and durable. */
-  public static void writePages(Path path, String header, PageSource source) throws IOException {
+  public static void writePages(
+      Path path, BackupManifest manifest, int partitionIndex, PageSource source)
+      throws IOException {
+    String header = manifest.formatFileHeader(partitionIndex);
     Path temporaryPath = path.resolveSibling(path.getFileName() + DurableFiles.TEMPORARY_SUFFIX);
     try (FileChannel channel = FileChannel.open(temporaryPath, CREATE, TRUNCATE_EXISTING, WRITE)) {
       HashStream64 checksum = startChecksum(header);
@@ -50,7 +54,10 @@ public final class PartitionFileWriter {
       Key lastKey = null;
       do {
         BackupPage page = source.readPage(lastKey);
-        byte[] bytes = page.toBytes();
+        byte[] bytes =
+            manifest.hasCompressedPages()
+                ? PageCompression.compressPage(page.toBytes())
+                : page.toBytes();
         output.writeInt(bytes.length);
         output.write(bytes);
         output.writeLong(checksum.putByteArray(bytes).getAsLong());
