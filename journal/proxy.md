@@ -46,7 +46,18 @@ killed, the survivor was unready after 4.02 s and the proxy after 4.12 s.
 
 ## Measurements
 
-[The manual](../docs/proxy.md#performance) has the table and the method. The machine was oversubscribed, so the 30 ms target is untested.
+Each cell has the p99 and then the longest pipeline in ms, as the range of three phases of 12 s.
+
+| redis-py 8.1 with hiredis | Healthy | One node paused | One node killed |
+|---|---|---|---|
+| Through the proxy | 23-35; 27-57 | 32-95; 33-112 | 23-39; 26-41 |
+| Cluster mode, timeout 2 s | 31-46; 48-60 | 4,090-4,223; 4,165-4,278 | 40-289; 52-350 |
+| Plain, on a node that stays healthy | 26-40; 28-66 | 35-137; 39-95 | 25-44; 29-50 |
+
+Each client sent 2,000 writes/s of 1 KiB in pipelines of 100, and a latency is that of a whole pipeline, with Python's time. The proxy took 40 to 71 µs of CPU time per write.
+The command was `benchmarks/stock-client --rate 2000 --seconds 12 --faults none none none pause kill none pause kill none pause kill`, whose first two phases are the warm-up.
+It ran on a shared 32-core machine with a load average near 100, so compare the rows, not their absolute values.
+The machine was oversubscribed, so the 30 ms target is untested.
 
 - The 12 to 17 s did not recur with redis-py 8.1: it stalled for 4.2 s with a paused node and up to 0.35 s with a killed one. Through the proxy, the longest stalls were 112 and 41 ms.
 - Without a fault, the proxy's p50 was 1 to 2 ms below that of a plain connection to a node. Its gain is the failover, not the median.
