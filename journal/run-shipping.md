@@ -24,7 +24,7 @@ Refill, rebalance and catch-up move history key by key, and the target compresse
 
 ## Checks
 
-A review by a second model found no loss or wrong answer in the change feed, purges, replay, mixed versions, corrupt blocks or a full disk. The storage tests and `RandomSimulationTest` pass.
+A review by a second model found no loss or wrong answer in the change feed, purges, replay, mixed versions, corrupt blocks or a full disk. The storage tests, `RandomSimulationTest` and 300 further seeds pass.
 The other simulator tests, TLS, a rebalance and a mixed cluster have not run. Tiny runs on half of the simulator's hosts change the histories of pinned seeds.
 
 ## Measurements
@@ -39,6 +39,9 @@ Each is one run on a guest with a load of 60 to 200 on 32 cores. The first two p
 
 **The cost per key is not the limit.** The import threads used about 5 µs per key, and at most 0.14 cores. In the outage run, the compilers had half of the returning node's CPU time and the imports 1%.
 The fall after 30 s coincides with the end of the hints' deferral, and with a merge backlog on the sources. Which of them causes it is unknown.
+
+Without shipping, `82215d92` on an idle machine reported the node caught up 133 s after a 5-minute outage. Release 0.2.0 took 66 s on other machines, with sharded clients and random values.
+The two were not alternated, so a regression is likely but not established. That run and two refills had a timeout of 340 s, which was too short for their checks, so they printed no figures.
 
 ## Next steps
 
