@@ -96,3 +96,17 @@ To reach 5.6 µs, one replica would have to send the state with its listing and 
 
 Without a consumer, the change log had 72 of 6,994 samples of async-profiler outside the compilers, or 1.0%: 17 to append, and 55 to compress and write.
 Those 30 s include one scan of the keys. The profile misses the kernel's later write-back, and no node without the log was compared.
+
+## Faults on real processes
+
+The two examples, with redis-py and ioredis, followed the feed through `weir proxy` while each of three nodes was killed in turn. Both kept receiving during each outage, and ended with all 2,929 acknowledged keys.
+
+`weir bench --feed-consumers 2` ran twice on 4 small nodes at 400 writes/s, with 130 s of faults drawn from kills, reboots, pauses and disk stalls. The script is not in the repository.
+
+| Host | Faults | Request errors | Lag p50 and maximum | Result |
+|---|---|---|---|---|
+| Load of about 118 | 7 | 23,992 | 122 s, 197 s | **Failed with 9,477 `FEED_GAP`** at the check's timeout |
+| Less busy, with `--verify-timeout 300` | 13 | 24 | 38 ms, 4.3 s | No gap |
+
+The second run was to tell a backlog from a gap, but had no backlog. In the first, the printed missing writes were about as old as the highest lag, which suggests that the consumers had not reached them. That is not proved.
+They got only about 150 entries a second, so the collapse on an overloaded host remains.

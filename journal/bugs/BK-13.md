@@ -55,6 +55,9 @@ A value that a concurrent restore of an earlier backup delivers between the chec
 `StandbyTest.restoreAndLinkSaveValuesThatThePrimaryLostUndetected` uses two real clusters, values beyond one reply and an unwritable directory.
 `BackupTest.checkFindsValueBelowFloorThatOneReplicaLacksWhileAnotherIsDown` covers the quorum.
 
+On six processes with `tombstone.grace_ms=10000`, real contexts raised floors over 50 values while the link was stopped. A restore saved 26 and the link 24, and all 50 returned to both clusters. Four more rewrites under the running link saved nothing.
+Two earlier attempts, with the default grace period, ended before any floor rose. One that rolled back all three disks was detected as a loss, and the standby kept showing all 50 values.
+
 ## Up to 0.3.0
 
 The backup documentation of 0.2.0 mentioned it. `restore_drops_value_under_generated_floor.py` lost 500 of 500 values in a new cluster, and 11 of 11 after a data loss.
