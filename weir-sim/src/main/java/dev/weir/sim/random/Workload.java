@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -164,23 +165,35 @@ final class Workload {
             "converged replica " + replica + " holds ",
             observeValues(tracked, ConvergenceChecker.getLiveVersions(replica, state)));
       }
-      // Quorum reads show a HINTED restart only once the key has forgotten the higher sequence.
-      if (!simulator.tryRunUntil(
-          () -> replicas.stream().noneMatch(replica -> hasEarlyRestart(tracked, replica)),
-          Duration.ofSeconds(30))) {
-        throw new AssertionError("the watermark does not pass a restart of key " + name);
-      }
+      waitForEarlyRestarts(tracked, replicas);
       checkConvergedValues(
           tracked,
           replicas.get(0),
           "read after convergence returned ",
-          observeValues(
-              tracked,
-              cluster
-                  .waitForResponse(cluster.submitRead(replicas.get(0), name, false))
-                  .getResult()
-                  .siblings()));
+          readValues(tracked, replicas.get(0)));
     }
+  }
+
+  /** Until the key forgets a higher sequence, reads may hide a restart unless it got OK. */
+  private void waitForEarlyRestarts(TrackedKey tracked, List<SimulatedHost> replicas) {
+    BooleanSupplier hasNoEarlyRestart =
+        () -> replicas.stream().noneMatch(replica -> hasEarlyRestart(tracked, replica));
+    if (hasNoEarlyRestart.getAsBoolean()) {
+      return;
+    }
+    Set<String> values = readValues(tracked, replicas.get(0));
+    reportViolation(
+        tracked,
+        () -> "read of an early restart returned " + values,
+        tracked.oracle.checkQuorumRead(values, sender.createInstant(replicas.get(0))));
+    if (!simulator.tryRunUntil(hasNoEarlyRestart, Duration.ofSeconds(30))) {
+      throw new AssertionError("the watermark does not pass a restart of key " + tracked.key);
+    }
+  }
+
+  private Set<String> readValues(TrackedKey tracked, SimulatedHost coordinator) {
+    var response = cluster.submitRead(coordinator, tracked.key.toString(), false);
+    return observeValues(tracked, cluster.waitForResponse(response).getResult().siblings());
   }
 
   /** Checks each entry of a page of the change feed as a read. */
