@@ -45,7 +45,8 @@ def open_client(address, client_class=ClusterClient):
         options.update(ssl_ca_certs=trust_file, ssl_check_hostname=True)
     try:
         # A plain client names the cause of a failed connection, and the cluster client does not.
-        redis.Redis.from_url(url, **options).ping()
+        # Its timeout includes the TLS handshake, and the first one of a server is slow.
+        redis.Redis.from_url(url, **{**options, "socket_timeout": 10}).ping()
         yield client_class.from_url(url, decode_responses=True, **options)
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         sys.exit(f"{address}: {error}")
