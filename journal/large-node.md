@@ -43,6 +43,16 @@ It printed 1,253 bytes per report for 2.2 million live reports. One node's files
 The log stayed near the garbage limit of 1.5 GiB, probably because a few unflushed values hold each segment. The fixed space can thus be 2 GiB, not 0.8 GB.
 That may also explain the 513 bytes of the [comparison](comparison.md). Reading 3 million keys back took 6 minutes.
 
+With `--rate 5000 --ttl-seconds 90` on a less busy host, all writes were accepted and read back. This is one run each, with 450,000 live reports, and supersedes the sizes in [sorted-runs.md](sorted-runs.md#real-nodes).
+
+| | JSON | Random |
+|---|---|---|
+| Bytes per report as printed, with all files | 1,529 | 2,508 |
+| Runs, index and change log alone, from `du` on one node every 5 s | 273 | 1,151 |
+| The other files, MiB | 545 | 587 |
+
+The change log takes about 20 of those bytes. It was still growing, because it keeps keys for an hour whatever their TTL.
+
 ## Not built
 
 - Values from one replica and metadata from the other would save about 9 reads per range.
