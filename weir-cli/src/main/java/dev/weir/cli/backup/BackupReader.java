@@ -15,14 +15,20 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import dev.weir.core.backup.BackupPage;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** The files that cover a range of slots in a backup directory; checks and restores them. */
 public final class BackupReader {
-  private final List<PartitionFile> files = new ArrayList<>();
+  /** The key is the number of later backups in the chain. */
+  private final Map<Integer, List<PartitionFile>> filesByAge = new TreeMap<>();
+
   private final Instant startedAt;
 
   /** Throws {@link CommandException} unless complete shards of one cluster cover {@code slots}. */
@@ -38,11 +44,13 @@ public final class BackupReader {
             "%s and %s come from different clusters"
                 .formatted(shards.get(0).directory(), shard.directory()));
       }
-      files.addAll(shard.listAddedFiles());
+      getFiles(0).addAll(shard.listAddedFiles());
       List<Shard> chain = shard.readChain();
       for (int partitionIndex : shard.listPartitions()) {
         if (selectedPartitions.contains(partitionIndex)) {
-          chain.forEach(member -> files.add(member.getFile(partitionIndex)));
+          for (int age = 0; age < chain.size(); age++) {
+ getFiles(age).add(chain.get(age).getFile(partitionIndex));
+}
           missingPartitions.remove(partitionIndex);
         }
       }
@@ -60,8 +68,13 @@ public final class BackupReader {
         shards.stream().map(Shard::getStartTime).min(Comparator.naturalOrder()).orElseThrow();
   }
 
+  private List<PartitionFile> getFiles(int age) {
+    return filesByAge.computeIfAbsent(age, unused -> new ArrayList<>());
+  }
+
   /** Reads every byte, and throws {@link CommandException} with the name of a damaged file. */
   public BackupResult verifyFiles(ParallelPass pass) {
+    List<PartitionFile> files = filesByAge.values().stream().flatMap(List::stream).toList();
     return new BackupResult(startedAt, pass.run("checked", files, PartitionFile::readPages));
   }
 
@@ -83,28 +96,39 @@ public final class BackupReader {
       int partitionCount = cluster.getPartitionCount();
       Predicate<KeyState> isExpiring = BackupReader::hasOnlyExpiringValues;
       ParallelPass.Totals persistent =
-          pass.run(
+          runNewestFirst(pass,
               "restored the keys without a TTL in",
-              files,
               (file, counter) ->
                   new FileRestore(file, partitionCount, sender)
                       .restorePages(isExpiring.negate(), counter));
       ParallelPass.Totals expiring =
-          pass.run(
+          runNewestFirst(pass,
               "restored the other keys in",
-              files,
               (file, counter) ->
                   new FileRestore(file, partitionCount, sender).restorePages(isExpiring, counter));
-      var totals =
-          new ParallelPass.Totals(
-              persistent.partitionCount(),
-              persistent.keyCount() + expiring.keyCount(),
-              persistent.byteCount() + expiring.byteCount());
+      ParallelPass.Totals totals = addTotals(persistent, expiring);
       return new RestoreResult(new BackupResult(startedAt, totals), presumedReplacedCount.sum());
     } catch (CommandException e) {
       throw new CommandException(
           "the restore is incomplete: " + e.getMessage() + "; it is safe to repeat the command", e);
     }
+  }
+
+  /** A replaced value is then skipped, instead of being restored, saved and removed again. */
+  private ParallelPass.Totals runNewestFirst(
+      ParallelPass pass, String verb, BiConsumer<PartitionFile, Consumer<BackupPage>> task) {
+    var totals = new ParallelPass.Totals(0, 0, 0);
+    for (List<PartitionFile> files : filesByAge.values()) {
+      totals = addTotals(totals, pass.run(verb, files, task));
+    }
+    return totals;
+  }
+
+  private static ParallelPass.Totals addTotals(ParallelPass.Totals left, ParallelPass.Totals right) {
+    return new ParallelPass.Totals(
+        Math.max(left.partitionCount(), right.partitionCount()),
+        left.keyCount() + right.keyCount(),
+        left.byteCount() + right.byteCount());
   }
 
   private static boolean hasOnlyExpiringValues(KeyState state) {
