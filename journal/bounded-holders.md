@@ -148,3 +148,23 @@ It has 2 replicas, 2 fallbacks, one write, and 3 changes of the holders, or 2 wi
 
 The simulator has no sockets, threads or real store. Do 1,000 real processes form a ring, answer `weir status`, and keep the promises through the triple fault with a whole host sick?
 A small node needs a quarter of a core at any rate, and [ten per 8 cores](scale.md#density-for-1000-nodes) is the highest density that kept promise 4, so this takes 100 hosts.
+
+## Results of 1,000 processes
+
+Ten sharded generators sent 100,000 mixed, skewed writes/s. The first run ran out of heap and never reached the fault ([ST-32](bugs/ST-32.md)).
+Its read-back also missed one write after 99 s, which the checker reported as behind and not as a lost `OK`. The nodes were refusing repairs by then.
+
+The second run had that fix and a disk reserve of 256 MiB. The median host lost 0.4 to 0.6 of its 8 cores, and the worst over 3. No floor probe ran.
+
+| Phase | Accepted, % | Write p50; p99, ms | Server CPU per write, µs |
+|---|---|---|---|
+| Healthy | 99.9995 | 19; 90 | 2,849 |
+| Triple fault | 99.9997 | 19; 110 | 3,592 |
+| Healing | 99.9999 | 23; 137 | 3,278 |
+
+All 9.9 million keys were read back, the sampled copies had converged after 33 s, and the slowest result took 1.1 s. Promise 4 failed. No node was down, and there was no 120-node run at this density to compare the CPU time with.
+
+## An open seed
+
+Seed 6013963 of `56bd8c21`, profile `BOUNDED_HOLDERS`: a write through n6 times out with one copy, although the oracle counts n2 and n6 as healthy holders.
+Both had restarted in the last 10 s, and the metadata log had no leader. Nothing was lost. It is undiagnosed, and has no test.

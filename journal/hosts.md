@@ -52,3 +52,31 @@ Six hosts of 8 cores at 400,000 writes/s have the rate per host of 30 at 2 milli
 
 Six hosts cannot show the goal's own case, because one sick host of six is in half of the partitions, and one of 30 in a tenth.
 The question for 30 hosts: which of 0.5, 1 and 2 million writes/s holds through the triple fault?
+
+## Results on separate hosts
+
+Each figure is one run with sharded clients and mixed, skewed JSON. No floor probe and no earlier release ran on these machines. The six-host clusters ran `fd58b70d` without the ahead-of-time cache.
+
+| Offered writes/s per 2 cores, no fault | Six 2-core hosts: accepted, %; p99, ms | Six 8-core hosts | Direct requests per write on the latter |
+|---|---|---|---|
+| 4,200 | 100; 14 | 100; 14 | 1.4 |
+| 8,300, while the compilers were busy | 99.97; 266 | 95.7; missed | 0.6 |
+| 12,500 | 100; 86 | 100; 161 | 1.0 |
+| 16,700 | 98.3; missed | 98.4; missed | 0.02 |
+| 25,000 | 74; missed | 54; missed | 0 |
+
+The peaks are 111,000 and 394,000 accepted writes/s, a ratio of 3.5. In the triple fault at 8,300 writes/s per node, with twice the usual reads, the p99 was 189 and 217 ms.
+
+Thirty hosts ran `26de3f31` through one fault of 190 s, with 60 s at each rate and 100,000 reads/s. No write was read back.
+
+| Writes/s | Accepted, % | p50; p99, ms | Server CPU per write, µs | Busy; stolen cores of the median host | Direct requests per write |
+|---|---|---|---|---|---|
+| 500,000 | 99.9996 | 12; 44 | 194 | 4.6; 0.7 | 1.2 |
+| 1 million | 99.9997 | 18; 109 | 117 | 5.4; 0.4 | 1.1 |
+| 2 million | 59 | 614; missed | 125 | 6.2; 0.2 | 0 |
+
+At least two hosts' disks were full at the end of the last row, which can account for part of its refusals.
+
+**A loaded node looks like a congested link.** Clients move all writes to coordinators just when the nodes are saturated, which costs them more.
+By reading, a probe reports its wait only from the socket read, so its time in the socket during a long pass counts as the link's delay. The overload rule of `DirectRouter` diverts writes too.
+An unbuilt fix: the node reports the time since its sockets were last drained, the direct share uses the rest, and the flush interval uses the whole delay.

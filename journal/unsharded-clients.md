@@ -80,3 +80,19 @@ In the first row, all 45 million copies of those generators were confirmed 40 s 
 ## Question for a complete run
 
 Nine generators' results are missing above, no write was read back, and coordinated requests have never run at this size. What are the p99 of all generators for each kind of client, and do promises 1 and 3 hold?
+
+## The complete run
+
+One run per row, in this order, on `1c0be9c8` with all 20 generators. The median server lost 6 to 17% of a core and the worst a whole one; the worst generator lost 2 of its 4.
+
+| Clients | Direct requests per write | Healthy p50; p99, ms | Fault p50; p99, ms | Best; median; worst generator's fault p99, ms | Server CPU per write in the fault, µs |
+|---|---|---|---|---|---|
+| Default | 0.95 | 17; 81 | 18; 84 | 41; 49; 159 | 221 |
+| Sharded, 2 ms | 1.1 | 7.0; 29 | 6.8; 28 | 12; 19; 64 | 217 |
+| Coordinated | 0 | 28; 90 | 30; 106 | 78; 94; 194 | 221 |
+| 0.3.0, default, random values | 0.26 | 28; 82 | 31; 91 | 73; 88; 121 | 196 |
+
+- The earlier 61 ms was probably flattered by the missing generators. The p99 follows a generator's steal time, and the fault adds about 12 ms on those with little.
+- The sharded floor was 21 ms on the median generator. The unsharded probe is unusable: seven generators had 22 to 45 ms, and the others over 300.
+- The first row read back 38 million keys, and none was lost. **Promise 3 failed:** 2,070 of 78 million copies were behind after 60 s, and nearly all examples named one node that lost 0.8 of its 2 cores.
+- **Promise 5 failed** with 1.1 million client timeouts. The load's slowest result took 1.3 s, so they belong to the reads of the convergence check or of the read-back. They were not traced.

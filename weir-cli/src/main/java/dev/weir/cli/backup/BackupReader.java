@@ -1,6 +1,7 @@
 package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
+import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.KeyState;
@@ -18,10 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import dev.weir.core.backup.BackupPage;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The files that cover a range of slots in a backup directory; checks and restores them. */
@@ -49,8 +49,8 @@ public final class BackupReader {
       for (int partitionIndex : shard.listPartitions()) {
         if (selectedPartitions.contains(partitionIndex)) {
           for (int age = 0; age < chain.size(); age++) {
- getFiles(age).add(chain.get(age).getFile(partitionIndex));
-}
+            getFiles(age).add(chain.get(age).getFile(partitionIndex));
+          }
           missingPartitions.remove(partitionIndex);
         }
       }
@@ -96,13 +96,15 @@ public final class BackupReader {
       int partitionCount = cluster.getPartitionCount();
       Predicate<KeyState> isExpiring = BackupReader::hasOnlyExpiringValues;
       ParallelPass.Totals persistent =
-          runNewestFirst(pass,
+          runNewestFirst(
+              pass,
               "restored the keys without a TTL in",
               (file, counter) ->
                   new FileRestore(file, partitionCount, sender)
                       .restorePages(isExpiring.negate(), counter));
       ParallelPass.Totals expiring =
-          runNewestFirst(pass,
+          runNewestFirst(
+              pass,
               "restored the other keys in",
               (file, counter) ->
                   new FileRestore(file, partitionCount, sender).restorePages(isExpiring, counter));
@@ -124,7 +126,8 @@ public final class BackupReader {
     return totals;
   }
 
-  private static ParallelPass.Totals addTotals(ParallelPass.Totals left, ParallelPass.Totals right) {
+  private static ParallelPass.Totals addTotals(
+      ParallelPass.Totals left, ParallelPass.Totals right) {
     return new ParallelPass.Totals(
         Math.max(left.partitionCount(), right.partitionCount()),
         left.keyCount() + right.keyCount(),
