@@ -556,6 +556,62 @@ In three keys, a lower sequence got `OK` in one cluster after the other's higher
 `rolling_upgrade.py` **failed on 9ab12d79 and on a7ae4400**: in the first minute of the 0.3.0 `weir bench`, the slowest result took 2,030 and 2,028 ms. That failure ends the fleet load, so the later steps had only the four light clients.
 Every step completed, with no lost write or wrong answer. The mixed cluster was not tested at 5,000 writes/s.
 
+## The last check of 0.4.0
+
+A second independent tester (a model) changed no rule. **No run lost a write or gave an answer that the documents forbid. Both triple-fault runs missed the p99 limit.**
+The nodes were small, and shared one host and disk with other tests, at a load average of 12 to 137. The last two rows had 16 cores of their own.
+
+| Build | Nodes | Faults | Open-loop writes acknowledged | Last copy read after | Failed checks |
+|---|---|---|---|---|---|
+| 82215d92 | 5 | All 10, seed 410734, with a backup | 142,259 | 33 s | One final range read timed out, at a load average over 100. |
+| 82215d92 | 7 | Mixed | Not counted | Not read | **Aborted**: the nodes lacked CPU time, and none answered `CLUSTER SLOTS` in 1 s. 2,552 answers were late. Its 8,084 reads pass. |
+| 82215d92 | 5 | Mixed, with racing writers | 43,386 | 10 s | None |
+| 82215d92 | 6 | Rolling reboot, absence timeout of 60 s | 61,795 | 17 s | None |
+| 82215d92 | 5 | Five hidden pauses | 50,951 | 10 s | 56 expired values |
+| 86e8d3ae | 5 | Five hidden pauses, with reads just before and after each expiry | 58,259 | 13 s | 272 expired values |
+| 86e8d3ae | 16 | Two unrelated nodes are destroyed, restored elsewhere after 30 s, and removed. | 21,667 | 12 s | None |
+| 86e8d3ae | 7 | Mixed, with racing writers, absence timeout of 20 s | 86,986 | 16 s | None |
+| 6f3c6de9 | 6 | Mixed, absence timeout of 10 s | 381,742 | 18 s | None |
+| acef0736 | 6 | Rolling reboot, with racing writers | 53,350 | 13 s | None |
+| acef0736 | 5 | All 10, seed 297260, with a backup | 243,602 | 13 s | None |
+| acef0736 | 5 | Triple | 104,111 | 10 s | **p99 of both clients** |
+| acef0736 | 5 | Triple, after a control run of 0.3.0 | 103,771 | 11 s | **p99 of RESP** |
+
+Apart from "All 10" and "Triple", the runs used the `external` scenario on the reproducers' `FaultCluster`, so they do not check read availability. Their schedules are not in the repository.
+
+| Schedule | Steps |
+|---|---|
+| Mixed | In random order: splits of up to 32 s, random one-way and two-way link failures, a silent node that then meets only one peer, a reboot and a pause beside a dead node, repeated short pauses of all nodes but one, and an erased or rolled-back disk beside a paused node |
+| Rolling reboot | One node is dead while each other one reboots. It returns cut off with one peer, whose disk is erased after the partition heals. |
+| Hidden pause | Both clocks of two nodes stop for 8 to 16 s. In four of the ten pauses, the two resumed cut off. |
+| Racing writers | The closed-loop clients share 3 writer ids and 2 active keys. |
+
+**The expired values match a [documented limit](../docs/time.md#limits).** Each was read through a resumed node or the Java client, before the pair could reach the others again or within a second of it. No value was hidden early.
+
+**The triple fault accepted every open-loop write.** The RESP baseline was over 50 ms in all runs, so they cannot confirm promise 4. The first ran beside another check. Three runs cannot separate a regression from noise.
+
+| Build, in the order of the runs | Java p99, baseline and fault | RESP p99, baseline and fault |
+|---|---|---|
+| acef0736 | 23 and 73 ms | 61 and 196 ms |
+| 0.3.0, with its own checker, which has no feed consumers | 15 and 26 ms | 53 and 58 ms |
+| acef0736 | 22 and 33 ms | 66 and 71 ms |
+
+### Directed tests
+
+| Build | Test | Result |
+|---|---|---|
+| 86e8d3ae | A fenced node with an old view reaches only one peer, after a partition or a pause. It is then removed, and the peer's disk is erased. | The pair acknowledged none of 2,250 writes. All 14,170 acknowledged writes were read. |
+| 82215d92 | Two of four nodes fill their disks, miss overwrites and deletes, and reboot. | Range reads, a scan and the feed were right for 2,000 keys, and a restored backup for 500. With a third node paused, range reads failed or were right. |
+| 6f3c6de9 | Three nodes with the default footprint. One is killed just after its start, and one to three are killed eight times while history is written and overwritten. | No key of the warm-up appeared. Each replica had all 124,754 keys, equal in every byte. |
+| 82215d92, 86e8d3ae | An isolated pair takes a higher sequence, and lower ones are written while the partition heals. | No read hid a value that got `OK` and stayed. 101 lower sequences got `OK` while links were down or up to 3 s later, and were replaced, as the [data model](../docs/data-model.md#deletes-and-expiry) allows. In 31, the pair included a replica. |
+
+**A restarted sequence raises `WRITES_FAILING` without a fault.** In the seconds before a key forgets the higher sequence, the Java client answered 54 of 360 lower ones with `UNAVAILABLE`.
+Release 0.3.0 did so for 44 of 340, but stayed healthy. RESP clients got no such answer. This is open.
+
+**The scan of the full nodes took about 195 s for 62,000 keys,** at a load average over 100. A healthy cluster with smaller values scanned 20,000 keys in 0.9 s. The cause was not found.
+
+Commit 265150cf changed the restore of a backup chain afterwards. None of these runs restored a chain.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
