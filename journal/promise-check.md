@@ -610,7 +610,8 @@ Release 0.3.0 did so for 44 of 340, but stayed healthy. RESP clients got no such
 
 **The scan of the full nodes took about 195 s for 62,000 keys,** at a load average over 100. A healthy cluster with smaller values scanned 20,000 keys in 0.9 s. The cause was not found.
 
-Commit 265150cf changed the restore of a backup chain afterwards. None of these runs restored a chain.
+Commit 265150cf changed the restore of a backup chain afterwards. On a240e969, a run with two of the ten faults (two killed nodes and an erased disk, seed 986315) and a backup passed every check,
+with 50,175 open-loop writes acknowledged. A full backup and two increments of 1,500 keys with siblings and deletes restored equal to their source.
 
 ## Open points
 
