@@ -1,8 +1,6 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.EventLoop;
-import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ChangeLog;
@@ -18,7 +16,6 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.ValueBudget;
-import dev.weir.core.store.ValueBudget.Reservation;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -38,16 +35,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,11 +51,6 @@ import org.jspecify.annotations.Nullable;
 public final class LogStore implements Store, AutoCloseable {
   /** What the store with {@code salt} has recovered, and the incarnation that follows. */
   public record Start(long salt, LogPosition recovered, long incarnation) {}
-
-  private static final int READ_STALL_SECONDS = 20;
-  private static final long TICK_INTERVAL_MS = 1_000;
-  private static final int MAX_PENDING_READ_COUNT = 32_768;
-  private static final CompletableFuture<Void> COMPLETED = CompletableFuture.completedFuture(null);
 
   final StoreResources resources;
   final KeyIndex index;
@@ -74,21 +63,18 @@ public final class LogStore implements Store, AutoCloseable {
   private final DeferredDeletes deferredDeletes;
   private final BulkWrites repairWrites;
   private final KeyRemover remover;
-  private final ValueReader reader;
   private final KeyScanner scanner;
   private final TreeRebuilder treeRebuilder;
-  private final RangeReader rangeReader;
   final Checkpointer checkpointer;
   final TombstoneCollector collector;
-  private final SegmentCleaner cleaner;
-  private final RunMerger merger;
   private final RunCollector runCollector;
-  private final SegmentFileCheck fileCheck;
   private final Maintenance maintenance;
+  private final OperationRunner runner;
+  private final StoreReads reads;
+  private final StoreTicker ticker;
+  final StoreHealth health;
   private final LogPosition recoveredPosition;
   private final long incarnation;
-  private int pendingReadCount;
-  private volatile boolean isClosed;
 
   private LogStore(StoreResources resources, Consumer<Start> startListener) throws IOException {
     this.resources = resources;
@@ -126,19 +112,18 @@ public final class LogStore implements Store, AutoCloseable {
     resources.changeStore.start(
         () -> new LogPosition(incarnation, clientWrites.getReplayStart().sequence()));
     index.changeLog.sealBlock(); // Lets the next process continue the cursors of this one.
-    deferredDeletes =
-        new DeferredDeletes(resources, writer, clientWrites, this::makeRoomForDeletes);
     repairWrites = new BulkWrites(resources, index, log, diskSpace, writer);
     remover = new KeyRemover(index);
     checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
-    reader = new ValueReader(resources, index, dataLoss, checkpointer::getExpiryTime);
+    var reader = new ValueReader(resources, index, dataLoss, checkpointer::getExpiryTime);
     scanner = new KeyScanner(resources, index);
     treeRebuilder = new TreeRebuilder(resources, index);
-    rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
+    var rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
     collector = new TombstoneCollector(resources, index, checkpointer::getExpiryTime);
-    cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
-    fileCheck = new SegmentFileCheck(resources, dataLoss);
-    merger = new RunMerger(resources, checkpointer.mergePlanner, checkpointer, diskSpace, dataLoss);
+    var cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
+    var fileCheck = new SegmentFileCheck(resources, dataLoss);
+    var merger =
+        new RunMerger(resources, checkpointer.mergePlanner, checkpointer, diskSpace, dataLoss);
     runCollector = new RunCollector(resources, index, dataLoss);
     var relocator = new ValueRelocator(resources, index, reader, checkpointer, diskSpace, dataLoss);
     maintenance =
@@ -154,6 +139,27 @@ public final class LogStore implements Store, AutoCloseable {
             merger,
             runCollector,
             relocator);
+    runner = new OperationRunner(resources, clientWrites, remover);
+    reads =
+        new StoreReads(
+            resources, index, clientWrites, runner, reader, rangeReader, dataLoss, checkpointer);
+    ticker =
+        new StoreTicker(
+            resources,
+            index,
+            log,
+            clientWrites,
+            diskSpace,
+            checkpointer,
+            compactor,
+            maintenance,
+            runCollector,
+            fileCheck);
+    deferredDeletes =
+        new DeferredDeletes(resources, writer, clientWrites, ticker::makeRoomForDeletes);
+    health =
+        new StoreHealth(
+            resources, index, diskSpace, writer, checkpointer, maintenance, dataLoss, fileCheck);
   }
 
   /**
@@ -189,8 +195,8 @@ public final class LogStore implements Store, AutoCloseable {
     var resources = new StoreResources(directory, settings, loop, faults, opener);
     try {
       var store = new LogStore(resources, startListener);
-      store.log.setSealListener(store::handleSealedCommit);
-      resources.mailbox.post(store::runTick);
+      store.log.setSealListener(store.ticker::handleSealedCommit);
+      resources.mailbox.post(store.ticker::runTick);
       resources.mailbox.attach(loop);
       resources.backgroundMailbox.attach(loop::executeBackground);
       return store;
@@ -198,96 +204,6 @@ public final class LogStore implements Store, AutoCloseable {
       resources.close();
       throw e;
     }
-  }
-
-  private void handleSealedCommit() {
-    clientWrites.submitLookups();
-    // A commit can be sealed in the middle of an apply, where the index lags the log.
-    resources.mailbox.postWithoutWakeup(checkpointer::startIfLarge);
-    resources.mailbox.postWithoutWakeup(diskSpace::refreshIfStale);
-    if (log.needsSpare()) {
-      diskSpace.prepareSpare();
-    }
-  }
-
-  private void makeRoomForDeletes() {
-    diskSpace.refreshUsage();
-    startReclamation();
-  }
-
-  private void startReclamation() {
-    checkpointer.startIfDue();
-    compactor.startIfDue();
-    maintenance.refreshBacklog();
-    diskSpace.adjustDeletionFloor(
-        !diskSpace.isLow()
-            || checkpointer.isRunning()
-            || merger.isFreeingSpace()
-            || cleaner.canFreeSegment());
-  }
-
-  private void runTick() {
-    if (!isClosed) {
-      diskSpace.refreshUsage();
-      checkpointer.removeExpiredSegments();
-      resources.changeStore.runTick(index.changeLog);
-      runCollector.requestSearch();
-      fileCheck.startCheck(checkpointer.getDurableManifest().segments());
-      startReclamation();
-      resources.loop.scheduleMillis(
-          Math.min(
-              TICK_INTERVAL_MS, resources.settings.get(StorageSettings.CHECKPOINT_INTERVAL_MS)),
-          this::runTick);
-    }
-  }
-
-  /** Runs {@code operation} after {@code barrier}, and completes as the interface requires. */
-  private <T> CompletableFuture<T> runAfter(
-      CompletableFuture<Void> barrier, Supplier<CompletableFuture<T>> operation) {
-    return runAfter(barrier, operation, resources.mailbox::post);
-  }
-
-  private <T> CompletableFuture<T> runAfter(
-      CompletableFuture<Void> barrier,
-      Supplier<CompletableFuture<T>> operation,
-      Executor completer) {
-    var future = new CompletableFuture<T>();
-    barrier
-        .thenCompose(unused -> operation.get())
-        .whenComplete(
-            (result, failure) ->
-                completer.execute(
-                    failure == null
-                        ? () -> future.complete(result)
-                        : () -> future.completeExceptionally(resources.translateFailure(failure))));
-    return future;
-  }
-
-  /**
-   * All replicas hold the same states, so an exception about one of them must not stop the node.
-   */
-  private <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
-    return Futures.startAction(read)
-        .exceptionallyCompose(
-            failure -> {
-              Throwable cause = OperationException.unwrap(failure);
-              if (cause instanceof RuntimeException && !(cause instanceof OperationException)) {
-                resources.errors.recordReadError(cause);
-                cause = new StoreException("internal error in a store read; see the node's log");
-              }
-              return CompletableFuture.failedFuture(cause);
-            });
-  }
-
-  /** As {@link #runQuery}, for a query that changes no state. */
-  private <T> CompletableFuture<T> runReadQuery(Supplier<CompletableFuture<T>> query) {
-    return runQuery(() -> runRead(query));
-  }
-
-  /** Runs {@code query} once the index shows every removal, and completes in a background task. */
-  private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
-    clientWrites.applyQueuedWrites();
-    return runAfter(remover.awaitRemovals(), query, resources.loop::executeBackground);
   }
 
   @Override
@@ -325,68 +241,18 @@ public final class LogStore implements Store, AutoCloseable {
       long maxValueBytes,
       Predicate<Version> isSelected,
       Consumer<@Nullable KeyState> callback) {
-    if (pendingReadCount >= MAX_PENDING_READ_COUNT) {
-      resources.mailbox.post(() -> callback.accept(null));
-      return;
-    }
-    clientWrites.applyQueuedWrites();
-    pendingReadCount++;
-    Reservation reservation = getValueBudget().createReservation(ValueBudget.Use.CLIENT_LOAD);
-    var owner = new PartitionKey(partitionIndex, key);
-    runRead(() -> reader.readForClient(owner, maxValueBytes, isSelected, reservation))
-        .whenComplete(
-            (states, failure) -> {
-              pendingReadCount--;
-              if (failure != null) {
-                resources.translateFailure(failure);
-              }
-              resources.mailbox.post(
-                  () -> {
-                    reservation.release();
-                    callback.accept(failure == null ? states.get(0) : null);
-                  });
-            });
+    reads.readKey(partitionIndex, key, maxValueBytes, isSelected, callback);
   }
 
   @Override
   public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
-    clientWrites.applyQueuedWrites();
-    return getValueBudget()
-        .runWithReservation(
-            ValueBudget.Use.CLIENT_LOAD,
-            reservation ->
-                runAfter(
-                    COMPLETED,
-                    () ->
-                        runRead(
-                            () ->
-                                rangeReader.readRange(partitionIndex, range, limit, reservation))));
+    return reads.readRange(partitionIndex, range, limit);
   }
 
   @Override
   public CompletableFuture<List<KeyState>> readDurableStates(
       int[] partitionIndexes, List<Key> keys, UnaryOperator<List<KeyState>> selector) {
-    clientWrites.applyQueuedWrites();
-    List<PartitionKey> owners =
-        IntStream.range(0, keys.size())
-            .mapToObj(i -> new PartitionKey(partitionIndexes[i], keys.get(i)))
-            .toList();
-    return getValueBudget()
-        .runWithReservation(
-            ValueBudget.Use.CLIENT_LOAD,
-            reservation ->
-                runAfter(
-                    COMPLETED,
-                    () ->
-                        runRead(
-                                () ->
-                                    reader.readStates(
-                                        owners, selector, ValueReader.Purpose.RANGE, reservation))
-                            .thenCompose(this::awaitDurability)));
-  }
-
-  private CompletableFuture<List<KeyState>> awaitDurability(List<KeyState> states) {
-    return Checkpointer.awaitCommits(resources.logWriter).thenApply(unused -> states);
+    return reads.readDurableStates(partitionIndexes, keys, selector);
   }
 
   @Override
@@ -397,41 +263,18 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<List<KeyState>> readStates(
       int partitionIndex, List<Key> keys, UnaryOperator<List<KeyState>> selector) {
-    List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
-    return getValueBudget()
-        .runWithReservation(
-            ValueBudget.Use.BACKGROUND_LOAD,
-            reservation ->
-                runReadQuery(
-                    () ->
-                        reader.readStates(
-                            owners, selector, ValueReader.Purpose.REPAIR, reservation)));
+    return reads.readStates(partitionIndex, keys, selector);
   }
 
   @Override
   public CompletableFuture<List<KeyState>> loadValues(
       int partitionIndex, List<KeyEntry> entries, UnaryOperator<List<KeyState>> selector) {
-    return getValueBudget()
-        .runWithReservation(
-            ValueBudget.Use.BACKGROUND_LOAD,
-            reservation ->
-                runReadQuery(
-                    () -> reader.loadListedValues(partitionIndex, entries, selector, reservation)));
+    return reads.loadValues(partitionIndex, entries, selector);
   }
 
   @Override
   public CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys) {
-    List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
-    return runReadQuery(
-        () ->
-            index
-                // After a loss, the cache would vouch for keys that their run has dropped.
-                .loadMetadata(
-                    owners,
-                    dataLoss.getCorruptionCount() > 0
-                        ? Long.MAX_VALUE
-                        : checkpointer.getExpiryTime().wallMs())
-                .thenApply(states -> states.stream().map(index::markFreedValues).toList()));
+    return reads.readMetadata(partitionIndex, keys);
   }
 
   @Override
@@ -448,7 +291,7 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<Void> sync() {
     clientWrites.applyQueuedWrites();
-    return runAfter(
+    return runner.runAfter(
         CompletableFuture.allOf(
             deferredDeletes.awaitForwarded().thenCompose(unused -> clientWrites.awaitMerged()),
             repairWrites.awaitLogged()),
@@ -467,14 +310,14 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<ScanPage> scanByHash(
       int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
-    return runReadQuery(
+    return runner.runReadQuery(
         () -> scanner.scanByHash(partitionIndex, firstHash, lastHash, cursor, Math.max(1, limit)));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanByTime(
       int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
-    return runReadQuery(
+    return runner.runReadQuery(
         () -> scanner.scanByTime(partitionIndex, fromMs, toMs, cursor, Math.max(1, limit)));
   }
 
@@ -493,7 +336,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> treeReader) {
-    return runQuery(
+    return runner.runQuery(
         () ->
             treeRebuilder
                 .awaitExactTree(partitionIndex)
@@ -506,18 +349,17 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> rebuildTreeStep(int partitionIndex, int keyLimit) {
-    return runQuery(() -> treeRebuilder.runStep(partitionIndex, Math.max(1, keyLimit)));
+    return runner.runQuery(() -> treeRebuilder.runStep(partitionIndex, Math.max(1, keyLimit)));
   }
 
   @Override
   public CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries) {
     checkpointer.startIfLarge();
-    return runAfter(
-        COMPLETED,
+    return runner.runOperation(
         () -> {
           clientWrites.applyQueuedWrites();
           return index.cache.isFull()
-              ? CompletableFuture.failedFuture(new StoreException(describeFullCache()))
+              ? CompletableFuture.failedFuture(new StoreException(health.describeFullCache()))
               : remover.removeIfUnchanged(partitionIndex, entries);
         });
   }
@@ -564,8 +406,7 @@ public final class LogStore implements Store, AutoCloseable {
     PartitionSummary summary = index.getOrCreateSummary(partitionIndex);
     summary.setWatermarkMs(watermarkMs);
     index.withheldMarkers.forgetMarkersBefore(partitionIndex, watermarkMs);
-    return runAfter(
-        COMPLETED,
+    return runner.runOperation(
         () ->
             appendDurably(() -> resources.records.appendWatermark(log, partitionIndex, watermarkMs))
                 .thenRun(() -> summary.setDurableWatermarkMs(watermarkMs)));
@@ -594,12 +435,12 @@ public final class LogStore implements Store, AutoCloseable {
   public CompletableFuture<Long> runMaintenance(long maxBytes) {
     checkpointer.startIfLarge();
     compactor.startIfDue();
-    return runAfter(COMPLETED, () -> maintenance.runStep(maxBytes));
+    return runner.runOperation(() -> maintenance.runStep(maxBytes));
   }
 
   /** Completes when the index is durable as of this call, and unreferenced segments are removed. */
   public CompletableFuture<Void> writeCheckpoint() {
-    return runQuery(checkpointer::forceCheckpoint);
+    return runner.runQuery(checkpointer::forceCheckpoint);
   }
 
   @Override
@@ -619,7 +460,8 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> probeDevice() {
-    return runQuery(() -> resources.clientValueReaders.run(resources.files::readFirstBlocks));
+    return runner.runQuery(
+        () -> resources.clientValueReaders.run(resources.files::readFirstBlocks));
   }
 
   @Override
@@ -635,68 +477,14 @@ public final class LogStore implements Store, AutoCloseable {
     return diskSpace.getUsedBytes();
   }
 
-  /** Returns this node's share, so that the nodes of a disk never plan with the same bytes. */
   @Override
   public long getFreeDiskBytes() {
-    return Math.max(0, diskSpace.getFreeBytes()) / resources.diskNodeCount;
+    return health.getFreeDiskBytes();
   }
 
   @Override
   public StoreStatus getStatus() {
-    return new StoreStatus(
-        index.getKeyCount(),
-        getDiskBytes(),
-        getFreeDiskBytes(),
-        resources.logWriter.getSyncCount(),
-        dataLoss.getCorruptionCount(),
-        TimeUnit.NANOSECONDS.toMillis(resources.logWriter.getOldestPendingNanos()),
-        maintenance.getBacklog(),
-        describeError(),
-        resources.files.getReadErrors().getErrorCount(),
-        resources.files.getReadErrors().getRecentError(),
-        diskSpace.isLow(),
-        describeFault(System.nanoTime()));
-  }
-
-  @Nullable String describeFault(long nowNanos) {
-    if (resources.hasReadOlderThan(nowNanos - TimeUnit.SECONDS.toNanos(READ_STALL_SECONDS))) {
-      return "has waited over " + READ_STALL_SECONDS + " s for a disk read";
-    }
-    if (!dataLoss.damagedSegmentIds.isEmpty()) {
-      return "is checking the values of damagedSegmentCount=" + dataLoss.damagedSegmentIds.size();
-    }
-    if (fileCheck.getError() != null) {
-      return "cannot check its segments: " + fileCheck.getError();
-    }
-    if (diskSpace.isLow()) {
-      return null; // The lack of space explains the other failures, and is reported itself.
-    }
-    if (checkpointer.getError() != null) {
-      return "cannot write a checkpoint: " + checkpointer.getError();
-    }
-    String measurementError = diskSpace.getMeasurementError();
-    return measurementError == null ? null : "cannot measure its disk: " + measurementError;
-  }
-
-  private @Nullable String describeError() {
-    long quotaBytes = diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE);
-    if (!diskSpace.hasQuota(SpaceUse.CLIENT_VALUE)) {
-      return "%s: freeBytes=%d, missingBytes=%d"
-          .formatted(
-              StoreStatus.DISK_FULL_ERROR,
-              Math.max(0, diskSpace.getFreeBytes()),
-              Math.max(0, -quotaBytes));
-    }
-    if (writer.getDiskError() != null) {
-      return writer.getDiskError();
-    }
-    return index.cache.isFull() ? describeFullCache() : null;
-  }
-
-  private String describeFullCache() {
-    String cause = checkpointer.getError();
-    return "the state cache is full until a checkpoint finishes"
-        + (cause == null ? "" : ": " + cause);
+    return health.getStatus();
   }
 
   /**
@@ -705,7 +493,7 @@ public final class LogStore implements Store, AutoCloseable {
    */
   @Override
   public void close() throws IOException {
-    isClosed = true;
+    ticker.stopTicks();
     resources.close();
   }
 }

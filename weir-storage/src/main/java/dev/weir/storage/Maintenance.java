@@ -86,6 +86,10 @@ final class Maintenance {
                     : runNextJob(maxBytes, remainingJobCount - 1));
   }
 
+  boolean canFreeSpace() {
+    return merger.isFreeingSpace() || cleaner.canFreeSegment();
+  }
+
   void refreshBacklog() {
     cleaner.selectVictim();
     collectionBacklog = collector.getBacklog();

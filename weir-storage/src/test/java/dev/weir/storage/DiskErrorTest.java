@@ -161,12 +161,12 @@ class DiskErrorTest extends StoreTestBase {
     fixture.loop.execute(() -> fixture.store.read(0, KEY, state -> {}));
     readStart.join();
     long laterNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
-    String fault = fixture.loop.get(() -> fixture.store.describeFault(laterNanos));
+    String fault = fixture.loop.get(() -> fixture.store.health.describeFault(laterNanos));
     isReadFailing.complete(false);
 
     assertThat(fault).contains("disk read");
     StoreFixture.waitUntil(
-        () -> fixture.loop.get(() -> fixture.store.describeFault(laterNanos)) == null);
+        () -> fixture.loop.get(() -> fixture.store.health.describeFault(laterNanos)) == null);
   }
 
   @Test

@@ -94,7 +94,8 @@ class RunFaultTest extends RunTestBase {
           fixture.writeCheckpoint();
           return Files.notExists(file)
               && listRuns().stream().noneMatch(stored -> stored.getLayout().equals(layout))
-              && fixture.loop.get(() -> fixture.store.describeFault(System.nanoTime()) == null);
+              && fixture.loop.get(
+                  () -> fixture.store.health.describeFault(System.nanoTime()) == null);
         });
 
     Map<Key, KeyState> remaining = fixture.scanPartition(0);
