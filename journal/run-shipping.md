@@ -1,6 +1,6 @@
 # Shipping runs
 
-**A prototype on the branch `block-shipping`. It is not merged, and has shown no gain yet.**
+**A prototype that was never merged, and showed no gain. Its code is lost.**
 
 ## Problem
 
