@@ -11,6 +11,8 @@ import dev.weir.protocol.direct.Vote;
 import dev.weir.protocol.direct.WriteHeader;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,18 @@ class DirectCommandsTest extends SharedCluster {
         .startsWith("-SUPERSEDED");
     assertThat(client.call("DIRECT.WRITE", "direct", "w", createHeader(6, 0))).isEqualTo(vote);
     assertThat(client.callForList("KV.LOCAL", "direct").get(1)).isEqualTo(List.of());
+  }
+
+  @Test
+  void clockSampleReportsItsWaitInTheSocket() throws IOException {
+    var freezeEnd = new CompletableFuture<Void>();
+    cluster.freezeNodeUntil(0, freezeEnd);
+    client.appendCommand("DIRECT.CLOCK").flush();
+    freezeEnd.completeOnTimeout(null, 100, TimeUnit.MILLISECONDS).join();
+
+    long waitMicros = (Long) ((List<?>) client.readReply()).get(5);
+
+    assertThat(waitMicros).isGreaterThanOrEqualTo(100_000);
   }
 
   @Test

@@ -106,6 +106,10 @@ final class TestCluster implements AutoCloseable {
 
   /** Blocks the node's event loop, as SIGSTOP would, until this cluster is closed. */
   void freezeNode(int index) {
+    freezeNodeUntil(index, isClosing);
+  }
+
+  void freezeNodeUntil(int index, CompletableFuture<?> end) {
     var isFrozen = new CompletableFuture<Boolean>();
     servers
         .get(index)
@@ -113,7 +117,7 @@ final class TestCluster implements AutoCloseable {
         .execute(
             () -> {
               isFrozen.complete(true);
-              isClosing.join();
+              end.join();
             });
     isFrozen.join();
   }

@@ -80,6 +80,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private volatile boolean isStopping;
   private boolean hasQueuedTasks;
   private long intervalNanos;
+  private long lastPollNanos = creationNanos;
+  private long socketWaitNanos;
   private boolean isTimeCached;
   private long cachedNanos;
   private long cachedWallClockMillis;
@@ -130,6 +132,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       netty.run(0, NO_TASKS);
       busySinceNanos = System.nanoTime();
     }
+    socketWaitNanos = startNanos - lastPollNanos;
+    lastPollNanos = busySinceNanos;
     for (int count = deferredTasks.size(); count > 0; count--) {
       runTask(deferredTasks.remove());
     }
@@ -181,6 +185,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         unflushedBuffers.remove().runScheduledFlush();
       }
     }
+  }
+
+  /** Returns for how long the loop ignored its sockets before it last polled them. */
+  public long getSocketWaitNanos() {
+    return socketWaitNanos;
   }
 
   /** Runs {@code task} once the sockets have been read again. Only for the loop's own thread. */

@@ -33,7 +33,7 @@ record DirectCommands(DataCommands data, DataService service) {
 
   @Nullable ReplyWriter startClockSample(Session session, Call call) {
     service.checkNotDraining();
-    long waitMicros = NANOSECONDS.toMicros(System.nanoTime() - call.receipt.receivedNanos());
+    long waitMicros = NANOSECONDS.toMicros(service.estimateWaitNanos(call.receipt.receivedNanos()));
     service
         .getDirect()
         .sampleClock(new Finisher<>(session, call, sample -> describeSample(sample, waitMicros)));
