@@ -10,7 +10,6 @@ import io.netty.channel.SingleThreadEventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,8 +45,9 @@ final class Dispatcher {
 
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
-  private final HedgePolicy hedgePolicy = new HedgePolicy();
-  private final ResendBudget hedgedResends = new ResendBudget();
+  final HedgePolicy hedgePolicy = new HedgePolicy();
+  final ResendBudget hedgedResends = new ResendBudget();
+  private final LateAttempts lateAttempts = new LateAttempts(this);
 
   /** The retry budget of the commands that are not hedged. */
   private final ResendBudget unhedgedRetries = new ResendBudget();
@@ -134,22 +134,22 @@ final class Dispatcher {
     }
   }
 
-  private ResendBudget getBudget(Operation<?> operation) {
+  ResendBudget getBudget(Operation<?> operation) {
     return operation.command.isHedged() ? hedgedResends : unhedgedRetries;
   }
 
-  private static void startAttempt(Operation<?> operation, Node node, long nowNanos) {
+  static void startAttempt(Operation<?> operation, Node node, long nowNanos) {
     operation.addAttempt(node);
     node.ensureConnection(nowNanos).send(operation, nowNanos);
   }
 
-  private void startRetry(Operation<?> operation, Node node, long nowNanos) {
+  void startRetry(Operation<?> operation, Node node, long nowNanos) {
     counters.retries.increment();
     startAttempt(operation, node, nowNanos);
   }
 
   /** Returns the node for another attempt, or null if none may or can be made. */
-  private @Nullable Node selectNextNode(Operation<?> operation, long nowNanos) {
+  @Nullable Node selectNextNode(Operation<?> operation, long nowNanos) {
     int maxSentCount = operation.command.isIdempotent() ? MAX_SENT_ATTEMPT_COUNT : 1;
     return operation.done
             || operation.conflictError != null
@@ -408,77 +408,11 @@ final class Dispatcher {
         healthiest = node;
       }
     }
-    for (int index = 0; index < nodes.size(); index++) {
-      Node node = nodes.get(index);
-      Connection connection = node.getConnection();
-      if (connection == null) {
-        continue;
-      }
-      if ((healthiest != null && isHealthier(healthiest, node))
-          || (node.health.getState() != NodeHealth.State.UNRESPONSIVE
-              && connection.hasLostRequest(nowNanos))) {
-        failOver(node, connection, nowNanos);
-      }
-      connection.hedgeCursor =
-          sendHedges(connection.inFlight, connection.hedgeCursor, /* isDirect= */ false, nowNanos);
-      connection.directHedgeCursor =
-          sendHedges(
-              connection.inFlight, connection.directHedgeCursor, /* isDirect= */ true, nowNanos);
-    }
-  }
-
-  /**
-   * Hedges the late direct or coordinated attempts from {@code cursor} on, and returns its next
-   * value.
-   */
-  private long sendHedges(InFlightTable inFlight, long cursor, boolean isDirect, long nowNanos) {
-    long delayNanos =
-        isDirect
-            ? directRouter.getHedgeDelayNanos()
-            : hedgePolicy.getDelayNanos() + congestion.getFlushIntervalNanos();
-    long index = Math.max(cursor, inFlight.getOldestIndex());
-    long firstDeferredIndex = Long.MAX_VALUE;
-    for (;
-        index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;
-        index++) {
-      Operation<?> operation = findOperation(inFlight.get(index), isDirect);
-      if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
-        continue;
-      }
-      if (mayBeReceivingReply(operation, nowNanos)
-          || (!isDirect && mayBeInTransit(operation, nowNanos))) {
-        firstDeferredIndex = Math.min(firstDeferredIndex, index);
-        continue;
-      }
-      Node next = selectNextNode(operation, nowNanos);
-      if (next != null
-          && next.health.getState() == NodeHealth.State.HEALTHY
-          && !next.isBacklogged()) {
-        if (!hedgedResends.tryReserveAttempt(operation)) {
-          break;
-        }
-        counters.hedges.increment();
-        startAttempt(operation, next, nowNanos);
-      }
-    }
-    return Math.min(index, firstDeferredIndex);
-  }
-
-  /** A second copy of the reply would share the link. A batch keeps time for one failover. */
-  private boolean mayBeReceivingReply(Operation<?> operation, long nowNanos) {
-    return nowNanos - operation.replyTransferEndNanos < 0
-        || (operation.command.getBatchKeyCount() > 0
-            && slowReplies.isArriving(nowNanos)
-            && !isExpired(operation, nowNanos + config.timeoutNanos() / 4));
-  }
-
-  /** A node is silent while it receives a request, and a second copy would share the link. */
-  private boolean mayBeInTransit(Operation<?> operation, long nowNanos) {
-    return nowNanos - operation.lastSendNanos < getTransferNanos(operation);
+    lateAttempts.resendOperations(nodes, healthiest, nowNanos);
   }
 
   /** Assumes the slowest link that carries the largest value twice within the timeout. */
-  private long getTransferNanos(Operation<?> operation) {
+  long getTransferNanos(Operation<?> operation) {
     return Math.min(config.timeoutNanos() / 2, MAX_TRANSFER_NANOS)
         * operation.weightBytes
         / Limits.MAX_VALUE_BYTES;
@@ -491,80 +425,11 @@ final class Dispatcher {
     return request instanceof Operation<?> operation ? operation : null;
   }
 
-  /**
-   * Sends a cooled node's operations to healthier nodes. Each is visited at every tick until it
-   * completes, because the budget, the nodes' health and its other attempts change.
-   */
-  private void failOver(Node node, Connection connection, long nowNanos) {
-    InFlightTable inFlight = connection.inFlight;
-    long firstPendingIndex = inFlight.getNextIndex();
-    for (long index = Math.max(connection.failoverCursor, inFlight.getOldestIndex());
-        index < inFlight.getNextIndex();
-        index++) {
-      OutboundRequest request = inFlight.get(index);
-      Operation<?> operation = findOperation(request, request instanceof DirectAttempt.Copy);
-      if (operation == null || operation.done) {
-        continue;
-      }
-      firstPendingIndex = Math.min(firstPendingIndex, index);
-      if (mayBeReceivingReply(operation, nowNanos)) {
-        continue;
-      }
-      if (request instanceof DirectAttempt.Copy copy) {
-        if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
-          copy.abandonReply(nowNanos);
-        }
-      } else if (!operation.hasLaterAttempt(node) && !mayBeInTransit(operation, nowNanos)) {
-        boolean isLost = connection.isRequestLost(index, nowNanos);
-        Node next = selectHealthierNode(operation, node, nowNanos);
-        if (next == null && isLost && operation.command.isHedged()) {
-          next = selectWorkingNode(operation, inFlight.getSendNanos(index), connection, nowNanos);
-        }
-        if (next != null && (getBudget(operation).tryReserveFailover(operation) || isLost)) {
-          startRetry(operation, next, nowNanos);
-        }
-      }
-    }
-    connection.failoverCursor = firstPendingIndex;
-    connection.sendQueues.forEach(queue -> moveUnsentOperations(node, queue, nowNanos));
-  }
-
-  private void moveUnsentOperations(Node node, SendQueue queue, long nowNanos) {
-    for (int count = queue.getCount(); count > 0; count--) {
-      Operation<?> operation = Objects.requireNonNull(queue.poll());
-      Node next = selectHealthierNode(operation, node, nowNanos);
-      if (next != null) {
-        startRetry(operation, next, nowNanos);
-        operation.cancelAttempt(node);
-      } else if (!operation.done) {
-        queue.add(operation, nowNanos);
-      }
-    }
-  }
-
-  private @Nullable Node selectHealthierNode(Operation<?> operation, Node node, long nowNanos) {
-    Node next = selectNextNode(operation, nowNanos);
-    return next != null && next.getState(operation).isBetterThan(node.getState(operation))
-        ? next
-        : null;
-  }
-
-  /** A reply to PING makes a node healthy, but only a result shows that it works. */
-  private @Nullable Node selectWorkingNode(
-      Operation<?> operation, long sendNanos, Connection stalled, long nowNanos) {
-    Node next = selectNextNode(operation, nowNanos);
-    return next != null
-            && next.getState(operation) != NodeHealth.State.UNRESPONSIVE
-            && stalled.isOvertakenBy(next.getConnection(), sendNanos)
-        ? next
-        : null;
-  }
-
-  private static boolean isHealthier(Node node, Node other) {
+  static boolean isHealthier(Node node, Node other) {
     return node.health.getState().isBetterThan(other.health.getState());
   }
 
-  private boolean isExpired(Operation<?> operation, long nowNanos) {
+  boolean isExpired(Operation<?> operation, long nowNanos) {
     return nowNanos - operation.startNanos >= config.timeoutNanos();
   }
 

@@ -1,0 +1,159 @@
+package dev.weir.client;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hedges the late attempts of a {@link Dispatcher}, and fails over those of cooled nodes. Thread
+ * ownership: its event loop.
+ */
+final class LateAttempts {
+  private final Dispatcher dispatcher;
+
+  LateAttempts(Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  void resendOperations(List<Node> nodes, @Nullable Node healthiest, long nowNanos) {
+    for (int index = 0; index < nodes.size(); index++) {
+      Node node = nodes.get(index);
+      Connection connection = node.getConnection();
+      if (connection == null) {
+        continue;
+      }
+      if ((healthiest != null && Dispatcher.isHealthier(healthiest, node))
+          || (node.health.getState() != NodeHealth.State.UNRESPONSIVE
+              && connection.hasLostRequest(nowNanos))) {
+        failOver(node, connection, nowNanos);
+      }
+      connection.hedgeCursor =
+          sendHedges(connection.inFlight, connection.hedgeCursor, /* isDirect= */ false, nowNanos);
+      connection.directHedgeCursor =
+          sendHedges(
+              connection.inFlight, connection.directHedgeCursor, /* isDirect= */ true, nowNanos);
+    }
+  }
+
+  /**
+   * Hedges the late direct or coordinated attempts from {@code cursor} on, and returns its next
+   * value.
+   */
+  private long sendHedges(InFlightTable inFlight, long cursor, boolean isDirect, long nowNanos) {
+    long delayNanos =
+        isDirect
+            ? dispatcher.directRouter.getHedgeDelayNanos()
+            : dispatcher.hedgePolicy.getDelayNanos()
+                + dispatcher.congestion.getFlushIntervalNanos();
+    long index = Math.max(cursor, inFlight.getOldestIndex());
+    long firstDeferredIndex = Long.MAX_VALUE;
+    for (;
+        index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;
+        index++) {
+      Operation<?> operation = Dispatcher.findOperation(inFlight.get(index), isDirect);
+      if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
+        continue;
+      }
+      if (mayBeReceivingReply(operation, nowNanos)
+          || (!isDirect && mayBeInTransit(operation, nowNanos))) {
+        firstDeferredIndex = Math.min(firstDeferredIndex, index);
+        continue;
+      }
+      Node next = dispatcher.selectNextNode(operation, nowNanos);
+      if (next != null
+          && next.health.getState() == NodeHealth.State.HEALTHY
+          && !next.isBacklogged()) {
+        if (!dispatcher.hedgedResends.tryReserveAttempt(operation)) {
+          break;
+        }
+        dispatcher.counters.hedges.increment();
+        Dispatcher.startAttempt(operation, next, nowNanos);
+      }
+    }
+    return Math.min(index, firstDeferredIndex);
+  }
+
+  /** A second copy of the reply would share the link. A batch keeps time for one failover. */
+  private boolean mayBeReceivingReply(Operation<?> operation, long nowNanos) {
+    return nowNanos - operation.replyTransferEndNanos < 0
+        || (operation.command.getBatchKeyCount() > 0
+            && dispatcher.slowReplies.isArriving(nowNanos)
+            && !dispatcher.isExpired(operation, nowNanos + dispatcher.config.timeoutNanos() / 4));
+  }
+
+  /** A node is silent while it receives a request, and a second copy would share the link. */
+  private boolean mayBeInTransit(Operation<?> operation, long nowNanos) {
+    return nowNanos - operation.lastSendNanos < dispatcher.getTransferNanos(operation);
+  }
+
+  /**
+   * Sends a cooled node's operations to healthier nodes. Each is visited at every tick until it
+   * completes, because the budget, the nodes' health and its other attempts change.
+   */
+  private void failOver(Node node, Connection connection, long nowNanos) {
+    InFlightTable inFlight = connection.inFlight;
+    long firstPendingIndex = inFlight.getNextIndex();
+    for (long index = Math.max(connection.failoverCursor, inFlight.getOldestIndex());
+        index < inFlight.getNextIndex();
+        index++) {
+      OutboundRequest request = inFlight.get(index);
+      Operation<?> operation =
+          Dispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
+      if (operation == null || operation.done) {
+        continue;
+      }
+      firstPendingIndex = Math.min(firstPendingIndex, index);
+      if (mayBeReceivingReply(operation, nowNanos)) {
+        continue;
+      }
+      if (request instanceof DirectAttempt.Copy copy) {
+        if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
+          copy.abandonReply(nowNanos);
+        }
+      } else if (!operation.hasLaterAttempt(node) && !mayBeInTransit(operation, nowNanos)) {
+        boolean isLost = connection.isRequestLost(index, nowNanos);
+        Node next = selectHealthierNode(operation, node, nowNanos);
+        if (next == null && isLost && operation.command.isHedged()) {
+          next = selectWorkingNode(operation, inFlight.getSendNanos(index), connection, nowNanos);
+        }
+        if (next != null
+            && (dispatcher.getBudget(operation).tryReserveFailover(operation) || isLost)) {
+          dispatcher.startRetry(operation, next, nowNanos);
+        }
+      }
+    }
+    connection.failoverCursor = firstPendingIndex;
+    connection.sendQueues.forEach(queue -> moveUnsentOperations(node, queue, nowNanos));
+  }
+
+  private void moveUnsentOperations(Node node, SendQueue queue, long nowNanos) {
+    for (int count = queue.getCount(); count > 0; count--) {
+      Operation<?> operation = Objects.requireNonNull(queue.poll());
+      Node next = selectHealthierNode(operation, node, nowNanos);
+      if (next != null) {
+        dispatcher.startRetry(operation, next, nowNanos);
+        operation.cancelAttempt(node);
+      } else if (!operation.done) {
+        queue.add(operation, nowNanos);
+      }
+    }
+  }
+
+  private @Nullable Node selectHealthierNode(Operation<?> operation, Node node, long nowNanos) {
+    Node next = dispatcher.selectNextNode(operation, nowNanos);
+    return next != null && next.getState(operation).isBetterThan(node.getState(operation))
+        ? next
+        : null;
+  }
+
+  /** A reply to PING makes a node healthy, but only a result shows that it works. */
+  private @Nullable Node selectWorkingNode(
+      Operation<?> operation, long sendNanos, Connection stalled, long nowNanos) {
+    Node next = dispatcher.selectNextNode(operation, nowNanos);
+    return next != null
+            && next.getState(operation) != NodeHealth.State.UNRESPONSIVE
+            && stalled.isOvertakenBy(next.getConnection(), sendNanos)
+        ? next
+        : null;
+  }
+}
