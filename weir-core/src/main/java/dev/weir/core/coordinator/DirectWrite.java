@@ -42,7 +42,7 @@ final class DirectWrite extends Operation<Long> {
 
   void startAsFallback(KeyState delta, boolean isSpare) {
     isFallback = true;
-    if ((!isSpare || needsSpareCopy()) && service.replica.acceptsHint(isSpare)) {
+    if ((!isSpare || needsSpareCopy()) && service.replica.getWriteService().acceptsHint(isSpare)) {
       storeDelta(delta, isSpare, this::handleResult);
     } else {
       succeed(Vote.NONE);
@@ -73,7 +73,7 @@ final class DirectWrite extends Operation<Long> {
 
   private void storeDelta(KeyState delta, boolean isSpare, Consumer<ApplyResult> callback) {
     dispatcher.registerOperation(this);
-    service.replica.applyWrite(placement, key, delta, isSpare, callback);
+    service.replica.getWriteService().applyWrite(placement, key, delta, isSpare, callback);
   }
 
   private void forwardCopies(KeyState delta, long[] recipientHashes, long nowNanos) {

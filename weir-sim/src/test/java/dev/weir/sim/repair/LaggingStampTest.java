@@ -117,6 +117,7 @@ class LaggingStampTest extends SingleKeyScenario {
                 second
                     .getNode()
                     .getReplica()
+                    .getWriteService()
                     .applyWrite(cluster.getPlacement(KEY), Key.of(KEY), write, false, results::add);
               }
             });
