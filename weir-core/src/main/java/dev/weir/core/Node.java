@@ -30,6 +30,7 @@ import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
+import dev.weir.core.replica.SequenceCheckService;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.QuorumRole;
@@ -155,6 +156,7 @@ public final class Node {
             .thenRun(() -> handoff.start(repair.getPartitionSync()::lookUpHints)));
     Futures.detachFuture(context.loop(), clockSampler.awaitDirectoryCheck().thenRun(resync::start));
     replica.start();
+    new SequenceCheckService(context, createCopyGuard()).start();
     coordinator.start();
     admin.start();
     activity.start();

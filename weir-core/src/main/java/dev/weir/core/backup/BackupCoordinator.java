@@ -96,12 +96,13 @@ public final class BackupCoordinator {
         .rpc()
         .call(source, BackupProtocol.READ_PART, request, BackupProtocol.TIMEOUT_MS)
         .handle(
-            (part, failure) -> {
+            (response, failure) -> {
               if (failure != null) {
                 quorum.recordFailure(context.loop().reportIfUnexpected("backup read", failure));
                 return merged;
               }
-              quorum.recordSuccess(source);
+              quorum.recordRead(source, response.needsAllReplicas());
+              KeyState part = response.part();
               return StateParts.attachValues(
                   StateParts.attachValues(merged.merge(part), merged::findVersion),
                   part::findVersion);

@@ -95,7 +95,9 @@ final class BackupProtocol {
                     page, PageFlags.omitsLastKey(flags), PageFlags.needsAllReplicas(flags));
               }));
 
-  static final RpcMethod<ReadPartRequest, KeyState> READ_PART =
+  record PartResponse(KeyState part, boolean needsAllReplicas) {}
+
+  static final RpcMethod<ReadPartRequest, PartResponse> READ_PART =
       new RpcMethod<>(
           116,
           "backup.read_part",
@@ -111,7 +113,17 @@ final class BackupProtocol {
               input ->
                   new ReadPartRequest(
                       Wire.readVarInt(input), input.readLong(), PartRequest.CODEC.decode(input))),
-          KeyStateCodec.WITH_LOADED_VALUES);
+          Codec.of(
+              (response, output) -> {
+                KeyStateCodec.WITH_LOADED_VALUES.encode(response.part(), output);
+                if (response.needsAllReplicas()) { // Protocol version 5 has no suffix.
+                  output.writeBoolean(true);
+                }
+              },
+              input ->
+                  new PartResponse(
+                      KeyStateCodec.WITH_LOADED_VALUES.decode(input),
+                      input.isReadable() && input.readBoolean())));
 
   static final RpcMethod<RestoreRequest, RestoreReply> RESTORE =
       new RpcMethod<>(

@@ -1,6 +1,7 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.CheckRequest;
+import dev.weir.core.backup.BackupProtocol.PartResponse;
 import dev.weir.core.backup.BackupProtocol.ReadPartRequest;
 import dev.weir.core.backup.BackupProtocol.ReadRequest;
 import dev.weir.core.backup.BackupProtocol.ReadResponse;
@@ -30,7 +31,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -95,15 +95,35 @@ public final class BackupReplica {
                     () -> restorePage(sender, request)));
   }
 
-  private CompletableFuture<KeyState> readPart(NodeId sender, ReadPartRequest request) {
-    var partition =
-        new ReadRequest(request.partitionIndex(), request.placementEpoch(), null, null, List.of());
+  private CompletableFuture<PartResponse> readPart(NodeId sender, ReadPartRequest request) {
+    var check = new MergeableCheck(sender, request.partitionIndex(), request.placementEpoch());
     return submitRead(
-            sender,
-            partition,
+            check,
             ValueBudget.MAX_PART_BYTES,
             () -> store.readPart(request.partitionIndex(), request.part()))
-        .thenApply(part -> addLossPeriods(request.partitionIndex(), part));
+        .thenApply(
+            part ->
+                new PartResponse(
+                    addLossPeriods(request.partitionIndex(), part), check.needsAllReplicas));
+  }
+
+  /** Runs {@link CopyGuard#checkMergeable} around each step of one request. */
+  private final class MergeableCheck implements Runnable {
+    private final NodeId sender;
+    private final int partitionIndex;
+    private final long placementEpoch;
+    boolean needsAllReplicas;
+
+    MergeableCheck(NodeId sender, int partitionIndex, long placementEpoch) {
+      this.sender = sender;
+      this.partitionIndex = partitionIndex;
+      this.placementEpoch = placementEpoch;
+    }
+
+    @Override
+    public void run() {
+      needsAllReplicas |= guard.checkMergeable(sender, partitionIndex, placementEpoch);
+    }
   }
 
   private KeyState addLossPeriods(int partitionIndex, KeyState state) {
@@ -112,13 +132,7 @@ public final class BackupReplica {
 
   /** Omits a key whose values exceed {@link ValueBudget#MAX_PART_BYTES}. */
   private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
-    var needsAllReplicas = new AtomicBoolean();
-    Runnable check =
-        () -> {
-          if (guard.checkMergeable(sender, request.partitionIndex(), request.placementEpoch())) {
-            needsAllReplicas.set(true);
-          }
-        };
+    var check = new MergeableCheck(sender, request.partitionIndex(), request.placementEpoch());
     check.run();
     return scanRange(check, request, request.afterKey())
         .thenCompose(
@@ -140,7 +154,7 @@ public final class BackupReplica {
             })
         .thenApply(
             response ->
-                new ReadResponse(response.page(), response.omitsLastKey(), needsAllReplicas.get()));
+                new ReadResponse(response.page(), response.omitsLastKey(), check.needsAllReplicas));
   }
 
   /** Returns the metadata of at least one key of the range, unless the range has none. */

@@ -68,11 +68,7 @@ final class PageRead {
   }
 
   private void addCopy(NodeId source, ReadResponse response) {
-    if (response.needsAllReplicas()) {
-      quorum.recordUncountedReply();
-    } else {
-      quorum.recordSuccess(source);
-    }
+    quorum.recordRead(source, response.needsAllReplicas());
     copies.add(response.page().toKeyPage());
     if (response.page().lastKey() != null) {
       lastKey = response.page().lastKey();

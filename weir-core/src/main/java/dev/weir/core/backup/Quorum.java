@@ -21,9 +21,12 @@ final class Quorum {
     ownerMask |= placement.getOwnerBit(node);
   }
 
-  /** Records the reply of a copy that counts only with all replicas. */
-  void recordUncountedReply() {
-    uncountedReplyCount++;
+  void recordRead(NodeId node, boolean needsAllReplicas) {
+    if (needsAllReplicas) {
+      uncountedReplyCount++;
+    } else {
+      recordSuccess(node);
+    }
   }
 
   void recordFailure(Throwable failure) {

@@ -9,6 +9,7 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ContextCheck;
 import dev.weir.core.replica.ReplicaProtocol.ContextReply;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
@@ -56,7 +57,11 @@ final class SequenceCheck {
   private boolean isContextRound;
   private boolean lacksMarker;
   private int roundIndex;
-  private int ownerMask;
+
+  // Masks of Placement.getOwnerBit, for the current round.
+  private int answeredMask;
+  private int passedMask;
+  private int passedCaughtUpMask;
 
   SequenceCheck(WriteOperation operation) {
     this.operation = operation;
@@ -86,7 +91,9 @@ final class SequenceCheck {
 
   private void startRound() {
     roundIndex++;
-    ownerMask = 0;
+    answeredMask = 0;
+    passedMask = 0;
+    passedCaughtUpMask = 0;
     lacksMarker = false;
     operation.placement.listQuorumMembers().forEach(this::askOwner);
   }
@@ -144,12 +151,15 @@ final class SequenceCheck {
       dispatcher.topology.onEpochMismatch(owner);
       return false;
     }
-    if (!reply.holdsMarkers()) {
+    int ownerBit = operation.placement.getOwnerBit(owner);
+    answeredMask |= ownerBit;
+    if (reply.holdsMarkers()) {
+      passedMask |= ownerBit;
+      passedCaughtUpMask |= reply.sequence().needsAllReplicas() ? 0 : ownerBit;
+    } else {
       lacksMarker = true;
-      return false;
     }
-    ownerMask |= operation.placement.getOwnerBit(owner);
-    if (!operation.placement.isQuorum(ownerMask)) {
+    if (!hasRoundPassed()) {
       // The owner may be needed as the source of a repair, or refuse the write after one.
       return false;
     }
@@ -160,6 +170,15 @@ final class SequenceCheck {
       completion.complete(null);
     }
     return true;
+  }
+
+  /** A copy without the space to catch up counts once every replica has answered. */
+  private boolean hasRoundPassed() {
+    Placement placement = operation.placement;
+    return placement.isQuorum(
+        Integer.bitCount(answeredMask) == placement.replicas().size()
+            ? passedMask
+            : passedCaughtUpMask);
   }
 
   private void scheduleRetry(NodeId owner) {
@@ -187,7 +206,7 @@ final class SequenceCheck {
       startRound();
     } else if (lacksMarker
         || !refusingOwners.isEmpty()
-        || (ownerMask & operation.placement.getOwnerBit(owner)) == 0) {
+        || (passedMask & operation.placement.getOwnerBit(owner)) == 0) {
       askOwner(owner);
     } else {
       scheduleRetry(owner);

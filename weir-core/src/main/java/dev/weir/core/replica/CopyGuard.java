@@ -19,15 +19,19 @@ public record CopyGuard(
    */
   public boolean checkMergeable(NodeId sender, int partitionIndex, long placementEpoch) {
     checkOwnership(sender, partitionIndex);
-    if (replica.getQuorumEpoch(partitionIndex) != placementEpoch
-        && !topology.isUnrecorded(selfId)
-        && countsWithAllReplicas.test(partitionIndex)
-        && isUnfencedAt(topology.getView(), partitionIndex, placementEpoch)
-        && isUnfencedAt(topology.getDurableView(), partitionIndex, placementEpoch)) {
+    if (needsAllReplicas(partitionIndex, placementEpoch)) {
       return true;
     }
     checkReadable(sender, partitionIndex, placementEpoch);
     return false;
+  }
+
+  boolean needsAllReplicas(int partitionIndex, long placementEpoch) {
+    return replica.getQuorumEpoch(partitionIndex) != placementEpoch
+        && !topology.isUnrecorded(selfId)
+        && countsWithAllReplicas.test(partitionIndex)
+        && isUnfencedAt(topology.getView(), partitionIndex, placementEpoch)
+        && isUnfencedAt(topology.getDurableView(), partitionIndex, placementEpoch);
   }
 
   private static boolean isUnfencedAt(

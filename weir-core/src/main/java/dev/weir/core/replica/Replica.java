@@ -74,7 +74,6 @@ public final class Replica {
   public void start() {
     writeService.start();
     readService.start();
-    new SequenceCheckService(context, this).start();
     if (topology.getView() != null) {
       recentReads.recordUnknownReads();
     }

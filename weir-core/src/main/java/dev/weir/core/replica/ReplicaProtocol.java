@@ -142,17 +142,30 @@ public final class ReplicaProtocol {
    *
    * @param epoch the placement epoch in which the copy counted throughout the lookup
    * @param refusal null unless the copy has replaced the write
+   * @param needsAllReplicas see {@link ReadStatus#NEEDS_ALL_REPLICAS}
    */
-  public record SequenceReply(long epoch, @Nullable ApplyResult refusal) {
+  public record SequenceReply(long epoch, @Nullable ApplyResult refusal, boolean needsAllReplicas) {
+    // Protocol version 5 knows only the first flag.
+    private static final int HAS_REFUSAL = 1;
+    private static final int NEEDS_ALL_REPLICAS = 2;
+
     private void encode(ByteBuf output) {
-      output.writeLong(epoch).writeBoolean(refusal != null);
+      output
+          .writeLong(epoch)
+          .writeByte(
+              (refusal == null ? 0 : HAS_REFUSAL) | (needsAllReplicas ? NEEDS_ALL_REPLICAS : 0));
       if (refusal != null) {
         encodeResult(refusal, output);
       }
     }
 
     private static SequenceReply decode(ByteBuf input) {
-      return new SequenceReply(input.readLong(), input.readBoolean() ? decodeResult(input) : null);
+      long epoch = input.readLong();
+      int flags = input.readByte();
+      return new SequenceReply(
+          epoch,
+          (flags & HAS_REFUSAL) == 0 ? null : decodeResult(input),
+          (flags & NEEDS_ALL_REPLICAS) != 0);
     }
   }
 

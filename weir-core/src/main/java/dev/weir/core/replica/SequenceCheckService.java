@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the event loop.
  */
-final class SequenceCheckService {
+public final class SequenceCheckService {
   private static final int MAX_PENDING_OFFER_COUNT = 64;
   private static final int MAX_PENDING_SYNC_COUNT = 8_192;
   private static final long OFFER_TIMEOUT_MS = 1_000;
@@ -33,16 +33,18 @@ final class SequenceCheckService {
   private record Lookup(Placement placement, KeyState state, long horizonMs, SequenceReply reply) {}
 
   private final NodeContext context;
+  private final CopyGuard guard;
   private final Replica replica;
   private int pendingOfferCount;
   private int pendingSyncCount;
 
-  SequenceCheckService(NodeContext context, Replica replica) {
+  public SequenceCheckService(NodeContext context, CopyGuard guard) {
     this.context = context;
-    this.replica = replica;
+    this.guard = guard;
+    this.replica = guard.replica();
   }
 
-  void start() {
+  public void start() {
     context.rpc().registerQuery(ReplicaProtocol.READ_METADATA, this::readMetadata);
     context.rpc().registerQuery(ReplicaProtocol.CHECK_CONTEXT, this::checkContext);
     context.rpc().registerQuery(ReplicaProtocol.CHECK_RESTART, this::checkRestart);
@@ -73,7 +75,8 @@ final class SequenceCheckService {
                     state.vector().covers(version)
                         ? null
                         : WriteRule.findRestartRefusal(
-                            state, version, context.store().getWatermarkMs(partitionIndex))));
+                            state, version, context.store().getWatermarkMs(partitionIndex)),
+                    /* needsAllReplicas= */ false));
   }
 
   private Placement requirePlacement(NodeId sender, KeyEntry write) {
@@ -133,6 +136,7 @@ final class SequenceCheckService {
     Placement placement = requirePlacement(coordinator, write);
     int partitionIndex = placement.partitionIndex();
     long startEpoch = replica.getQuorumEpoch(partitionIndex);
+    boolean neededAllReplicas = guard.needsAllReplicas(partitionIndex, placement.epoch());
     return readState(partitionIndex, write.key())
         .thenCompose(
             state -> {
@@ -146,7 +150,13 @@ final class SequenceCheckService {
               long horizonMs =
                   Math.max(sent.horizonMs(), context.stamps().getState().horizonFloorMs());
               Version version = sent.withStamp(Math.max(sent.timestampMs(), horizonMs), horizonMs);
-              var reply = new SequenceReply(startEpoch, WriteRule.findRefusal(state, version));
+              boolean needsAllReplicas =
+                  neededAllReplicas && guard.needsAllReplicas(partitionIndex, placement.epoch());
+              var reply =
+                  new SequenceReply(
+                      needsAllReplicas ? placement.epoch() : startEpoch,
+                      WriteRule.findRefusal(state, version),
+                      needsAllReplicas);
               var lookup = new Lookup(placement, state, horizonMs, reply);
               return reply.refusal() == null
                   ? CompletableFuture.completedFuture(lookup)

@@ -7,6 +7,8 @@ import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.PartRequest;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
@@ -16,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas have no space for the writes that they missed, and reboot. */
 class FullReplicaReadTest extends SingleKeyScenario {
@@ -106,13 +107,57 @@ class FullReplicaReadTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("ME-31: the sequence check needs two replicas that are caught up")
   void writeWithWriterAndContextSucceeds() {
     missWriteAndReboot();
     byte[] context =
         cluster.waitForResponse(cluster.submitRead(third, KEY, false)).getResult().context();
 
     assertThat(writeKey(third, "other", 2, "next", context, 0).getErrorCode()).isNull();
+  }
+
+  @Test
+  void fullReplicasAlonePassNoSequenceCheck() {
+    putSequence(third, 1, 0).getResult();
+    byte[] context = readContext(third);
+    missWriteAndReboot();
+    third.crash();
+
+    assertThat(writeKey(first, "other", 0, "late", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void contextPassesOnlyWithTheMarkersThatFullReplicasHold() {
+    putSequence(third, 1, 0).getResult();
+    fixture.runSeconds(1);
+    byte[] replicatedContext = readContext(third);
+    missWriteAndReboot();
+
+    assertThat(writeKey(third, "editor", 1, "edit", readContext(third), 0).getErrorCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(writeKey(third, "editor", 2, "edit", replicatedContext, 0).getErrorCode()).isNull();
+    assertThat(cluster.readValues(third, KEY)).containsExactlyInAnyOrder("missed", "edit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partOfALargeKeyNeedsAllThreeReplicas(boolean isReplicaDown) {
+    missWriteAndReboot();
+    if (isReplicaDown) {
+      second.crash();
+    }
+    var request = new PartRequest(Key.of(KEY), KeyState.EMPTY, KeyState.EMPTY);
+
+    var part =
+        cluster.submitCall(first, node -> node.getBackup().readPart(cluster.getView(), request));
+    fixture.runSeconds(30);
+
+    if (isReplicaDown) {
+      assertThat(part).isCompletedExceptionally();
+    } else {
+      assertThat(part).isCompleted();
+      assertThat(part.join().versions().get(0).value()).asString().isEqualTo("missed");
+    }
   }
 
   private void missWriteAndReboot() {
