@@ -1,6 +1,6 @@
 # ME-31: Two full replicas that missed many writes serve no quorum read after a reboot
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The membership fixer (a model), from a lead: after all nodes of a full cluster rebooted during a transfer, most quorum reads failed for 25 s.
 
@@ -20,5 +20,8 @@ It must also be complete to their watermarks, so that it holds no value whose re
 
 **Range reads, scans and backups** follow the same rule once every member runs 0.4.0. A flag in the page marks such a copy (`FullReplicaReadTest.backupAndRangeReadNeedAllThreeReplicas`).
 
-**What remains.** The sequence check of a write with a writer and a context needs a quorum that durably holds the context's markers, which a full replica cannot store. A backup still fails at a key with over 2 MiB of values.
-`FullReplicaReadTest.writeWithWriterAndContextSucceeds` is the expected failure.
+**Sequence checks and large keys** follow it too. A round of the check counts such a copy once all three replicas have answered, and still needs the context's markers on two of them.
+`FullReplicaReadTest.writeWithWriterAndContextSucceeds` was the expected failure. `partOfALargeKeyNeedsAllThreeReplicas` covers the backup of a key with over 2 MiB of values.
+
+A context that has seen another writer's write on one replica alone gets `OVERLOADED`, as [in any cluster](VE-2.md), and here for as long as the others have no room for that write.
+Accepting one replica's markers if all three pass the sequence was rejected by reasoning: a later check by the other two would miss those markers, and could close the cycle of VE-2.

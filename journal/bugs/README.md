@@ -146,7 +146,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-28](ME-28.md) | A moved partition forgets its data loss | fixed |
 | [ME-29](ME-29.md) | Two rollbacks that a peer reveals late raise no DATA_LOSS | fixed, with a documented limit |
 | [ME-30](ME-30.md) | A zone outage concentrates the metadata voters for ever | fixed |
-| [ME-31](ME-31.md) | Two full replicas that missed many writes serve no quorum read after a reboot | partly fixed |
+| [ME-31](ME-31.md) | Two full replicas that missed many writes serve no quorum read after a reboot | fixed |
 | [ME-32](ME-32.md) | A removed voter at an unrecorded address cannot be appointed | fixed |
 | [ME-33](ME-33.md) | A replica that stays one step behind a peer repeats its backfill for ever | fixed |
 | [ME-34](ME-34.md) | A candidate with a failed disk blocks all voter changes | fixed |

@@ -29,3 +29,7 @@ The second case stays. The row holds the marker that keeps a retry from reviving
 **Cost.** A checkpoint on an exhausted file system can start one measurement later. A disk with more garbage than room cleans earlier, and so copies more; that was not timed.
 
 **A burst can still outrun the cleaning.** The script's control failed 2 of 6 runs on a busy host, and 1 of 5 on 12269974: 4 to 10% of a burst of 13 MB on the 64 MiB volumes got `UNAVAILABLE`. That was not traced.
+
+**No schedule of trials fixes the last case.** Only a release can show that the other process has stopped, and while it runs, each release is lost. A node that resumes within a bounded time therefore needs an unbounded reserve.
+An exponential backoff with a counter of its own for waiting deletes was written and discarded without a run, since it has the delay for which the [first backoff](../full-disk.md#the-release-backoff-and-what-replaced-it) was removed.
+A fix needs a store that reuses its own blocks without returning them to the file system, which RocksDB's files prevent.
