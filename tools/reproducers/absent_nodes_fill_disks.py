@@ -14,8 +14,8 @@ import sys
 import threading
 import time
 
+from lib.cluster import Cluster
 from lib.harness import (
-    Cluster,
     build_keys,
     build_put,
     execute_commands,

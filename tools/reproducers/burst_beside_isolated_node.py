@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Bursts of Java requests must succeed while one of 3 nodes is cut off from its peers. --control kills it instead."""
-import sys, time
+import sys
+import time
 from lib.clients_java import JavaClient, run_java_source
 from lib.harness import log_message, run_main
 from lib.namespaces import NamespaceCluster, enter_private_namespaces

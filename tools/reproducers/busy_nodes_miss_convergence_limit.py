@@ -6,13 +6,10 @@ slow for 30 s. `weir bench` then confirms every copy of every acknowledged write
 Needs 8 idle cores, 10 GiB of memory and 10 GiB under TMPDIR.
 """
 import argparse
-import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import require_precondition, run_main
-from liveness_cluster import LoadedCluster, sleep_until
+from lib.harness import require_precondition, run_main
+from lib.liveness_cluster import LoadedCluster, sleep_until
 
 WARM_UP_S = 15
 BASELINE_S = 10

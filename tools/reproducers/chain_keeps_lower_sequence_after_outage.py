@@ -1,25 +1,21 @@
 #!/usr/bin/env python3
-"""BK-23 through a third cluster. Run from a checkout.
+"""BK-23 through a third cluster.
 
 The standby has had an outage of all nodes. Sequence 2 reaches only the primary, and sequence 3 only the standby, where a context
 deletes it. A third cluster restores the standby's backup, and the primary restores the third's. --control has no outage.
 """
-import sys
 import time
 
-sys.path[:0] = ["tools/reproducers/lib", "tools/reproducers"]
-from harness import build_keys, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
-from lib.storage_support import delete_evidence
+from lib.cluster import Cluster, delete_evidence
+from lib.harness import IS_CONTROL, build_keys, run_main
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 KEYS = build_keys("vehicle", 50)
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as primary, ReleaseCluster(SETTINGS, 12) as standby, ReleaseCluster(
-        SETTINGS, 24
-    ) as third:
+    with Cluster(SETTINGS) as primary, Cluster(SETTINGS, 12) as standby, Cluster(SETTINGS, 24) as third:
         names = standby.form_cluster(3, 16)
         if not IS_CONTROL:
             standby.stop_nodes(names)

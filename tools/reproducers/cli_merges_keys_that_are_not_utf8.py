@@ -9,7 +9,8 @@ bin/weir forces LC_ALL=C.UTF-8, so this also happens to a caller whose locale is
 import subprocess
 import sys
 
-from lib.harness import HOST, LAUNCHER, Cluster, log_message, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, LAUNCHER, log_message, run_main
 
 ENCODING = "utf-8" if "--control" in sys.argv else "iso-8859-1"
 

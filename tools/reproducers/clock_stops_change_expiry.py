@@ -6,11 +6,10 @@ The argument names one of SCENARIOS. --control stops only the processes, so that
 import sys
 import time
 
-from lib.harness import require_precondition, run_main, wait_until
+from lib.harness import IS_CONTROL, require_precondition, run_main, wait_until
 from lib.history_cluster import FaultCluster, get_values
 from lib.namespaces import enter_private_namespaces
 
-IS_CONTROL = "--control" in sys.argv
 KEYS = [f"key{index}" for index in range(100)]
 MAJORITY, PAIR = [0, 1, 2], [3, 4]
 

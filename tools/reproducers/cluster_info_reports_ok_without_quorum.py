@@ -7,8 +7,8 @@ Two of three nodes are killed. Health checks such as Spring Boot's read cluster_
 import signal
 import sys
 
+from lib.cluster import Cluster
 from lib.harness import (
-    Cluster,
     build_keys,
     execute_commands,
     log_message,

@@ -6,11 +6,9 @@ Four nodes and a generator of 10,000 writes/s share 10 cores. --control runs the
 import json
 import os
 import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import log_message, require_precondition, run_main
-from liveness_cluster import LoadedCluster
+from lib.harness import log_message, require_precondition, run_main
+from lib.liveness_cluster import LoadedCluster
 
 
 def run_scenario():

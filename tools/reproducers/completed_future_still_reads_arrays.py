@@ -12,7 +12,8 @@ import sys
 import threading
 
 from lib.clients_java import run_java_source
-from lib.harness import HOST, Cluster, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, run_main
 
 SOURCE = r"""
 import dev.weir.client.*;

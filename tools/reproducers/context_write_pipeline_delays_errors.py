@@ -11,10 +11,10 @@ import time
 import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from lib.cluster import Cluster
 from lib.harness import (
     HOST,
     HTTP_OPENER,
-    Cluster,
     build_keys,
     build_put,
     encode_command,

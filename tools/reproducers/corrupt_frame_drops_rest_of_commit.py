@@ -9,8 +9,9 @@ disk of n1 is destroyed, and one byte of every 50th value is corrupt on n0. Ever
 import shutil
 import signal
 
-from lib.harness import Cluster, build_keys, build_value, read_keys, require_precondition, wait_until, write_keys
-from lib.storage_support import IS_CONTROL, flip_byte, run_scenario
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, build_value, read_keys, require_precondition, wait_until, write_keys
+from lib.storage_support import flip_byte, run_scenario
 
 
 def run_test():

@@ -11,7 +11,8 @@ import statistics
 import threading
 import time
 
-from lib.harness import HOST, Cluster, build_keys, encode_command, execute_commands, log_message, run_main, write_keys
+from lib.cluster import Cluster
+from lib.harness import HOST, build_keys, encode_command, execute_commands, log_message, run_main, write_keys
 
 KEYS = build_keys("k", 10_000)
 COMMANDS_BY_KIND = {

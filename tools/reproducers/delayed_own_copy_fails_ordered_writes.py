@@ -7,7 +7,8 @@ the put without a TTL.
 import sys
 import time
 
-from lib.harness import Cluster, build_keys, build_put, count_reply_codes, execute_commands, run_main
+from lib.cluster import Cluster
+from lib.harness import build_keys, build_put, count_reply_codes, execute_commands, run_main
 
 TTL_S = None if "--control" in sys.argv else 3600
 

@@ -7,8 +7,8 @@ restart, the key must have 64 siblings. --control coordinates them on a node tha
 import sys
 import time
 
-from lib.harness import Cluster, count_reply_codes, execute_commands, log_message, require_precondition, run_main
-from lib.harness import wait_until
+from lib.cluster import Cluster
+from lib.harness import count_reply_codes, execute_commands, log_message, require_precondition, run_main, wait_until
 
 KEY = "jobs"
 

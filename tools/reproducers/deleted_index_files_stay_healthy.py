@@ -6,8 +6,9 @@ must still hold its data after a restart. --control deletes nothing.
 """
 import time
 
+from lib.cluster import Cluster
 from lib.harness import (
-    Cluster,
+    IS_CONTROL,
     build_keys,
     log_message,
     read_keys,
@@ -16,7 +17,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.storage_support import IS_CONTROL, list_exited_nodes, try_command
+from lib.storage_support import list_exited_nodes, try_command
 
 
 def run_scenario():

@@ -7,7 +7,8 @@ import sys
 import time
 
 from lib import volumes
-from lib.harness import Cluster, build_keys, log_message, run_main, write_keys
+from lib.cluster import Cluster
+from lib.harness import build_keys, log_message, run_main, write_keys
 
 RECLAIM_TIMEOUT_S = 60
 

@@ -8,13 +8,15 @@ on the primary. --control leaves the standby running.
 --snapshot uses one cluster. All its nodes return to disk snapshots, the latest backup is restored, clients update each key once,
 and a new backup is taken and restored. --control then leaves out the return to the snapshots.
 """
-import collections, contextlib, shutil, sys, time
-from pathlib import Path
-from lib.storage_support import delete_evidence
+import collections
+import contextlib
+import shutil
+import sys
+import time
+from lib.cluster import Cluster, delete_evidence
+from lib.harness import IS_CONTROL, LAUNCHER, build_keys, log_message, require_precondition, run_main
+from lib.operator_tools import os, read_contexts, read_values, require_ok
 
-sys.path.insert(0, str(Path(__file__).parent / "lib"))
-from harness import LAUNCHER, build_keys, log_message, require_precondition, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, os, read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000", "storage.segment_kib=4096"]
 KEYS = build_keys("key", 100)
@@ -48,7 +50,7 @@ def reboot_hosts(cluster):
 def run_scenario():
     launcher = os.environ["PREVIOUS_WEIR_LAUNCHER"] if "--previous" in sys.argv else LAUNCHER
     with contextlib.ExitStack() as stack:
-        primary = standby = stack.enter_context(ReleaseCluster(SETTINGS, 0, launcher))
+        primary = standby = stack.enter_context(Cluster(SETTINGS, 0, launcher))
         primary.form_cluster(3)
         directory = primary.directory
         if "--snapshot" in sys.argv:
@@ -57,7 +59,7 @@ def run_scenario():
                 shutil.copytree(directory / name, directory / f"{name}.snapshot")
             reboot_hosts(primary)
         else:
-            standby = stack.enter_context(ReleaseCluster(SETTINGS, 20, launcher))
+            standby = stack.enter_context(Cluster(SETTINGS, 20, launcher))
             standby.form_cluster(3)
             standby.stop_nodes([] if IS_CONTROL else NAMES)
         time.sleep(30)

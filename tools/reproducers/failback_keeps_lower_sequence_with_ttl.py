@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A backup that remembers sequence 3 must replace sequence 2 of the same writer. Default settings, no fault. Run from a checkout.
+"""A backup that remembers sequence 3 must replace sequence 2 of the same writer. Default settings, no fault.
 
 A vehicle reports with a TTL of a day. Sequence 1 is backed up, and sequence 2 reaches only the primary. After the failover,
 sequence 3 goes to the standby, where a dispatcher deletes it with a context. The primary restores the standby's backup.
@@ -7,11 +7,13 @@ sequence 3 goes to the standby, where a dispatcher deletes it with a context. Th
 --control uses no TTL. --previous runs PREVIOUS_WEIR_LAUNCHER.
 """
 import os
-import collections, sys, time
+import collections
+import sys
+import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import LAUNCHER, build_keys, execute_commands, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, LAUNCHER, build_keys, execute_commands, run_main
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 KEYS = build_keys("vehicle", 100)
 
@@ -32,7 +34,7 @@ def read_with_retries(port, key):
 
 def run_scenario():
     launcher = os.environ["PREVIOUS_WEIR_LAUNCHER"] if "--previous" in sys.argv else LAUNCHER
-    with ReleaseCluster((), 0, launcher) as primary, ReleaseCluster((), 20, launcher) as standby:
+    with Cluster((), 0, launcher) as primary, Cluster((), 20, launcher) as standby:
         primary.form_cluster(3, 16)
         standby.form_cluster(3, 16)
         primary_port, standby_port = primary.ports["n0"], standby.ports["n0"]

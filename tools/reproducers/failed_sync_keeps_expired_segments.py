@@ -8,8 +8,9 @@ import errno
 import time
 
 from lib import storage_faults
-from lib.harness import Cluster, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
-from lib.storage_support import IS_CONTROL, MIB
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
+from lib.storage_support import MIB
 
 
 def get_value_mib(cluster, name):

@@ -3,7 +3,8 @@
 
 The values are written 30 s after that power loss. --control lets the fourth member return first, and stops it again.
 """
-import sys, time
+import sys
+import time
 
 from lib.harness import build_keys, build_put, require_precondition, run_main, wait_until
 from lib.history_cluster import FaultCluster

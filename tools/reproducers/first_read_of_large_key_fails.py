@@ -9,7 +9,8 @@ traffic. Link.sendFrame drops a frame over 8 MiB while that dial runs, and the c
 import sys
 import time
 
-from lib.harness import Cluster, execute_commands, log_message, require_precondition, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import execute_commands, log_message, require_precondition, run_main, wait_until
 
 KEY = "large"
 SIBLING_COUNT = 7 if "--control" in sys.argv else 9

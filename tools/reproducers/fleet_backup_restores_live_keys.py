@@ -3,14 +3,12 @@
 
 Vehicles overwrite their status and add history, half of which expires and is collected during the run.
 """
-import sys
 import threading
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, execute_commands, log_message, require_precondition, run_main
-from operator_tools import ReleaseCluster, read_values
+from lib.cluster import Cluster
+from lib.harness import build_keys, execute_commands, log_message, require_precondition, run_main
+from lib.operator_tools import read_values
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 
@@ -31,7 +29,7 @@ def write_reports(port, stop_event, sequences_by_live_key):
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as source, ReleaseCluster(SETTINGS, 20) as target:
+    with Cluster(SETTINGS) as source, Cluster(SETTINGS, 20) as target:
         names = source.form_cluster(3)
         stop_event, sequences = threading.Event(), {}
         writer = threading.Thread(target=write_reports, args=(source.ports["n1"], stop_event, sequences), daemon=True)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A floor from after an acknowledged data loss must not cover a lost value, which no read has seen. Run from a checkout.
+"""A floor from after an acknowledged data loss must not cover a lost value, which no read has seen.
 
 The primary takes backup "before", loses three of four disks, acknowledges the loss, rewrites the keys with contexts through three
 nodes, and takes backup "after".
@@ -14,9 +14,9 @@ import signal
 import sys
 import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import LAUNCHER, build_keys, log_message, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, LAUNCHER, build_keys, log_message, require_precondition, run_main, wait_until
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 NAMES = ["n0", "n1", "n2"]
@@ -33,14 +33,14 @@ def run_scenario():
         if mismatches:
             failures.append(message)
 
-    with ReleaseCluster(SETTINGS, 0, launcher) as primary:
+    with Cluster(SETTINGS, 0, launcher) as primary:
         primary.form_cluster(4, 16)
         before, after, copy = (primary.directory / name for name in ("before", "after", "copy"))
         keys, port = build_keys("order", 400), primary.ports["n3"]
         time.sleep(5)
         require_ok(port, [("KV.PUT", key, "old") for key in keys])
         primary.require_cli("n0", "backup", "--dir", before)
-        with ReleaseCluster(SETTINGS, 20, launcher) as standby:
+        with Cluster(SETTINGS, 20, launcher) as standby:
             standby.form_cluster(3, 16)
             standby.require_cli("n0", "restore", "--dir", before)
             standby.require_cli("n0", "backup", "--dir", copy)
@@ -75,7 +75,7 @@ def run_scenario():
         check_keys("recovered, then restored 'before'", primary, lost_keys, [b"new", b"old"])
         check_keys("survivor", primary, [key for key in keys if key not in lost_keys], [b"new"])
         primary.stop_nodes(NAMES + ["n3"], signal.SIGKILL)
-        with ReleaseCluster(SETTINGS, 20, launcher) as target:
+        with Cluster(SETTINGS, 20, launcher) as target:
             target.form_cluster(3, 16)
             for directory in (after, before):
                 target.require_cli("n0", "restore", "--dir", directory)

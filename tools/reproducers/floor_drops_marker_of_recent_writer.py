@@ -6,8 +6,10 @@ The vehicle writes sequence 5 without a TTL and, after 300 other writers, sequen
 import sys
 import time
 
-from lib.harness import Cluster, log_message, require_precondition, run_main, wait_until
-from lib.versions_client import Connection, get_watermark_ms
+from lib.cluster import Cluster
+from lib.connection import Connection
+from lib.harness import log_message, require_precondition, run_main, wait_until
+from lib.versions_client import get_watermark_ms, read_key
 
 WRITER_COUNT = 200 if "--control" in sys.argv else 300
 KEY = "depot"
@@ -37,15 +39,15 @@ def run_scenario():
                 f"writer{index}",
                 "SEQ",
                 1,
-                *(("CONTEXT", connection.read_key(KEY)[0]) if index % 50 == 0 else ()),
+                *(("CONTEXT", read_key(connection, KEY)[0]) if index % 50 == 0 else ()),
             )
         write_value("expiring", "WRITER", "vehicle", "SEQ", 6, "TTL", 60)
         last_write_s = time.time()
         wait_for_watermark(last_write_s)
-        write_value("merged", "CONTEXT", connection.read_key(KEY)[0])
+        write_value("merged", "CONTEXT", read_key(connection, KEY)[0])
         wait_for_watermark(last_write_s + 72)
         reply = connection.execute_command("KV.PUT", KEY, *original)
-        values = connection.read_key(KEY)[1]
+        values = read_key(connection, KEY)[1]
         log_message(f"the retry of sequence 5 got {reply}; the key has {values}")
         return ["the most recent writer's retry revived a replaced value"] if b"replaced" in values else []
 

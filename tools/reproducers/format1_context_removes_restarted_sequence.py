@@ -6,11 +6,9 @@ upgrade, and the vehicle's sequence 1 gets OK. The dispatcher then writes with i
 
 --control reads the contexts just after the upgrade. Needs OLD_WEIR_LAUNCHER.
 """
-import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent / "lib"))
-from harness import (
+from lib.harness import (
+    IS_CONTROL,
     build_keys,
     count_reply_codes,
     execute_commands,
@@ -19,7 +17,7 @@ from harness import (
     run_main,
     wait_until,
 )
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
+from lib.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
 
 TTL_S = 30
 

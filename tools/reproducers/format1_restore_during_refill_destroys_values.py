@@ -8,13 +8,19 @@ upgrade n2 loses its directory, and the backup is restored as soon as n2 runs ag
 """
 import shutil
 import signal
-import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, build_put, log_message, read_keys, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_values, require_ok
+from lib.harness import (
+    IS_CONTROL,
+    build_keys,
+    build_put,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+)
+from lib.operator_tools import ReleaseCluster, get_old_launcher, read_values, require_ok
 
 
 def run_scenario():

@@ -8,12 +8,12 @@ import signal
 import sys
 import time
 
+from lib.cluster import Cluster, delete_evidence
 from lib.harness import build_keys, log_message, require_precondition, run_main, wait_until, write_keys
-from lib.membership_cluster import OperatorCluster, delete_evidence
 
 
 def run_scenario():
-    with OperatorCluster() as cluster:
+    with Cluster() as cluster:
 
         def wait_for_checks(checks):
             time.sleep(4)

@@ -8,8 +8,8 @@ import contextlib
 import subprocess
 import sys
 
+from lib.cluster import Cluster, delete_evidence
 from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.membership_cluster import OperatorCluster, delete_evidence
 from lib.volumes import VALUE_BYTES, enter_mount_namespace
 
 VOLUME_MIB = 400
@@ -17,7 +17,7 @@ FULL_NAMES = ["n0", "n1"]
 
 
 def run_scenario():
-    with OperatorCluster() as cluster, contextlib.ExitStack() as mounts:
+    with Cluster() as cluster, contextlib.ExitStack() as mounts:
         for name in FULL_NAMES:
             path = cluster.directory / name
             path.mkdir()

@@ -4,20 +4,12 @@
 The script mounts its own 1 MiB tmpfs in a private mount namespace. --control leaves it unfilled.
 """
 import contextlib
-import os
 import subprocess
 import sys
 
-from lib.harness import (
-    Cluster,
-    build_keys,
-    log_message,
-    read_keys,
-    require_precondition,
-    run_main,
-    wait_until,
-    write_keys,
-)
+from lib.cluster import Cluster
+from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from lib.volumes import enter_mount_namespace
 
 KEYS = build_keys("key", 200)
 
@@ -40,8 +32,5 @@ def run_scenario():
         return [f"quorum reads 20 s after the restart: {read_keys(cluster.ports['n2'], KEYS)}"]
 
 
-if "--in-namespace" not in sys.argv:
-    os.execvp(
-        "unshare", ["unshare", "--mount", "--propagation", "private", sys.executable, *sys.argv, "--in-namespace"]
-    )
+enter_mount_namespace()
 run_main(run_scenario)

@@ -15,11 +15,10 @@ import time
 import zipfile
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import execute_commands, log_message, require_precondition, run_main, wait_until
-from operator_tools import ReleaseCluster, get_last_launcher, read_values
+from lib.cluster import Cluster, delete_evidence
+from lib.harness import execute_commands, log_message, require_precondition, run_main, wait_until
+from lib.operator_tools import get_last_launcher, read_values
 
-from lib.membership_cluster import delete_evidence
 
 FAR_TTL_S = 60 * 365 * 86_400
 KEYS_PER_KIND = 4
@@ -243,9 +242,9 @@ def compare_values(cluster, expected_values, description):
 def run_scenario():
     output_directory, launcher, expected_backups = Path(sys.argv[1]), get_last_launcher(), {}
     os.environ["BASE_PORT"] = "24970"
-    with ReleaseCluster([*SETTINGS, "storage.checkpoint_interval_ms=200"], launcher=launcher) as cluster:
+    with Cluster([*SETTINGS, "storage.checkpoint_interval_ms=200"], launcher=launcher) as cluster:
         backups = cluster.directory / "backups"
-        with ReleaseCluster(SETTINGS, 20, launcher) as source_cluster:
+        with Cluster(SETTINGS, 20, launcher) as source_cluster:
             source_cluster.form_cluster(3, 4)
             source = History(source_cluster)
             source.write_all_kinds("source")

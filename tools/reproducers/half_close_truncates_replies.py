@@ -11,16 +11,8 @@ import socket
 import sys
 import time
 
-from lib.harness import (
-    HOST,
-    Cluster,
-    build_keys,
-    encode_command,
-    log_message,
-    require_precondition,
-    run_main,
-    write_keys,
-)
+from lib.cluster import Cluster
+from lib.harness import HOST, build_keys, encode_command, log_message, require_precondition, run_main, write_keys
 
 KEY_COUNT = 10_000
 

@@ -1,8 +1,13 @@
 #!/usr/bin/env python3
 """HTTP writes that are sent after the quorum has returned must succeed, at any pipeline depth. --control pauses no node. --resp uses RESP."""
-import collections, signal, socket, sys, time
+import collections
+import signal
+import socket
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
-from lib.harness import HOST, Cluster, build_put, encode_command, log_message, read_reply, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, build_put, encode_command, log_message, read_reply, run_main
 
 IS_RESP = "--resp" in sys.argv
 

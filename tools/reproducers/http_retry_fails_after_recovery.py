@@ -12,7 +12,8 @@ import socket
 import sys
 import time
 
-from lib.harness import HOST, Cluster, log_message, require_precondition, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, log_message, require_precondition, run_main
 
 
 class HttpConnection:

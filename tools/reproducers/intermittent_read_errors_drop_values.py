@@ -14,10 +14,20 @@ import shutil
 import sys
 import time
 
-from lib.harness import Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until
-from lib.harness import execute_commands, write_keys
+from lib.cluster import Cluster
+from lib.harness import (
+    IS_CONTROL,
+    build_keys,
+    execute_commands,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 from lib.storage_faults import READ, FaultyDisk
-from lib.storage_support import IS_CONTROL, get_option, list_exited_nodes
+from lib.storage_support import get_option, list_exited_nodes
 
 KEYS = build_keys("key", 3000)
 FAULT_DURATION_S = 15

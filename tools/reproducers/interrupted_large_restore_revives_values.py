@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An interrupted restore of keys over 2 MiB must not let a later restore revive values that a client replaced. Run from a checkout.
+"""An interrupted restore of keys over 2 MiB must not let a later restore revive values that a client replaced.
 
 The restore of backup 2 is killed between two parts. The operator restores backup 1, clients read and replace the values through three
 nodes, and the restore of backup 2 is repeated. --control omits the restore of backup 1. --previous runs PREVIOUS_WEIR_LAUNCHER.
@@ -10,9 +10,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import HOST, LAUNCHER, build_keys, log_message, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import HOST, IS_CONTROL, LAUNCHER, build_keys, log_message, require_precondition, run_main, wait_until
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 KEYS = build_keys("document", 6)
@@ -27,7 +27,7 @@ def read_labels(cluster, key):
 
 def run_scenario():
     launcher = os.environ["PREVIOUS_WEIR_LAUNCHER"] if "--previous" in sys.argv else LAUNCHER
-    with ReleaseCluster(SETTINGS, 0, launcher) as source, ReleaseCluster(SETTINGS, 20, launcher) as target:
+    with Cluster(SETTINGS, 0, launcher) as source, Cluster(SETTINGS, 20, launcher) as target:
         names = source.form_cluster(3, 16)
         first, second = source.directory / "backup1", source.directory / "backup2"
         require_ok(source.ports["n0"], [("KV.PUT", key, "small") for key in KEYS])

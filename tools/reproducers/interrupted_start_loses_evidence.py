@@ -10,9 +10,18 @@ Quorum reads must then work.
 import signal
 import sys
 
-from lib.harness import Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until
-from lib.harness import write_keys
-from lib.storage_support import IS_CONTROL, try_command
+from lib.cluster import Cluster
+from lib.harness import (
+    IS_CONTROL,
+    build_keys,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
+from lib.storage_support import try_command
 
 KEYS = build_keys("key", 200)
 

@@ -10,7 +10,8 @@ import subprocess
 import sys
 
 from lib.clients_java import find_class_path, find_java
-from lib.harness import HOST, Cluster, execute_commands, log_message, require_precondition, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, execute_commands, log_message, require_precondition, run_main
 
 LANGUAGE, COUNTRY = ("en", "US") if "--control" in sys.argv else ("ar", "EG")
 VEHICLE_COUNT = 100

@@ -6,13 +6,12 @@ a known writer with a context. Another client writes other keys, and each write 
 --control reuses 60 writer ids.
 """
 import itertools
-import sys
 import threading
 import time
 
-from lib.harness import Cluster, build_put, count_reply_codes, execute_commands, log_message, run_main
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_put, count_reply_codes, execute_commands, log_message, run_main
 
-IS_CONTROL = "--control" in sys.argv
 KEY = "jobs"
 WRITER_COUNT = 9000
 BATCH_SIZE = 60

@@ -14,7 +14,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.harness import Cluster, execute_commands, log_message, require_precondition, run_main
+from lib.cluster import Cluster
+from lib.harness import execute_commands, log_message, require_precondition, run_main
 
 READER_COUNT = 2 if "--concurrent" in sys.argv else 1
 SIBLING_COUNT = 28 if "--control" in sys.argv else 60 if READER_COUNT > 1 else 40

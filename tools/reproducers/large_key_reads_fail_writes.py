@@ -11,7 +11,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.harness import Cluster, build_keys, execute_commands, log_message, require_precondition, run_main, write_keys
+from lib.cluster import Cluster
+from lib.harness import build_keys, execute_commands, log_message, require_precondition, run_main, write_keys
 
 SIBLING_COUNT = 6 if "--control" in sys.argv else 60
 ROUND_COUNT = 10

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A restore must not revive a replaced value of a key that a backup stores in parts (over 2 MiB of values). Run from a checkout.
+"""A restore must not revive a replaced value of a key that a backup stores in parts (over 2 MiB of values).
 
 forward: backup 1 has a small value. Contexts through three nodes replace it, the key gets five large siblings, and backup 2 is
 taken. The standby restores both, oldest first.
@@ -9,11 +9,12 @@ nodes, and restores the standby's backup.
 --control uses values of 100 kB, which need no parts. --previous runs PREVIOUS_WEIR_LAUNCHER.
 """
 import os
-import sys, time
+import sys
+import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import LAUNCHER, build_keys, require_precondition, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, LAUNCHER, build_keys, require_precondition, run_main
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 VALUE_BYTES = 100_000 if IS_CONTROL else 800_000
@@ -32,7 +33,7 @@ def read_labels(cluster, keys):
 
 def run_scenario():
     launcher = os.environ["PREVIOUS_WEIR_LAUNCHER"] if "--previous" in sys.argv else LAUNCHER
-    with ReleaseCluster(SETTINGS, 0, launcher) as primary, ReleaseCluster(SETTINGS, 20, launcher) as standby:
+    with Cluster(SETTINGS, 0, launcher) as primary, Cluster(SETTINGS, 20, launcher) as standby:
         primary.form_cluster(3, 16)
         standby.form_cluster(3, 16)
         require_ok(primary.ports["n0"], [("KV.PUT", key, "replaced") for key in FORWARD_KEYS])

@@ -10,7 +10,8 @@ import sys
 import time
 
 from lib.clients_java import JavaClient, build_driver_keys
-from lib.harness import HOST, Cluster, build_put, execute_commands, log_message, require_precondition, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, build_put, execute_commands, log_message, require_precondition, run_main
 
 HAS_MANY_TAGS = "--many-tags" in sys.argv
 KEY_COUNT = 300 if HAS_MANY_TAGS else 80

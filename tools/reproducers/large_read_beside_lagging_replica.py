@@ -9,11 +9,10 @@ import shutil
 import sys
 import time
 
-from lib import harness
-from lib.harness import Cluster, execute_commands, log_message, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import execute_commands, log_message, run_main, wait_until
 from lib.storage_faults import READ, FaultyDisk
 
-harness.LAUNCHER = os.environ.get("WEIR_LAUNCHER", harness.LAUNCHER)
 SIBLING_COUNT = 6
 KEY_COUNT = 20
 DELAYS_MS = [int(text) for text in os.environ.get("DELAY_MS", "30,30").split(",")]

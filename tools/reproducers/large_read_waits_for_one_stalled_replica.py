@@ -15,7 +15,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.harness import Cluster, execute_commands, log_message, run_main
+from lib.cluster import Cluster
+from lib.harness import execute_commands, log_message, run_main
 from lib.storage_faults import ALL_OPERATIONS, BLOCK, READ, FaultyDisk
 
 SIBLING_COUNT = int(os.environ.get("SIBLING_COUNT", 16))

@@ -8,11 +8,9 @@ the encoded size, and decodes the whole page on the heap. `weir backup` does not
 """
 import json
 import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from guards_cluster import SecuredCluster
-from harness import log_message, require_precondition, run_main, wait_until
+from lib.guards_cluster import SecuredCluster
+from lib.harness import log_message, require_precondition, run_main, wait_until
 
 PAGE_BYTES = 100 << 10 if "--control" in sys.argv else 60 << 20
 

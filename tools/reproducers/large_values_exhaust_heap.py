@@ -15,16 +15,8 @@ import sys
 import threading
 import time
 
-from lib.harness import (
-    HOST,
-    Cluster,
-    build_keys,
-    encode_command,
-    execute_commands,
-    log_message,
-    require_precondition,
-    run_main,
-)
+from lib.cluster import Cluster
+from lib.harness import HOST, build_keys, encode_command, execute_commands, log_message, require_precondition, run_main
 
 VALUE = b"x" * (250_000 if "--control" in sys.argv else int(os.environ.get("VALUE_BYTES", 1 << 20)))
 READER_COUNT, RESP_WRITER_COUNT, HTTP_WRITER_COUNT = map(int, os.environ.get("CLIENT_COUNTS", "8,80,60").split(","))

@@ -7,13 +7,14 @@ Both are restored into a new cluster, oldest first (--reverse: newest first). --
 With --restored there is no outage, but the source was itself restored from a backup that was 75 s old.
 --expiring replaces the value with one that expires, which the key forgets, unlike a delete.
 """
-import contextlib, os, sys, time
-from pathlib import Path
-from lib.storage_support import delete_evidence
+import contextlib
+import os
+import sys
+import time
+from lib.cluster import Cluster, delete_evidence
+from lib.harness import IS_CONTROL, LAUNCHER, build_keys, require_precondition, run_main
+from lib.operator_tools import read_values, require_ok
 
-sys.path.insert(0, str(Path(__file__).parent / "lib"))
-from harness import LAUNCHER, build_keys, require_precondition, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000", "storage.segment_kib=4096"]
 TTL_S = 60
@@ -22,7 +23,7 @@ RELEASE_LAUNCHER = os.environ["PREVIOUS_WEIR_LAUNCHER"] if "--previous" in sys.a
 
 def run_scenario():
     with contextlib.ExitStack() as stack:
-        source, target = (stack.enter_context(ReleaseCluster(SETTINGS, offset, RELEASE_LAUNCHER)) for offset in (0, 12))
+        source, target = (stack.enter_context(Cluster(SETTINGS, offset, RELEASE_LAUNCHER)) for offset in (0, 12))
         names = source.form_cluster(3)
         keys = build_keys("key", 500)
         require_ok(source.ports["n0"], [("KV.PUT", key, "owner", "WRITER", "owner", "SEQ", 1) for key in keys])
@@ -30,7 +31,7 @@ def run_scenario():
         source.stop_nodes(names)
         time.sleep(0 if IS_CONTROL else 75)
         if "--restored" in sys.argv:
-            source = stack.enter_context(ReleaseCluster(SETTINGS, 24, RELEASE_LAUNCHER))
+            source = stack.enter_context(Cluster(SETTINGS, 24, RELEASE_LAUNCHER))
             source.form_cluster(3)
             source.require_cli("n0", "restore", "--dir", target.directory / "backup0")
         else:

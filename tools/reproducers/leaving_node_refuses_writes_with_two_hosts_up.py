@@ -9,64 +9,20 @@ stands for a removal that takes long. The hosts are 127.0.0.1 (B), 127.0.0.2 (A)
 --one-host kills host C too. The cluster still spans three hosts, so host B alone must acknowledge no write.
 """
 import collections
-import os
 import signal
-import socket
-import subprocess
 import sys
 import time
 
-from lib.harness import (
-    LAUNCHER,
-    Cluster,
-    build_keys,
-    log_message,
-    require_precondition,
-    run_main,
-    wait_until,
-    write_keys,
-)
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
 
 HOSTS = {"n0": "127.0.0.1", "n1": "127.0.0.1", "n2": "127.0.0.2", "n3": "127.0.0.2", "n4": "127.0.0.3"}
-IS_CONTROL = "--control" in sys.argv
 IS_ONE_HOST = "--one-host" in sys.argv
 
 
-class MultiHostCluster(Cluster):
-    def start_nodes(self, names):
-        seeds = ",".join(f"{HOSTS[name]}:{port}" for name, port in self.ports.items())
-        for name in names:
-            command = [
-                LAUNCHER,
-                "server",
-                "--data-dir",
-                self.directory / name,
-                "--name",
-                name,
-                "--seeds",
-                seeds,
-                "--listen",
-                f"{HOSTS[name]}:{self.ports[name]}",
-                *(f"--set={setting}" for setting in self.settings),
-            ]
-            with open(self.directory / f"{name}.log", "ab") as log_file:
-                self.processes[name] = subprocess.Popen(
-                    command,
-                    env={**os.environ, "WEIR_FOOTPRINT": self.footprint},
-                    stdin=subprocess.DEVNULL,
-                    stdout=log_file,
-                    stderr=log_file,
-                )
-        for name in names:
-            address = (HOSTS[name], self.ports[name] + 1)
-            require_precondition(
-                wait_until(lambda: socket.create_connection(address, 2).close() is None, 90),
-                f"{name} did not listen within 90 s",
-            )
-
-
 def run_scenario():
-    with MultiHostCluster(["fault_injection.enabled=true", "transfer.stall_timeout_ms=off"]) as cluster:
+    with Cluster(["fault_injection.enabled=true", "transfer.stall_timeout_ms=off"]) as cluster:
+        cluster.hosts.update(HOSTS)
         cluster.form_cluster(5)
         if not IS_CONTROL:
             log_message(cluster.run_cli("n0", "fault", "hang-transfer", "--node", "n4"))

@@ -6,13 +6,10 @@ written at five times the fleet's rate of 10,000 per node. It returns under the 
 Needs 8 idle cores, 8 GiB of memory and 13 GiB under TMPDIR.
 """
 import signal
-import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import run_main
-from liveness_cluster import LoadedCluster, sleep_until
+from lib.harness import run_main
+from lib.liveness_cluster import LoadedCluster, sleep_until
 
 WARM_UP_S = 10
 OUTAGE_S = 60

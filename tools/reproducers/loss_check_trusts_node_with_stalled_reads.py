@@ -10,7 +10,8 @@ import signal
 import sys
 import time
 
-from lib.harness import Cluster, build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from lib.cluster import Cluster
+from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
 from lib.storage_faults import BLOCK, READ, FaultyDisk
 
 

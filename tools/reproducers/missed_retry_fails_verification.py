@@ -1,12 +1,10 @@
 #!/usr/bin/python3
 """A replica that has missed only the retries of expiring writes must pass `weir repair verify`."""
 import signal
-import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import Cluster, execute_commands, require_precondition, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import execute_commands, require_precondition, run_main, wait_until
 
 
 def run_scenario():

@@ -1,16 +1,15 @@
 #!/usr/bin/env python3
 """Three of eight nodes lose their disks, and are then removed without force. Nobody acknowledges the loss, so the restore must
-bring back the lost values after three nodes have rewritten their keys. --control removes no node. Run from a checkout.
+bring back the lost values after three nodes have rewritten their keys. --control removes no node.
 """
 import json
 import shutil
 import signal
-import sys
 import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import build_keys, log_message, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 
@@ -32,7 +31,7 @@ def erase_replicas(cluster, keys):
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as cluster:
+    with Cluster(SETTINGS) as cluster:
         names = cluster.form_cluster(8, 16)
         keys = build_keys("order", 200)
         time.sleep(5)

@@ -4,10 +4,15 @@
 Five default nodes. One client writes 2,000 records per second and reads --keys keys with one multiGet, with 1 s between rounds.
 After a warm-up, two nodes are killed (--pause: paused). --control leaves them running.
 """
-import argparse, json, signal, subprocess, time
+import argparse
+import json
+import signal
+import subprocess
+import time
 from pathlib import Path
 from lib.clients_java import find_class_path, find_java
-from lib.harness import HOST, Cluster, log_message, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, log_message, run_main
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--keys", default="100000")

@@ -11,11 +11,9 @@ import sys
 import threading
 import time
 from collections import Counter
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import HOST, log_message, require_precondition, run_main
-from liveness_cluster import LoadedCluster
+from lib.harness import HOST, log_message, require_precondition, run_main
+from lib.liveness_cluster import LoadedCluster
 
 MAX_WAIT_S = 10
 

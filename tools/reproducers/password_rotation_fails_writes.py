@@ -9,12 +9,10 @@ succeed. The client's AUTH is a barrier behind those reads, and the node sheds t
 import signal
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from guards_cluster import CLIENT_PASSWORD, SecuredCluster
-from harness import log_message, run_main
 from lib.clients_java import run_java_source
+from lib.guards_cluster import CLIENT_PASSWORD, SecuredCluster
+from lib.harness import log_message, run_main
 
 NEW_PASSWORD = "client-new-Kp55rs"
 SOURCE = r"""

@@ -1,15 +1,21 @@
 #!/usr/bin/env python3
-"""Compares random writes without a writer, two-disk losses and restores with a set model. Run from a checkout.
+"""Compares random writes without a writer, two-disk losses and restores with a set model.
 
 --mixed runs n2 on LAST_WEIR_LAUNCHER until the rewrites end. --faults kills and rolls back nodes after the acknowledgement.
 --two-losses repeats the loss. --old-contexts also uses contexts from before the loss. --short ends after the first restore.
  TEST_LAUNCHER selects another build.
 """
-import collections, itertools, os, random, shutil, signal, sys, time
+import collections
+import itertools
+import os
+import random
+import shutil
+import signal
+import sys
+import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import LAUNCHER, build_keys, execute_commands, log_message, require_precondition, run_main, wait_until
-from operator_tools import ReleaseCluster, read_values
+from lib.harness import LAUNCHER, build_keys, execute_commands, log_message, require_precondition, run_main, wait_until
+from lib.operator_tools import ReleaseCluster, read_values
 
 
 def run_scenario():

@@ -17,9 +17,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from lib.cluster import Cluster
 from lib.harness import (
     HOST,
-    Cluster,
     build_keys,
     build_put,
     encode_command,

@@ -5,9 +5,9 @@ Two of five nodes are paused. --control omits CONTEXT from the leading writes. -
 """
 import collections, signal, socket, sys, time, urllib.parse
 from concurrent.futures import ThreadPoolExecutor
+from lib.cluster import Cluster
 from lib.harness import (
     HOST,
-    Cluster,
     build_keys,
     build_put,
     execute_commands,

@@ -7,11 +7,9 @@ Two of three disks stall, and 2,000 connections keep 512 writes of 1 KB outstand
 import os
 import subprocess
 import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import HOST, log_message, require_precondition, run_main
-from liveness_cluster import LoadedCluster
+from lib.harness import HOST, log_message, require_precondition, run_main
+from lib.liveness_cluster import LoadedCluster
 
 
 def run_scenario():

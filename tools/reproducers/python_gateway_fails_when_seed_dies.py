@@ -7,7 +7,8 @@ import signal
 import subprocess
 import sys
 
-from lib.harness import HOST, Cluster, execute_commands, log_message, require_precondition, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import HOST, execute_commands, log_message, require_precondition, run_main, wait_until
 
 VEHICLE_COUNT = 3000
 

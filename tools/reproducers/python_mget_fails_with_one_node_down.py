@@ -12,7 +12,8 @@ import subprocess
 import sys
 import time
 
-from lib.harness import HOST, Cluster, log_message, require_precondition, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import HOST, log_message, require_precondition, run_main, wait_until
 
 RUN_COUNT = 20
 

@@ -22,7 +22,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lib import storage_faults as faults
-from lib.harness import HOST, Cluster, build_keys, encode_command, log_message, require_precondition, wait_until
+from lib.cluster import Cluster
+from lib.harness import HOST, build_keys, encode_command, log_message, require_precondition, wait_until
 from lib.storage_support import MIB, get_option, list_exited_nodes, run_scenario, try_command
 
 SEED = get_option("--seed", 1)

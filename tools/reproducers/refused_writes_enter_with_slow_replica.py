@@ -8,11 +8,10 @@ import collections
 import sys
 import time
 
-from lib.harness import build_put, log_message, require_precondition, run_main
+from lib.harness import IS_CONTROL, build_put, log_message, require_precondition, run_main
 from lib.history_cluster import FaultCluster
 from lib.namespaces import enter_private_namespaces
 
-IS_CONTROL = "--control" in sys.argv
 HAS_WRITER = "--no-writer" not in sys.argv
 KEY = "jobs"
 

@@ -7,7 +7,8 @@ import signal
 import sys
 import time
 
-from lib.harness import Cluster, execute_commands, require_precondition, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import execute_commands, require_precondition, run_main, wait_until
 
 
 def get_primary_ports(port):

@@ -5,7 +5,8 @@
 """
 import sys
 
-from lib.harness import Cluster, build_keys, execute_commands, require_precondition, run_main, wait_until, write_keys
+from lib.cluster import Cluster
+from lib.harness import build_keys, execute_commands, require_precondition, run_main, wait_until, write_keys
 
 
 def count_refused_writes(port):

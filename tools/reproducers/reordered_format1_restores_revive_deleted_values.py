@@ -10,9 +10,17 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, build_put, log_message, read_keys, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, require_ok
+from lib.harness import (
+    IS_CONTROL,
+    build_keys,
+    build_put,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+)
+from lib.operator_tools import ReleaseCluster, get_old_launcher, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 

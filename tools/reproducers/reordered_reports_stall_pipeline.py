@@ -5,14 +5,11 @@ Two gateways each pipeline batches of 100 plain writes to a healthy node. In eac
 sequences go through both gateways. --control gives each gateway its own vehicles.
 """
 import collections
-import sys
 import time
 
-from lib.harness import build_put, log_message, run_main
+from lib.harness import IS_CONTROL, build_put, log_message, run_main
 from lib.history_cluster import FaultCluster
 from lib.namespaces import enter_private_namespaces
-
-IS_CONTROL = "--control" in sys.argv
 
 
 def measure_writes(connections, label, duration_s):

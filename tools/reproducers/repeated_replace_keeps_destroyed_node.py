@@ -6,14 +6,14 @@ host that is gone is the same one, and must finish the replacement.
 """
 import signal
 
+from lib.cluster import Cluster
 from lib.harness import build_keys, log_message, require_precondition, run_main, wait_until, write_keys
-from lib.membership_cluster import OperatorCluster
 
 REPLACE_COMMAND = ("node", "replace", "n2", "--with", "spare")
 
 
 def run_scenario():
-    with OperatorCluster() as cluster:
+    with Cluster() as cluster:
         cluster.form_cluster(3)
         write_keys(cluster.ports["n0"], build_keys("vehicle", 1000))
         cluster.assign_port("spare", 3)

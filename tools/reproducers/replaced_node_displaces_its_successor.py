@@ -13,10 +13,10 @@ import shutil
 import signal
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import (
+from lib.cluster import Cluster
+from lib.harness import (
+    IS_CONTROL,
     LAUNCHER,
     build_keys,
     build_put,
@@ -27,10 +27,10 @@ from harness import (
     run_main,
     wait_until,
 )
-from operator_tools import IS_CONTROL, ReleaseCluster, get_last_launcher
+from lib.operator_tools import get_last_launcher
 
 
-class MixedCluster(ReleaseCluster):
+class MixedCluster(Cluster):
     def start_node(self, name):
         self.launcher = LAUNCHER if name == "n2" else get_last_launcher()
         super().start_node(name)
@@ -43,8 +43,8 @@ def get_recorded_port(cluster):
 
 
 def run_scenario():
-    cluster_class = MixedCluster if "--mixed" in sys.argv else ReleaseCluster
-    with cluster_class() as cluster, ReleaseCluster() as successor:
+    cluster_class = MixedCluster if "--mixed" in sys.argv else Cluster
+    with cluster_class() as cluster, Cluster() as successor:
         cluster.form_cluster(5)
         port, original_port = cluster.ports["n0"], cluster.ports["n2"]
         cluster.stop_node("n2", signal.SIGKILL)

@@ -15,7 +15,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lib.clients_java import run_java_source
-from lib.harness import HOST, Cluster, log_message, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, log_message, run_main
 
 WARM_UP_COUNT = 15_000
 WRITE_COUNT = 60_000

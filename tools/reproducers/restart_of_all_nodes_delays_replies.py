@@ -12,7 +12,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.harness import HOST, Cluster, build_put, encode_command, log_message, read_reply, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import HOST, build_put, encode_command, log_message, read_reply, run_main, wait_until
 
 CORE_COUNT = 2 if "--two-cores" in sys.argv else 8
 BATCH_SIZE = 66

@@ -10,9 +10,18 @@ Quorum reads must work. n1 then returns with an empty directory, which must rais
 import shutil
 import time
 
-from lib.harness import Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until
-from lib.harness import write_keys
-from lib.storage_support import IS_CONTROL, flip_byte, get_option
+from lib.cluster import Cluster
+from lib.harness import (
+    IS_CONTROL,
+    build_keys,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
+from lib.storage_support import flip_byte, get_option
 
 KEYS = build_keys("key", 1000)
 ALL_PRESENT = {"present": len(KEYS)}

@@ -9,16 +9,8 @@ All nodes then get SIGTERM and start again. The default mode sets ttl.count_down
 import sys
 import time
 
-from lib.harness import (
-    Cluster,
-    build_keys,
-    log_message,
-    read_keys,
-    require_precondition,
-    run_main,
-    wait_until,
-    write_keys,
-)
+from lib.cluster import Cluster
+from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
 
 IS_RETRY = "--retry" in sys.argv
 KEYS = build_keys("lease", 200)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A writer restarts its sequence without EPOCH. Run from a checkout.
+"""A writer restarts its sequence without EPOCH.
 
 failback: sequence 100 expires in the primary, and the writer restarts in the standby. It must continue in the primary after the restore.
 loss: the primary returns to copies of its directories that lack sequence 100, and accepts sequence 1. A restore must keep both.
@@ -7,12 +7,11 @@ Both cases are read again after all nodes of the primary were killed.
 """
 import shutil
 import signal
-import sys
 import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import build_keys, run_main
-from operator_tools import ReleaseCluster, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import build_keys, run_main
+from lib.operator_tools import read_values, require_ok
 
 FAILBACK_KEYS, LOST_KEYS = build_keys("failback", 50), build_keys("lost", 50)
 
@@ -50,7 +49,7 @@ def lose_sequence(cluster, names):
 
 
 def run_scenario():
-    with ReleaseCluster([]) as primary, ReleaseCluster([], 20) as standby:
+    with Cluster([]) as primary, Cluster([], 20) as standby:
         names = primary.form_cluster(3, 16)
         lose_sequence(primary, names)
         write_sequence(primary, LOST_KEYS, 1)

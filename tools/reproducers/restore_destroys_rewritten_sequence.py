@@ -1,25 +1,19 @@
 #!/usr/bin/env python3
-"""A restore must not remove a live value that has the sequence of a value that 0.1.0 deleted. Run from a checkout.
+"""A restore must not remove a live value that has the sequence of a value that 0.1.0 deleted.
 
 On 0.1.0, each key gets PUT WRITER gateway SEQ 1, DEL CONTEXT, and within 4 s a PUT of another value with SEQ 1.
 n2 is stopped before the second PUT. The backup of upgrade step 1 is restored directly after the upgrade.
 --control leaves n2 running. --fast-clock instead runs 0.1.0 120 s ahead with all nodes, corrects the clocks at the upgrade,
 takes the backup after it, and then sends the second PUT; its --control has correct clocks.
 """
-import collections, signal, sys, time
+import collections
+import signal
+import sys
+import time
 
-sys.path[:0] = ["tools/reproducers/lib", "tools/reproducers"]
-from harness import build_keys, log_message, run_main
+from lib.harness import IS_CONTROL, build_keys, log_message, run_main
+from lib.operator_tools import LAUNCHER, ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
 from lib.storage_clocks import install_clock_offsets, set_clock_offset
-from operator_tools import (
-    IS_CONTROL,
-    LAUNCHER,
-    ReleaseCluster,
-    get_old_launcher,
-    read_contexts,
-    read_values,
-    require_ok,
-)
 
 KEYS, WRITER, HAS_FAST_CLOCK = build_keys("key", 300), ("WRITER", "gateway", "SEQ", 1), "--fast-clock" in sys.argv
 

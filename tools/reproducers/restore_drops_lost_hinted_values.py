@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
-"""A restore after DATA_LOSS must return lost values that were first acknowledged as HINTED. Run from a checkout.
+"""A restore after DATA_LOSS must return lost values that were first acknowledged as HINTED.
 
 Four nodes split into {n0, n1} and {n2, n3}, and n2 acknowledges writes. n1 then changes sides, and a backup is taken.
 n1, n2 and n3 lose their disks. After `acknowledge-loss`, contexts through three nodes rewrite the keys, and the backup is restored.
 --control moves n1 before the writes. --two-disks keeps the disk of n3.
 """
-import collections, sys, time
+import collections
+import sys
+import time
 
-sys.path.insert(0, "tools/reproducers")
 from lib.harness import build_keys, count_reply_codes, log_message, require_precondition, run_main, wait_until
 from lib.history_cluster import FaultCluster, get_values
 from lib.namespaces import enter_private_namespaces

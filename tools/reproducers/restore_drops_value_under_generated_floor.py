@@ -13,11 +13,10 @@ import shutil
 import signal
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, require_precondition, run_main, wait_until
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 HAS_DATA_LOSS = "--data-loss" in sys.argv
@@ -57,7 +56,7 @@ def check_standby(source, standby, keys):
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as source, ReleaseCluster(SETTINGS, port_offset=20) as new_cluster:
+    with Cluster(SETTINGS) as source, Cluster(SETTINGS, port_offset=20) as new_cluster:
         names = source.form_cluster(8 if HAS_DATA_LOSS else 3)
         keys = build_keys("order", 500)
         time.sleep(5)

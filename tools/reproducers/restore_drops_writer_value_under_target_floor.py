@@ -5,20 +5,18 @@ No client of the target has seen the backed-up value, so it must become a siblin
 
 --control uses 200 writers.
 """
-import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, require_precondition, run_main, wait_until
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 WRITER_COUNT = 200 if IS_CONTROL else 300
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as source, ReleaseCluster(SETTINGS, port_offset=20) as target:
+    with Cluster(SETTINGS) as source, Cluster(SETTINGS, port_offset=20) as target:
         names = source.form_cluster(3)
         keys = build_keys("jobs", 10)
         require_ok(source.ports["n0"], [("KV.PUT", key, "restored", "WRITER", "planner", "SEQ", 1) for key in keys])

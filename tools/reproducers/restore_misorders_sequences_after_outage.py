@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The standby has had an outage of all nodes, so its stamp clock is behind the primary's. Run from a checkout.
+"""The standby has had an outage of all nodes, so its stamp clock is behind the primary's.
 
 moved: sequence 2 reaches only the primary, and sequence 3 only the standby, where a context deletes it. Each cluster then restores
 the other's backup, and must show no value.
@@ -7,13 +7,11 @@ restarted: the primary forgets sequence 100 and accepts sequence 1. The standby 
 
 --control has no outage.
 """
-import sys
 import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import build_keys, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
-from lib.storage_support import delete_evidence
+from lib.cluster import Cluster, delete_evidence
+from lib.harness import IS_CONTROL, build_keys, run_main
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 MOVED_KEYS, RESTARTED_KEYS = build_keys("moved", 50), build_keys("restarted", 50)
@@ -30,7 +28,7 @@ def check_values(name, cluster, keys, expected):
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as primary, ReleaseCluster(SETTINGS, 20) as standby:
+    with Cluster(SETTINGS) as primary, Cluster(SETTINGS, 20) as standby:
         primary.form_cluster(3, 16)
         names = standby.form_cluster(3, 16)
         write_sequence(primary, MOVED_KEYS, 1, 3600)

@@ -3,16 +3,14 @@
 
 --control gives each key of the target 3 writers instead of 60.
 """
-import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, run_main
+from lib.operator_tools import read_values, require_ok
 
 
 def run_scenario():
-    with ReleaseCluster() as source, ReleaseCluster(port_offset=20) as target:
+    with Cluster() as source, Cluster(port_offset=20) as target:
         names = source.form_cluster(3)
         keys = build_keys("{jobs}", 200)
         require_ok(source.ports["n0"], [("KV.PUT", key, "restored", "WRITER", "planner", "SEQ", 1) for key in keys])

@@ -7,13 +7,11 @@ the node's start, no replica may hold the deleted sibling. tombstone.grace_ms is
 
 --control restarts the node before the second restore.
 """
-import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, log_message, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
+from lib.operator_tools import read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 
@@ -27,7 +25,7 @@ def wait_for_watermark(cluster):
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as source, ReleaseCluster(SETTINGS, port_offset=20) as standby:
+    with Cluster(SETTINGS) as source, Cluster(SETTINGS, port_offset=20) as standby:
         names = source.form_cluster(3)
         keys = build_keys("jobs", 500)
         require_ok(

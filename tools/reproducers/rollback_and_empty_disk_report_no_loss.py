@@ -10,17 +10,14 @@ import signal
 import subprocess
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import LAUNCHER, build_keys, build_put, log_message, read_keys, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, LAUNCHER, build_keys, build_put, log_message, read_keys, run_main
+from lib.operator_tools import require_ok
 
 
 def run_scenario():
-    with ReleaseCluster(
-        [], 0, os.environ["PREVIOUS_WEIR_LAUNCHER"] if "--previous" in sys.argv else LAUNCHER
-    ) as cluster:
+    with Cluster([], 0, os.environ["PREVIOUS_WEIR_LAUNCHER"] if "--previous" in sys.argv else LAUNCHER) as cluster:
         names = cluster.form_cluster(3, 16)
         keys, directory, port = build_keys("vehicle", 400), cluster.directory, cluster.ports["n1"]
         require_ok(port, [build_put(key) for key in build_keys("earlier", 400)])

@@ -14,14 +14,11 @@ three replicas must have each acknowledged write or its replacement. tombstone.g
 import os
 import shutil
 import signal
-import sys
-from pathlib import Path
 
+from lib.harness import IS_CONTROL, LAUNCHER, execute_commands, log_message, require_precondition, run_main, wait_until
+from lib.operator_tools import ReleaseCluster, get_last_launcher, read_values
 from lib.upgrade_load import CheckedLoad, FleetLoad, HttpClient, RedisClusterClient, ReleasedJavaClient, RespClient
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import LAUNCHER, execute_commands, log_message, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, get_last_launcher, read_values
 
 SUCCESSES_PER_KIND = 5
 FLEET_WRITE_RATE = 5000

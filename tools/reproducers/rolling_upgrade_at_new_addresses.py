@@ -1,15 +1,13 @@
 #!/usr/bin/env python3
 """Each node of release 0.3.0 restarts on this release at another port. Each must rejoin without a command."""
-import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import LAUNCHER, build_keys, build_put, read_keys, run_main
-from operator_tools import ReleaseCluster, get_last_launcher, require_ok
+from lib.cluster import Cluster
+from lib.harness import LAUNCHER, build_keys, build_put, read_keys, run_main
+from lib.operator_tools import get_last_launcher, require_ok
 
 
 def run_scenario():
-    with ReleaseCluster(launcher=get_last_launcher()) as cluster:
+    with Cluster(launcher=get_last_launcher()) as cluster:
         names = cluster.form_cluster(5)
         keys = build_keys("vehicle", 1000)
         require_ok(cluster.ports["n0"], [build_put(key) for key in keys])

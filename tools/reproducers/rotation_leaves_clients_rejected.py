@@ -10,12 +10,10 @@ three times the reload time, the client writes 100 keys.
 import os
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from guards_cluster import CLIENT_PASSWORD, SecuredCluster
-from harness import HOST, log_message, run_main
 from lib.clients_java import JavaClient
+from lib.guards_cluster import CLIENT_PASSWORD, SecuredCluster
+from lib.harness import HOST, log_message, run_main
 
 
 def write_passwords(cluster, passwords, delay_s):

@@ -6,30 +6,30 @@ import fnmatch
 import os
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 from typing import NamedTuple
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
-RESULT_BY_EXIT_STATUS = {0: "pass", 1: "fail"}
-# Each case has its own network, and the end of its PID namespace ends every process that it started.
-ISOLATION_COMMAND = [
-    "unshare",
-    "--net",
-    "--pid",
-    "--mount-proc",
-    "--kill-child",
-    "bash",
-    "-c",
-    'ip link set lo up; "$@"; exit $?',
-    "bash",
-]
+RESULT_BY_EXIT_STATUS = {0: "pass", 1: "fail", 2: "inconclusive", 124: "timeout"}
+EXPECTED_RESULTS = ("pass", "fail")
+GROUPS = ("ci", "timing", "heavy", "release")
+# Each case has its own network and mounts, and the end of its PID namespace ends every process that it started.
+ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c"]
+SETUP_SCRIPT = "ip link set lo up && mount -t tmpfs tmpfs /dev/shm"
+# In memory, one case's syncs cannot delay those of another.
+TMPFS_SCRIPT = 'export TMPDIR=/mnt && mount -t tmpfs -o size=64g tmpfs "$TMPDIR"'
+# A case uses most CPU time while its JVMs start.
+START_INTERVAL_S = 1.5
+START_LOCK = threading.Lock()
 
 
 class Case(NamedTuple):
     bug_id: str
     expected_result: str
+    group: str
     command: list[str]
 
 
@@ -37,49 +37,64 @@ def read_cases():
     cases = []
     for path in sorted(SCRIPT_DIRECTORY.glob("cases/*.txt")):
         for fields in filter(None, map(str.split, path.read_text().splitlines())):
-            if len(fields) < 3 or fields[1] not in RESULT_BY_EXIT_STATUS.values():
-                sys.exit(f"{path}: expected 'ID pass|fail SCRIPT [OPTION...]', got {fields}")
-            if not os.access(SCRIPT_DIRECTORY / fields[2], os.X_OK):
-                sys.exit(f"{path}: script={fields[2]} is not an executable file")
-            cases.append(Case(fields[0], fields[1], fields[2:]))
+            if len(fields) < 4 or fields[1] not in EXPECTED_RESULTS or fields[2] not in GROUPS:
+                sys.exit(f"{path}: expected 'ID pass|fail {'|'.join(GROUPS)} SCRIPT [OPTION...]', got {fields}")
+            if not os.access(SCRIPT_DIRECTORY / fields[3], os.X_OK):
+                sys.exit(f"{path}: script={fields[3]} is not an executable file")
+            cases.append(Case(*fields[:3], fields[3:]))
     return cases
+
+
+def run_script(case, log_directory, timeout_s):
+    """Return the result, and the CPU time in seconds of the script and the processes that it waited for."""
+    setup_script = f"{SETUP_SCRIPT} && {TMPFS_SCRIPT}" if case.group == "ci" else SETUP_SCRIPT
+    with open(log_directory / "output.log", "wb") as output:
+        process = subprocess.Popen(
+            [
+                *ISOLATION_COMMAND,
+                f'{setup_script} || exit 3; "$@"; exit $?',
+                "bash",
+                *("timeout", "--foreground", "--kill-after=20", str(timeout_s)),
+                SCRIPT_DIRECTORY / case.command[0],
+                *case.command[1:],
+            ],
+            cwd=PROJECT_DIRECTORY,
+            env={**os.environ, "LOG_DIRECTORY": str(log_directory), "WEIR_NO_BUILD": "1"},
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=subprocess.STDOUT,
+        )
+    _, wait_status, usage = os.wait4(process.pid, 0)
+    process.returncode = os.waitstatus_to_exitcode(wait_status)
+    return RESULT_BY_EXIT_STATUS.get(process.returncode, "error"), usage.ru_utime + usage.ru_stime
 
 
 def run_case(case, output_directory, timeout_s):
     """Return whether the case had its expected result."""
     log_directory = output_directory / "_".join([case.bug_id, *case.command])
     log_directory.mkdir(parents=True, exist_ok=True)
+    with START_LOCK:
+        time.sleep(START_INTERVAL_S)
     start_time = time.monotonic()
-    with open(log_directory / "output.log", "wb") as output:
-        try:
-            process = subprocess.run(
-                [*ISOLATION_COMMAND, SCRIPT_DIRECTORY / case.command[0], *case.command[1:]],
-                cwd=PROJECT_DIRECTORY,
-                env={**os.environ, "LOG_DIRECTORY": str(log_directory), "WEIR_NO_BUILD": "1"},
-                stdin=subprocess.DEVNULL,
-                stdout=output,
-                stderr=subprocess.STDOUT,
-                timeout=timeout_s,
-            )
-            result = RESULT_BY_EXIT_STATUS.get(process.returncode, "inconclusive")
-        except subprocess.TimeoutExpired:
-            result = "timeout"
+    result, cpu_time_s = run_script(case, log_directory, timeout_s)
     is_expected = result == case.expected_result
-    print(
+    lines = [
         f"{'expected' if is_expected else 'UNEXPECTED'} {result}: {case.bug_id} {' '.join(case.command)}"
-        f" ({time.monotonic() - start_time:.0f} s)",
-        flush=True,
-    )
+        f" ({time.monotonic() - start_time:.0f} s, {cpu_time_s:.0f} s of CPU time)"
+    ]
+    if not is_expected:
+        output_lines = (log_directory / "output.log").read_text(errors="replace").splitlines()
+        lines += [f"    {line[:300]}" for line in output_lines[-8:]]
+    print("\n".join(lines) + "\n", end="", flush=True)
     return is_expected
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="bug ids or script names, such as ST-1 or 'VE-*'")
-    parser.add_argument(
-        "--expected", choices=RESULT_BY_EXIT_STATUS.values(), help="only cases with this expected result"
-    )
-    parser.add_argument("--jobs", type=int, default=1, help="concurrent cases; each needs about 4 cores")
+    parser.add_argument("--expected", choices=EXPECTED_RESULTS, help="only cases with this expected result")
+    parser.add_argument("--group", choices=GROUPS, help="only cases of this group")
+    parser.add_argument("--jobs", type=int, default=1, help="concurrent cases")
     parser.add_argument("--timeout-s", type=int, default=900, help="the timeout of one case")
     parser.add_argument("--output-directory", type=Path, default=PROJECT_DIRECTORY / "target" / "reproducers")
     arguments = parser.parse_args()
@@ -87,6 +102,7 @@ def main():
         case
         for case in read_cases()
         if arguments.expected in (None, case.expected_result)
+        and arguments.group in (None, case.group)
         and any(fnmatch.filter([case.bug_id, case.command[0]], pattern) for pattern in arguments.patterns)
     ]
     if not cases:

@@ -6,12 +6,12 @@ import shutil
 import signal
 import sys
 
+from lib.cluster import Cluster, delete_evidence
 from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.membership_cluster import OperatorCluster, delete_evidence
 from lib.volumes import VOLUME_MIB, enter_mount_namespace, mount_volumes
 
 
-class RunbookCluster(OperatorCluster):
+class RunbookCluster(Cluster):
     """Sends every command to n0. A step that fails raises AssertionError."""
 
     def __init__(self):

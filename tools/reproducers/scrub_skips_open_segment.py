@@ -9,8 +9,8 @@ import shutil
 import sys
 import time
 
+from lib.cluster import Cluster
 from lib.harness import (
-    Cluster,
     build_keys,
     build_value,
     log_message,

@@ -6,22 +6,18 @@ third, which has already accepted the delayed sequence 1. Each key must then hav
 
 --control restores the first cluster's backup into the third.
 """
-import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, build_put, log_message, read_keys, require_precondition, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, build_put, log_message, read_keys, require_precondition, run_main
+from lib.operator_tools import require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 TTL_S = 90
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as first, ReleaseCluster(SETTINGS, 12) as second, ReleaseCluster(
-        SETTINGS, 24
-    ) as third:
+    with Cluster(SETTINGS) as first, Cluster(SETTINGS, 12) as second, Cluster(SETTINGS, 24) as third:
         names = first.form_cluster(3)
         keys = build_keys("vehicle", 100)
         write_time_s = time.monotonic()

@@ -8,11 +8,10 @@ Its own backup must remove the deleted value from the primary. --control omits t
 import itertools
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import build_keys, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, require_precondition, run_main, wait_until
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 SETTINGS = [] if "--default-grace" in sys.argv else ["tombstone.grace_ms=5000"]
 BACKUP_INDEXES = itertools.count()
@@ -50,7 +49,7 @@ def compare_values(cluster, label, keys, expected):
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as primary, ReleaseCluster(SETTINGS, port_offset=20) as standby:
+    with Cluster(SETTINGS) as primary, Cluster(SETTINGS, port_offset=20) as standby:
         primary.form_cluster(3, 8)
         standby.form_cluster(3, 8)
         keys = build_keys("order", 100)

@@ -12,16 +12,8 @@ import signal
 import sys
 import time
 
-from lib.harness import (
-    Cluster,
-    build_keys,
-    log_message,
-    read_keys,
-    require_precondition,
-    run_main,
-    wait_until,
-    write_keys,
-)
+from lib.cluster import Cluster
+from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
 from lib.versions_client import get_watermark_ms
 
 RESTORES_STORE = "--restore-store" in sys.argv

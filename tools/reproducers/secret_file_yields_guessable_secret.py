@@ -10,11 +10,9 @@ Arguments select groups: nul, invisible and peer. The default is all three.
 """
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from guards_cluster import CLIENT_PASSWORD, PEER_SECRET, SecuredCluster
-from harness import log_message, run_main, wait_until
+from lib.guards_cluster import CLIENT_PASSWORD, PEER_SECRET, SecuredCluster
+from lib.harness import log_message, run_main, wait_until
 
 OLD_LINE = CLIENT_PASSWORD.encode() + b"\n"
 UTF16_LINE = "new-Kd93ma\r\n".encode("utf-16-le")  # What `>>` of Windows PowerShell 5.1 appends.

@@ -6,40 +6,20 @@ The members are unreachable (SIGSTOP) during its first 15 s. `weir node add` mus
 
 --control leaves the new node's address out of the record. --no-outage leaves the members running.
 """
-import os, signal, subprocess, sys, time
-from lib.harness import LAUNCHER, Cluster, execute_commands, log_message, require_precondition, run_main, wait_until
+import signal
+import sys
+import time
+from lib.cluster import Cluster
+from lib.harness import execute_commands, log_message, require_precondition, run_main, wait_until
 
 HOSTS = {f"n{index}": f"127.0.0.{index + 1}" for index in range(4)}
 MEMBER_NAMES = ["n0", "n1", "n2"]
 
 
 def start_node(cluster, name):
-    environment = {
-        **os.environ,
-        "WEIR_FOOTPRINT": "small",
-        "WEIR_JAVA_OPTS": f"-Djdk.net.hosts.file={cluster.directory}/hosts",
-    }
-    cluster.ports[name] = port = cluster.base_port
-    with open(cluster.directory / f"{name}.log", "ab") as log_file:
-        cluster.processes[name] = subprocess.Popen(
-            [
-                LAUNCHER,
-                "server",
-                "--data-dir",
-                cluster.directory / name,
-                "--name",
-                name,
-                "--listen",
-                f"{HOSTS[name]}:{port}",
-                "--seeds",
-                f"seeds.weir.test:{port}",
-                *(f"--set={setting}" for setting in cluster.settings),
-            ],
-            env=environment,
-            stdin=subprocess.DEVNULL,
-            stdout=log_file,
-            stderr=log_file,
-        )
+    cluster.environments[name]["WEIR_JAVA_OPTS"] = f"-Djdk.net.hosts.file={cluster.directory}/hosts"
+    cluster.hosts[name], cluster.ports[name] = HOSTS[name], cluster.base_port
+    cluster.start_node(name, seeds=f"seeds.weir.test:{cluster.base_port}")
 
 
 def run_scenario():

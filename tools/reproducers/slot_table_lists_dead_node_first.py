@@ -11,10 +11,10 @@ import subprocess
 import sys
 import time
 
-from lib.harness import HOST, Cluster, execute_commands, log_message, require_precondition, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import HOST, IS_CONTROL, execute_commands, log_message, require_precondition, run_main, wait_until
 
 NODE_COUNT = int(sys.argv[sys.argv.index("--nodes") + 1]) if "--nodes" in sys.argv else 12
-IS_CONTROL = "--control" in sys.argv
 RUN_COUNT = 3
 
 

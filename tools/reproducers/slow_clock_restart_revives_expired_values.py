@@ -4,9 +4,12 @@
 Values with TTL 2 expire, and quorum reads show that. All nodes are killed for 20 s, in which values with TTL 8 expire too.
 The nodes start with wall clocks that are 60 s slow. --control starts them with correct clocks, and applies the offset afterwards.
 """
-import signal, sys, time
+import signal
+import sys
+import time
 
-from lib.harness import Cluster, build_keys, read_keys, require_precondition, run_main, wait_until, write_keys
+from lib.cluster import Cluster
+from lib.harness import build_keys, read_keys, require_precondition, run_main, wait_until, write_keys
 from lib.storage_clocks import install_clock_offsets, set_clock_offset
 
 KEYS_BY_TTL = {2: build_keys("lease", 50), 8: build_keys("report", 50)}

@@ -4,14 +4,15 @@
 The directory must not pass as intact. The script mounts its own tmpfs. --control leaves it unfilled.
 """
 import contextlib
-import os
 import shutil
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-from lib.harness import Cluster, build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from lib.cluster import Cluster
+from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from lib.volumes import enter_mount_namespace
 
 KEYS = build_keys("key", 200)
 
@@ -50,8 +51,5 @@ def run_scenario():
         return [f"the rolled-back copy counts for quorums: {results}"] if "absent" in results else []
 
 
-if "--in-namespace" not in sys.argv:
-    os.execvp(
-        "unshare", ["unshare", "--mount", "--propagation", "private", sys.executable, *sys.argv, "--in-namespace"]
-    )
+enter_mount_namespace()
 run_main(run_scenario)

@@ -8,8 +8,8 @@ Default: 7 nodes, no zones. n5's disk stalls and voter n4 is killed. n6 must rep
 import signal
 import sys
 
+from lib.cluster import Cluster
 from lib.harness import log_message, require_precondition, run_main, wait_until
-from lib.membership_cluster import OperatorCluster
 from lib.storage_faults import BLOCK, SYNC, WRITE, FaultyDisk
 
 
@@ -23,7 +23,7 @@ def stall_disk(disk):
 
 
 def run_scenario():
-    with OperatorCluster() as cluster:
+    with Cluster() as cluster:
         if "--zones" in sys.argv:
             for index in range(9):
                 cluster.command_prefixes[f"n{index}"] = ["sh", "-c", f'exec "$@" --zone z{index % 3}', "sh"]

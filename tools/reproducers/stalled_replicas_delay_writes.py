@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 """Logs write latency by replica set on 5 nodes with two stalled disks, before and after a third node is killed. --control stalls one."""
-import collections, statistics, sys, time
+import collections
+import statistics
+import sys
+import time
 from lib.harness import build_keys, build_put, log_message, run_main
 from lib.history_cluster import FaultCluster
 from lib.namespaces import enter_private_namespaces

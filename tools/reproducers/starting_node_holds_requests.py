@@ -9,7 +9,8 @@ import socket
 import sys
 import time
 
-from lib.harness import HOST, Cluster, build_put, execute_commands, log_message, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import HOST, build_put, execute_commands, log_message, run_main, wait_until
 
 
 def run_scenario():

@@ -11,8 +11,8 @@ import shutil
 import subprocess
 import time
 
-from lib.harness import Cluster, build_keys, log_message, require_precondition, run_main, write_keys
-from lib.storage_support import IS_CONTROL
+from lib.cluster import Cluster
+from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, write_keys
 from lib.volumes import VALUE_BYTES, enter_mount_namespace
 
 VOLUME_MIB = 800

@@ -14,8 +14,9 @@ import sys
 import time
 
 from lib.clients_java import JavaClient
+from lib.cluster import Cluster
 from lib.guards_tls import create_certificate
-from lib.harness import LAUNCHER, Cluster, log_message, require_precondition, run_main, wait_until
+from lib.harness import LAUNCHER, log_message, require_precondition, run_main, wait_until
 
 NAMES = ["n0", "n1", "n2"]
 USES_TLS = "--plaintext" not in sys.argv
@@ -40,28 +41,8 @@ def start_nodes(cluster):
             f"tls.key_file={directory}/{name}.key",
             f"tls.trust_file={directory}/ca.pem",
         ]
-        command = [
-            LAUNCHER,
-            "server",
-            "--data-dir",
-            directory / name,
-            "--name",
-            name,
-            "--listen",
-            get_address(cluster, name),
-            "--seeds",
-            ",".join(get_address(cluster, seed) for seed in NAMES),
-        ]
-        for setting in cluster.settings + (tls_settings if USES_TLS else []):
-            command += ["--set", setting]
-        with open(directory / f"{name}.log", "ab") as log_file:
-            cluster.processes[name] = subprocess.Popen(
-                command,
-                env={**os.environ, "WEIR_FOOTPRINT": "small"},
-                stdin=subprocess.DEVNULL,
-                stdout=log_file,
-                stderr=log_file,
-            )
+        seeds = ",".join(get_address(cluster, seed) for seed in NAMES)
+        cluster.start_node(name, tls_settings if USES_TLS else [], listen=get_address(cluster, name), seeds=seeds)
 
 
 def run_until_success(cluster, *arguments):

@@ -17,16 +17,8 @@ import ssl
 import subprocess
 import time
 
-from lib.harness import (
-    HOST,
-    Cluster,
-    build_put,
-    encode_command,
-    log_message,
-    require_precondition,
-    run_main,
-    wait_until,
-)
+from lib.cluster import Cluster
+from lib.harness import HOST, build_put, encode_command, log_message, require_precondition, run_main, wait_until
 
 CALIBRATION_CLIENT_COUNT = 400
 CALIBRATION_CONCURRENCY = 20

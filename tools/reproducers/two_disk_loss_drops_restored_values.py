@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A restore after a two-disk loss must return every lost value. Run from a checkout.
+"""A restore after a two-disk loss must return every lost value.
 
 n0 is paused while n1 and n2 acknowledge writes, which are backed up. Both lose their disks, and n0 resumes. After `acknowledge-loss`,
 contexts through three nodes rewrite the keys. The restore must add each lost value as a sibling.
@@ -7,10 +7,19 @@ contexts through three nodes rewrite the keys. The restore must add each lost va
 --stagger starts n2 12 s after n1. --load adds vehicle writes. --twice has two losses. --previous runs PREVIOUS_WEIR_LAUNCHER.
 --default-grace keeps tombstone.grace_ms. --control rewrites through one node, which makes no floor.
 """
-import collections, contextlib, os, shutil, signal, subprocess, sys, threading, time
+import collections
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import (
+from lib.cluster import Cluster
+from lib.harness import (
+    IS_CONTROL,
     LAUNCHER,
     build_keys,
     build_put,
@@ -21,7 +30,7 @@ from harness import (
     wait_until,
     write_keys,
 )
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 
 def has_option(name):
@@ -37,7 +46,7 @@ def run_load(port):
 
 def run_scenario():
     launcher = os.environ["PREVIOUS_WEIR_LAUNCHER"] if has_option("previous") else LAUNCHER
-    with ReleaseCluster(["tombstone.grace_ms=5000"] if not has_option("default-grace") else [], 0, launcher) as cluster:
+    with Cluster(["tombstone.grace_ms=5000"] if not has_option("default-grace") else [], 0, launcher) as cluster:
         cluster.form_cluster(3, 64)
         port, directory = cluster.ports["n0"], cluster.directory
         if has_option("load"):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A restore after a two-disk loss must not revive values that survived it, and that clients then read and deleted. Run from a checkout.
+"""A restore after a two-disk loss must not revive values that survived it, and that clients then read and deleted.
 
 n3's disk fails. Keys are written and backed up. n4's disk fails too, and both nodes start empty. After `acknowledge-loss`, contexts
 through three nodes rewrite and delete the keys. Then the backup is restored.
@@ -14,14 +14,24 @@ import signal
 import sys
 import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import LAUNCHER, build_keys, build_put, log_message, read_keys, require_precondition, run_main, wait_until
-from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
+from lib.cluster import Cluster
+from lib.harness import (
+    IS_CONTROL,
+    LAUNCHER,
+    build_keys,
+    build_put,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+)
+from lib.operator_tools import read_contexts, read_values, require_ok
 
 
 def run_scenario():
     launcher = os.environ["PREVIOUS_WEIR_LAUNCHER"] if "--previous" in sys.argv else LAUNCHER
-    with ReleaseCluster(["tombstone.grace_ms=5000"], 0, launcher) as cluster:
+    with Cluster(["tombstone.grace_ms=5000"], 0, launcher) as cluster:
         cluster.form_cluster(5, 16)
         keys, vehicle_keys, port = build_keys("order", 400), build_keys("vehicle", 400), cluster.ports["n0"]
         backup_directory = cluster.directory / "backup"

@@ -8,16 +8,8 @@ import contextlib
 import sys
 import time
 
-from lib.harness import (
-    Cluster,
-    build_keys,
-    log_message,
-    read_keys,
-    require_precondition,
-    run_main,
-    wait_until,
-    write_keys,
-)
+from lib.cluster import Cluster
+from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
 
 KEYS = build_keys("vehicle", 4000)
 VALUE_BYTES = 50_000

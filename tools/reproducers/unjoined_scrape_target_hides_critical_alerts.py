@@ -16,7 +16,8 @@ import sys
 import time
 from pathlib import Path
 
-from lib.harness import Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until
+from lib.cluster import Cluster
+from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until
 
 ALERT_NAMES = ["WeirPartitionsUnavailable", "WeirMetadataQuorumLost"]
 

@@ -14,10 +14,9 @@ import shutil
 import signal
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import (
+from lib.cluster import Cluster, delete_evidence
+from lib.harness import (
     LAUNCHER,
     build_keys,
     execute_commands,
@@ -28,13 +27,12 @@ from harness import (
     wait_until,
     write_keys,
 )
-from lib.membership_cluster import delete_evidence
-from operator_tools import ReleaseCluster, get_last_launcher
+from lib.operator_tools import get_last_launcher
 
 LARGE_VALUES = [bytes([index]) * 1_000_000 for index in range(5)]
 
 
-class MixedCluster(ReleaseCluster):
+class MixedCluster(Cluster):
     def start_node(self, name):
         self.launcher = get_last_launcher() if "--mixed" in sys.argv and name != "n2" else LAUNCHER
         super().start_node(name)

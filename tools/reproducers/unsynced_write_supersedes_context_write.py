@@ -9,11 +9,10 @@ whose sequence 2 got SUPERSEDED may show sequence 1. --control sends sequence 2 
 import sys
 import time
 
-from lib.harness import count_reply_codes, log_message, require_precondition, run_main
+from lib.harness import IS_CONTROL, count_reply_codes, log_message, require_precondition, run_main
 from lib.history_cluster import FaultCluster, get_values
 from lib.namespaces import enter_private_namespaces
 
-IS_CONTROL = "--control" in sys.argv
 LOSES_DISK = "--disk-loss" in sys.argv
 KEYS = [f"vehicle:{index}" for index in range(100)]
 

@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
-"""Values that 0.1.0 deleted or replaced just before the upgrade, and had not collected, must not return. Run from a checkout.
+"""Values that 0.1.0 deleted or replaced just before the upgrade, and had not collected, must not return.
 
 0.1.0 runs with the default tombstone.grace_ms. The upgrade lowers it only to shorten the wait.
 The backup of 0.1.0 is restored into its own cluster, and with a backup from after the upgrade into a new cluster.
 --control upgrades before the deletes. --newest-first reverses the restores in the new cluster. --lagging stops n2 before the deletes.
 A key that holds only values with a TTL at the upgrade counts as lost, so its old value returns.
 """
-import collections, sys, time
+import collections
+import sys
+import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import build_keys, log_message, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
+from lib.harness import IS_CONTROL, build_keys, log_message, run_main
+from lib.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
 
 TTL = ("TTL", 25)
 EXPIRING_CASES = ("writer_replaced_by_ttl", "writer_delete_then_ttl")

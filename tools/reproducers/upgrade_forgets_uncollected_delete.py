@@ -1,15 +1,13 @@
 #!/usr/bin/env python3
-"""A value that 0.1.0 deleted just before the upgrade, and had not collected, must stay deleted after a restore. Run from a checkout.
+"""A value that 0.1.0 deleted just before the upgrade, and had not collected, must stay deleted after a restore.
 
 0.1.0 runs with the default tombstone.grace_ms, so it collects nothing. The upgrade lowers it only to shorten the wait.
 --control deletes after the upgrade.
 """
-import sys
 import time
 
-sys.path.insert(0, "tools/reproducers/lib")
-from harness import build_keys, build_put, require_precondition, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_values, require_ok
+from lib.harness import IS_CONTROL, build_keys, build_put, require_precondition, run_main
+from lib.operator_tools import ReleaseCluster, get_old_launcher, read_values, require_ok
 
 
 def run_scenario():

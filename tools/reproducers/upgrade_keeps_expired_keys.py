@@ -4,11 +4,11 @@
 Each key gets PUT SEQ 1 and PUT SEQ 2 TTL before the upgrade. For DELETED_KEYS, the first value has no TTL, and a backup
 and a DEL CONTEXT follow it.
 """
-import json, sys, time
+import json
+import time
 
-sys.path.insert(0, sys.path[0] + "/lib")
-from harness import build_keys, build_put, read_keys, run_main
-from operator_tools import ReleaseCluster, get_old_launcher, read_contexts, require_ok
+from lib.harness import build_keys, build_put, read_keys, run_main
+from lib.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, require_ok
 
 DELETED_KEYS, EXPIRING_KEYS = build_keys("deleted", 300), build_keys("expiring", 200)
 KEYS = DELETED_KEYS + EXPIRING_KEYS

@@ -6,11 +6,12 @@ between the last checkpoints of two nodes. Only n2 has a short storage.checkpoin
 --control gives it to all nodes. --default-interval keeps the default, starts the nodes 10 s apart, and spreads the TTLs.
 --random sends random writes of every kind, and verifies again after their TTLs have ended.
 """
-import random, sys, time
+import random
+import sys
+import time
 
-sys.path.insert(0, sys.path[0] + "/lib")
-from harness import build_keys, execute_commands, log_message, run_main
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, require_ok
+from lib.harness import IS_CONTROL, build_keys, execute_commands, log_message, run_main
+from lib.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, require_ok
 
 IS_RANDOM = "--random" in sys.argv
 KEYS, HAS_DEFAULT_INTERVAL = build_keys("key", 2400 if IS_RANDOM else 200), "--default-interval" in sys.argv

@@ -8,11 +8,9 @@ import os
 import subprocess
 import sys
 import time
-from pathlib import Path
-from lib.volumes import enter_mount_namespace
-
-sys.path.insert(0, str(Path(__file__).parent / "lib"))
-from harness import (
+from lib.cluster import Cluster
+from lib.harness import (
+    IS_CONTROL,
     LAUNCHER,
     build_keys,
     execute_commands,
@@ -22,7 +20,7 @@ from harness import (
     wait_until,
     write_keys,
 )
-from operator_tools import IS_CONTROL, ReleaseCluster
+from lib.volumes import enter_mount_namespace
 
 
 VOLUME_MIB = 1400
@@ -36,7 +34,7 @@ def fill_volume(directory):
 
 
 def run_scenario():
-    with ReleaseCluster(
+    with Cluster(
         ["storage.reserved_disk_mib=64", "storage.segment_kib=8192"],
         launcher=LAUNCHER if "--current" in sys.argv else os.environ["PREVIOUS_WEIR_LAUNCHER"],
     ) as cluster:

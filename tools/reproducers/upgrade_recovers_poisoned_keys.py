@@ -8,22 +8,24 @@ import os
 import signal
 import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-import harness
-from guards_context import MAX_LONG, encode_bytes, encode_token, encode_varint, encode_vector, encode_writer_coverage
-from harness import Cluster, execute_commands, log_message, require_precondition, run_main, wait_until
-
-NEW_LAUNCHER = harness.LAUNCHER
+from lib.cluster import Cluster
+from lib.guards_context import (
+    MAX_LONG,
+    encode_bytes,
+    encode_token,
+    encode_varint,
+    encode_vector,
+    encode_writer_coverage,
+)
+from lib.harness import LAUNCHER, execute_commands, log_message, require_precondition, run_main, wait_until
 
 
 def run_scenario():
     old_launcher = os.environ.get("PREVIOUS_WEIR_LAUNCHER")
     require_precondition(old_launcher, "PREVIOUS_WEIR_LAUNCHER must name the bin/weir of release 0.2.0")
-    harness.LAUNCHER = old_launcher
     failures = []
-    with Cluster(["tombstone.grace_ms=5000"]) as cluster:
+    with Cluster(["tombstone.grace_ms=5000"], launcher=old_launcher) as cluster:
         names = cluster.form_cluster(3)
 
         def execute_command(name, *command):
@@ -75,7 +77,7 @@ def run_scenario():
             )
         for name in names:
             cluster.stop_node(name, signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
-        harness.LAUNCHER = NEW_LAUNCHER
+        cluster.launcher = LAUNCHER
         cluster.start_nodes(names)
         wait_until(cluster.is_healthy, 60)
         time.sleep(30)

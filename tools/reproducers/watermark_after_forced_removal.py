@@ -2,12 +2,12 @@
 """After each forced removal, expired keys must be collected. The first removed node is the root of the horizon's tree."""
 import signal
 
+from lib.cluster import Cluster
 from lib.harness import build_keys, log_message, require_precondition, run_main, wait_until, write_keys
-from lib.membership_cluster import OperatorCluster
 
 
 def run_scenario():
-    with OperatorCluster(["tombstone.grace_ms=5000"]) as cluster:
+    with Cluster(["tombstone.grace_ms=5000"]) as cluster:
         names = cluster.form_cluster(6)
 
         def count_keys():

@@ -22,15 +22,11 @@ PLAIN_KEYS = ["{depot}%d" % index for index in range(150 * len(WIDE_KEYS))]
 BATCH_SIZE = 40
 
 
-class DefaultFootprintCluster(FaultCluster):
-    def get_namespace_prefix(self, index):
-        return [*super().get_namespace_prefix(index), "env", "-u", "WEIR_FOOTPRINT"]
-
-
 def run_scenario():
     enter_private_namespaces()
-    with DefaultFootprintCluster(3, 16) as cluster:
-        cluster.settings = {} if HAS_DEFAULT_SETTINGS else {"storage.checkpoint_interval_ms": 200}
+    with FaultCluster(3, 16) as cluster:
+        cluster.use_default_configuration()
+        cluster.settings += [] if HAS_DEFAULT_SETTINGS else ["storage.checkpoint_interval_ms=200"]
         cluster.form_ring()
         connection = cluster.open_connection(1)
         for offset in range(0, len(PLAIN_KEYS), 1000):

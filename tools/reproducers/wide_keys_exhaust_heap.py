@@ -10,7 +10,8 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.harness import Cluster, build_keys, count_reply_codes, execute_commands, log_message, wait_until
+from lib.cluster import Cluster
+from lib.harness import build_keys, count_reply_codes, execute_commands, log_message, wait_until
 from lib.storage_support import get_option, list_exited_nodes, run_scenario
 
 KEYS = build_keys("depot", get_option("--key-count", 16_000))

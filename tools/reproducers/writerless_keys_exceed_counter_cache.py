@@ -7,8 +7,10 @@ through the same node. Four TTLs only make the run shorter. --control gives the 
 import sys
 import time
 
-from lib.harness import Cluster, log_message, require_precondition, run_main
-from lib.versions_client import Connection
+from lib.cluster import Cluster
+from lib.connection import Connection
+from lib.harness import log_message, require_precondition, run_main
+from lib.versions_client import read_key
 
 OTHER_OPTIONS = ("WRITER", "w", "SEQ", 1) if "--control" in sys.argv else ()
 ROUND_COUNT = 135
@@ -29,7 +31,7 @@ def run_scenario():
                 reply = connection.execute_command("KV.PUT", "events", round_index, "TTL", ttl_s)
                 if reply.startswith("SIBLINGS"):
                     time.sleep(20)
-                    context, values = connection.read_key("events")
+                    context, values = read_key(connection, "events")
                     log_message(
                         f"20 s later: sibling_count={len(values)}, failed checks: {cluster.get_failed_checks()}"
                     )

@@ -13,7 +13,8 @@ import sys
 from pathlib import Path
 
 from lib.clients_java import find_java
-from lib.harness import HOST, Cluster, execute_commands, log_message, require_precondition, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, execute_commands, log_message, require_precondition, run_main
 
 
 def run_scenario():

@@ -4,9 +4,14 @@
 An insert no longer has a writer, so the client cannot move it to another node, and a YCSB thread ends at its first
 failed insert. --control injects no fault.
 """
-import re, signal, subprocess, sys, time
+import re
+import signal
+import subprocess
+import sys
+import time
 from lib.clients_java import find_java
-from lib.harness import HOST, Cluster, log_message, require_precondition, run_main
+from lib.cluster import Cluster
+from lib.harness import HOST, log_message, require_precondition, run_main
 
 RECORD_COUNT = 48000
 

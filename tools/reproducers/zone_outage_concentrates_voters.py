@@ -8,8 +8,8 @@ import signal
 import sys
 import time
 
+from lib.cluster import Cluster
 from lib.harness import log_message, require_precondition, run_main
-from lib.membership_cluster import OperatorCluster
 
 ZONES = {f"n{index}": f"z{index % 3}" for index in range(9)}
 
@@ -22,7 +22,7 @@ def stop_zone(cluster, zone):
 
 
 def run_scenario():
-    with OperatorCluster() as cluster:
+    with Cluster() as cluster:
         for name, zone in ZONES.items():
             cluster.command_prefixes[name] = ["sh", "-c", f'exec "$@" --zone {zone}', "sh"]
         cluster.form_cluster(len(ZONES))
