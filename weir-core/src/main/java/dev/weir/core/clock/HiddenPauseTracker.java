@@ -56,6 +56,8 @@ public final class HiddenPauseTracker {
     }
   }
 
+  private record SourceIds(long timelineId, long jumpId) {}
+
   /** How far the horizon must pass the clock before the jump. It exceeds two sampling intervals. */
   private static final long REPORT_LIFETIME_MS = 5_000;
 
@@ -72,8 +74,8 @@ public final class HiddenPauseTracker {
 
   private JumpHistory jumps;
 
-  /** The {@link LagSource#timelineId} of each range that is published and not withdrawn. */
-  private Map<LaggingRange, Long> sourceIdsByRange = Map.of();
+  /** The ids of the {@link LagSource} of each range that is published and not withdrawn. */
+  private Map<LaggingRange, SourceIds> sourceIdsByRange = Map.of();
 
   private long sourceCount;
   private boolean isPublishedLagOutdated;
@@ -274,21 +276,27 @@ public final class HiddenPauseTracker {
       return StampLag.NONE;
     }
     isPublishedLagOutdated = false;
-    Map<LaggingRange, Long> allIds = new HashMap<>(sourceIdsByRange);
+    Map<LaggingRange, SourceIds> allIds = new HashMap<>(sourceIdsByRange);
     sourceIdsByRange = new HashMap<>();
     for (LaggingRange range : jumps.listSharedRanges()) {
-      sourceIdsByRange.put(range, allIds.computeIfAbsent(range, this::createSourceId));
+      sourceIdsByRange.put(range, allIds.computeIfAbsent(range, this::createSourceIds));
     }
     List<LagSource> sources = new ArrayList<>();
     WriteRange writes = WriteRange.EMPTY;
     long lagMs = 0;
     long offsetMs = Long.MIN_VALUE;
-    for (Map.Entry<LaggingRange, Long> entry : allIds.entrySet()) {
+    for (Map.Entry<LaggingRange, SourceIds> entry : allIds.entrySet()) {
       LaggingRange range = entry.getKey();
       boolean isWithdrawn = !sourceIdsByRange.containsKey(range);
       sources.add(
           new LagSource(
-              entry.getValue(), range.writes(), range.lagMs(), 0, isWithdrawn, range.exclusions()));
+              entry.getValue().timelineId,
+              range.writes(),
+              range.lagMs(),
+              /* measuredMs= */ 0,
+              isWithdrawn,
+              range.exclusions(),
+              entry.getValue().jumpId));
       writes = writes.merge(range.writes());
       lagMs = Math.max(lagMs, range.lagMs());
       offsetMs = Math.max(offsetMs, range.writes().maxOffsetMs() + range.lagMs());
@@ -297,11 +305,11 @@ public final class HiddenPauseTracker {
     return new StampLag(writes, lagMs, offsetMs, List.of(), sources);
   }
 
-  /** Returns a negative id, which no timeline has. A withdrawn id is never used again. */
-  private long createSourceId(LaggingRange range) {
+  /** No timeline has a negative id. A withdrawn id is never used again. */
+  private SourceIds createSourceIds(LaggingRange range) {
     long rangeHash = Key.HASHER.hashLongLongToLong(range.hashCode(), sourceCount++);
-    return Key.HASHER.hashLongLongLongToLong(reporterId, continuousSinceMs, rangeHash)
-        | Long.MIN_VALUE;
+    long jumpId = Key.HASHER.hashLongLongToLong(reporterId, continuousSinceMs) | 1;
+    return new SourceIds(Key.HASHER.hashLongLongToLong(jumpId, rangeHash) | Long.MIN_VALUE, jumpId);
   }
 
   void dropPassedReport(long horizonMs) {

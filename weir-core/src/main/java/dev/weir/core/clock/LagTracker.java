@@ -1,6 +1,7 @@
 package dev.weir.core.clock;
 
 import dev.weir.core.clock.Timeline.Unconfirmed;
+import dev.weir.core.version.ClockProof;
 import dev.weir.core.version.LagSource;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
@@ -195,6 +196,10 @@ final class LagTracker {
 
   void addLag(StampLag added) {
     lag = lag.merge(added);
+  }
+
+  void addProofs(List<ClockProof> proofs) {
+    lag = lag.addProofs(proofs);
   }
 
   private void startTracking() {

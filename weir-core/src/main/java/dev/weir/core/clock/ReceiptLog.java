@@ -4,7 +4,6 @@ import dev.weir.core.clock.WriteSeries.Issuer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,20 +36,8 @@ final class ReceiptLog {
     private long endMs = Long.MAX_VALUE;
     private boolean hasEntries = true;
 
-    int countEntries() {
-      int count = 0;
-      for (WriteSeries series : seriesByIssuer.values()) {
-        count += series.getEntryCount();
-      }
-      return count;
-    }
-
     long computeEntryBytes() {
       return seriesByIssuer.values().stream().mapToLong(WriteSeries::getEntryBytes).sum();
-    }
-
-    long getEndMs() {
-      return endMs;
     }
 
     void dropEntries() {
@@ -66,7 +53,7 @@ final class ReceiptLog {
   static final long MAX_ENTRY_BYTES = 16 << 20;
 
   /** The time that a peer has to fetch its receipts after its return. */
-  static final long SILENCE_RETENTION_MS = 60_000;
+  private static final long SILENCE_RETENTION_MS = 60_000;
 
   private final Map<NodeId, StampNonce> lastNoncesByPeer = new HashMap<>();
   private final List<Silence> silences = new ArrayList<>();
@@ -152,30 +139,6 @@ final class ReceiptLog {
     openSegment.startMs = nowMs;
     lastNoncesByPeer.clear();
     silences.clear();
-    return segments;
-  }
-
-  Map<NodeId, StampNonce> getLastNonces() {
-    return Collections.unmodifiableMap(lastNoncesByPeer);
-  }
-
-  long getClosedUntilMs() {
-    return openSegment.startMs;
-  }
-
-  /**
-   * Lists the closed segments that end after {@code afterMs}, until they have {@code minCount}
-   * entries.
-   */
-  List<Segment> listClosedSegments(long afterMs, int minCount) {
-    List<Segment> segments = new ArrayList<>();
-    int count = 0;
-    for (Segment segment : closedSegments) {
-      if (segment.endMs > afterMs && count < minCount && segment.countEntries() > 0) {
-        segments.add(segment);
-        count += segment.countEntries();
-      }
-    }
     return segments;
   }
 

@@ -34,7 +34,8 @@ public record SavedClock(
     @Nullable HostTime hostTime,
     @Nullable AgeSnapshot ages,
     long uptimeMs,
-    OffsetHistory offsets) {
+    OffsetHistory offsets,
+    List<ClockPeriods.Period> periods) {
 
   /**
    * Processes with one {@code lineageId} ran in one boot.
@@ -69,6 +70,7 @@ public record SavedClock(
 
   /** An older blob omits these records. */
   public SavedClock {
+    periods = Objects.requireNonNullElse(periods, List.of());
     offsets = Objects.requireNonNullElse(offsets, OffsetHistory.EMPTY);
     assumedOutage = Objects.requireNonNullElse(assumedOutage, Downtime.NONE);
     restores = Objects.requireNonNullElse(restores, RestorePeriod.NONE);
@@ -81,7 +83,8 @@ public record SavedClock(
       @Nullable HostTime hostTime,
       @Nullable AgeSnapshot ages,
       long uptimeMs,
-      OffsetHistory offsets) {
+      OffsetHistory offsets,
+      List<ClockPeriods.Period> periods) {
     return new SavedClock(
         state.stampMs(),
         state.horizonMs(),
@@ -96,7 +99,8 @@ public record SavedClock(
         hostTime,
         ages,
         uptimeMs,
-        offsets);
+        offsets,
+        periods);
   }
 
   /**

@@ -10,10 +10,12 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.Store;
+import dev.weir.core.version.Arrival;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.RestorePeriod;
@@ -73,6 +75,7 @@ public final class StampClock {
   private final LagTracker lags;
   private final DowntimeTracker downtimes;
   private final HiddenPauseTracker hiddenPauses;
+  private final ClockPeriods periods;
   private final BackwardStepDetector backwardSteps;
   private final JumpDetector lagJumps;
   private final JumpDetector suspensionJumps;
@@ -148,7 +151,8 @@ public final class StampClock {
                 null,
                 AgeSnapshot.EMPTY,
                 0,
-                OffsetHistory.EMPTY)
+                OffsetHistory.EMPTY,
+                List.of())
             : SavedClock.CODEC.fromBytes(bytes);
     suspendedMs = loop.readSuspendedMillis();
     SavedClock.HostTime now = readHostTime();
@@ -177,6 +181,10 @@ public final class StampClock {
     if (!isStarted() || !savedClock.isContinuous(now)) {
       lags.startTimeline(newTimelineId);
     }
+    periods = new ClockPeriods(savedClock.periods());
+    if (savedClock.periods().isEmpty() || !savedClock.isContinuous(now)) {
+      startPeriod();
+    }
     savedClock.findSuspendedMs(now).ifPresent(this::detectKernelSuspension);
     wallClock.setStepListener(this::handleSuspension);
   }
@@ -190,6 +198,25 @@ public final class StampClock {
     if (suspendedMs - previousSuspendedMs >= ClusterClock.MIN_STEP_MS) {
       downtimes.recordSuspension(getMillis());
     }
+  }
+
+  private void startPeriod() {
+    periods.startPeriod(loop.getRandom().nextLong(1, Arrival.PERIOD_ID_LIMIT), getMillis());
+  }
+
+  public ClockPeriods.Readings getVerifiedReadings() {
+    return periods.getReadings(getMillis());
+  }
+
+  /** Returns an accepted {@code write} with its {@link Arrival} here, if it has a timeline tag. */
+  public KeyState addArrival(KeyState write) {
+    Version version = write.versions().get(0);
+    if (version.timelineTag() == 0) {
+      return write;
+    }
+    long arrival =
+        Arrival.encodeArrival(periods.getCurrentId(), getMillis() - version.timestampMs());
+    return new KeyState(write.vector(), List.of(version.withArrival(arrival)));
   }
 
   private void handleSuspension() {
@@ -540,12 +567,14 @@ public final class StampClock {
    * @param requestStampMs this clock when the sample was requested
    * @param hasMoved whether {@code peer} has connected from two addresses, and so may be two
    *     processes
+   * @param peerReadings null from release 0.3.0
    */
   public void recordSample(
       NodeId peer,
       StampState state,
       long requestStampMs,
       boolean hasMoved,
+      ClockPeriods.@Nullable Readings peerReadings,
       Predicate<Set<NodeId>> coversMembers) {
     if (state.stampMs() == 0 || !state.isPlausible()) {
       return;
@@ -559,6 +588,13 @@ public final class StampClock {
       lags.joinTimeline(state.timeline());
       joinedTimelineId = lags.getTimeline().id();
       downtimes.adoptMeasurement(state.extension().assumedOutage());
+    }
+    if (isClockEqual && peerReadings != null && !hasMoved) {
+      StampLag previousLag = getLag();
+      lags.addProofs(
+          periods.recordSample(
+              peerReadings, state.timeline().lag().dropIfPassed(horizonMs), requestStampMs));
+      reportLagChange(previousLag);
     }
     sampledNodes.add(peer);
     if (coversMembers.test(sampledNodes)) {
@@ -637,7 +673,8 @@ public final class StampClock {
                         hostTime,
                         agesSnapshot,
                         ages.getUptimeMs(),
-                        downtimes.getOffsets())))
+                        downtimes.getOffsets(),
+                        periods.listPeriods())))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {
@@ -660,6 +697,7 @@ public final class StampClock {
       horizonMs = timeMs;
       lags.dropPassedLag(timeMs);
       hiddenPauses.dropPassedReport(timeMs);
+      periods.dropPassedComparisons(timeMs, getLag());
     }
   }
 
@@ -678,6 +716,7 @@ public final class StampClock {
               || (peerTimelineId == joinedTimelineId && hiddenPauses.hasReport());
       lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, peerPreviousId, createTimelineId());
       downtimes.discardMeasurement();
+      startPeriod();
       if (isUnexplained) {
         lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));
         publishSharedLag();

@@ -2,6 +2,7 @@ package dev.weir.core.clock;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.codec.Codec;
+import dev.weir.core.version.ClockProof;
 import dev.weir.core.version.Interval;
 import dev.weir.core.version.LagSource;
 import dev.weir.core.version.StampLag;
@@ -75,6 +76,7 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
     Interval.CODEC.encode(lag.writes().timelineTags(), output);
     GAPS_CODEC.encode(lag.gaps(), output);
     LagSource.LIST_CODEC.encode(lag.sources(), output);
+    ClockProof.LIST_CODEC.encode(lag.proofs(), output);
     if (unconfirmed != null) {
       Interval.CODEC.encode(unconfirmed.writes.timelineTags(), output);
     }
@@ -89,7 +91,8 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
             lag.lagMs(),
             lag.offsetMs(),
             GAPS_CODEC.decode(input),
-            LagSource.LIST_CODEC.decode(input)),
+            LagSource.LIST_CODEC.decode(input),
+            ClockProof.LIST_CODEC.decode(input)),
         decoder);
   }
 

@@ -4,7 +4,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteFingerprint;
 import dev.weir.core.version.WriteRange;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,10 +67,6 @@ final class WriteSeries {
 
   long getEntryBytes() {
     return (long) Long.BYTES * entries.length;
-  }
-
-  void copyEntries(LongBuffer output) {
-    output.put(entries, 0, 2 * entryCount);
   }
 
   StampedWrite getEntry(int index) {

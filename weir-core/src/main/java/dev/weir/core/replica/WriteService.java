@@ -159,9 +159,10 @@ public final class WriteService {
       @Nullable NodeId coordinator,
       Placement placement,
       Key key,
-      KeyState delta,
+      KeyState write,
       boolean isSpare,
       Consumer<ApplyResult> callback) {
+    KeyState delta = context.stamps().addArrival(write);
     // Even an unacknowledged copy would pass its lagging stamp on to the write's other copies.
     CompletableFuture<?> clockSave =
         context.stamps().trackWrite(coordinator, key, delta.versions().get(0));

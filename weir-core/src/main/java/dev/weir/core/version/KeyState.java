@@ -114,7 +114,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   private KeyState mergeAboveFloors(KeyState other) {
     VersionVector mergedVector = vector.merge(other.vector);
     List<Version> merged = new ArrayList<>(versions.size() + other.versions.size());
-    boolean gainsPayload = false;
+    boolean changesCopy = false;
     for (Version version : versions) {
       Version otherCopy = other.findVersion(version.dot());
       if (otherCopy == null) {
@@ -130,7 +130,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
               : mergedVector.findCoveringDot(copy);
       if (coveringDot == null || coveringDot.equals(copy.dot())) {
         merged.add(copy);
-        gainsPayload |= copy.kind() != version.kind();
+        changesCopy |= copy.kind() != version.kind() || copy.arrival() != version.arrival();
       }
     }
     for (Version version : other.versions) {
@@ -141,7 +141,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     if (merged.size() > 1) {
       merged.sort((left, right) -> left.dot().compareTo(right.dot()));
     }
-    return !gainsPayload && merged.equals(versions) && mergedVector.equals(vector)
+    return !changesCopy && merged.equals(versions) && mergedVector.equals(vector)
         ? this
         : new KeyState(mergedVector, merged);
   }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound, copy time]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
- *            payload
+ *            [timeline tag (4 bytes)], [arrival (8 bytes)], payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
  *
@@ -67,6 +67,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   /** In the byte of a version's kind. */
   private static final int HAS_TIMELINE_TAG = 0x80;
+
+  private static final int HAS_ARRIVAL = 0x40;
 
   @Override
   public void encode(KeyState state, ByteBuf output) {
@@ -129,10 +131,17 @@ public enum KeyStateCodec implements Codec<KeyState> {
     writeDifference(output, version.horizonMs() - version.timestampMs());
     writeDifference(output, version.writtenAtMs() - version.timestampMs());
     writeOptionalTime(output, version.getTtlMs());
-    if (version.timelineTag() == 0) {
-      output.writeByte(version.kind().ordinal());
-    } else {
-      output.writeByte(version.kind().ordinal() | HAS_TIMELINE_TAG).writeInt(version.timelineTag());
+    boolean hasTag = version.timelineTag() != 0;
+    boolean hasArrival = version.arrival() != Arrival.NONE;
+    output.writeByte(
+        version.kind().ordinal()
+            | (hasTag ? HAS_TIMELINE_TAG : 0)
+            | (hasArrival ? HAS_ARRIVAL : 0));
+    if (hasTag) {
+      output.writeInt(version.timelineTag());
+    }
+    if (hasArrival) {
+      output.writeLong(version.arrival());
     }
     if (version.kind() == Version.Kind.VALUE) {
       Wire.writeVarLong(output, version.valueLength());
@@ -220,9 +229,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long ttlMs = readOptionalTime(input);
     long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : writtenAtMs + ttlMs;
     int kindByte = input.readUnsignedByte();
-    int ordinal = kindByte & ~HAS_TIMELINE_TAG;
+    int ordinal = kindByte & ~(HAS_TIMELINE_TAG | HAS_ARRIVAL);
     requireValid(ordinal < KINDS.length, "unknown kind");
-    int timelineTag = kindByte == ordinal ? 0 : input.readInt();
+    int timelineTag = (kindByte & HAS_TIMELINE_TAG) == 0 ? 0 : input.readInt();
+    long arrival = (kindByte & HAS_ARRIVAL) == 0 ? Arrival.NONE : input.readLong();
     return decodePayload(
         new Version(
             dot,
@@ -234,7 +244,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
             0,
             null,
             0,
-            timelineTag),
+            timelineTag,
+            arrival),
         input);
   }
 

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param measuredMs the highest sum of jumps among those nodes
  * @param isFinal whether the clock of one of them has been confirmed
  * @param exclusions the sorted {@link WriteFingerprint}s that no lagging one of the writes has
+ * @param jumpId names the unexplained jump that showed the lag; 0 for any other lag
  */
 public record LagSource(
     long timelineId,
@@ -22,7 +23,8 @@ public record LagSource(
     long maxLagMs,
     long measuredMs,
     boolean isFinal,
-    List<Long> exclusions) {
+    List<Long> exclusions,
+    long jumpId) {
   private static final Codec<List<Long>> EXCLUSIONS_CODEC =
       Codec.listOf(Codec.of((value, output) -> output.writeLong(value), input -> input.readLong()));
 
@@ -38,6 +40,7 @@ public record LagSource(
                     .writeLong(source.measuredMs)
                     .writeBoolean(source.isFinal);
                 EXCLUSIONS_CODEC.encode(source.exclusions, output);
+                output.writeLong(source.jumpId);
               },
               input ->
                   new LagSource(
@@ -49,11 +52,12 @@ public record LagSource(
                       input.readLong(),
                       input.readLong(),
                       input.readBoolean(),
-                      EXCLUSIONS_CODEC.decode(input))));
+                      EXCLUSIONS_CODEC.decode(input),
+                      input.readLong())));
 
   public LagSource(
       long timelineId, WriteRange writes, long maxLagMs, long measuredMs, boolean isFinal) {
-    this(timelineId, writes, maxLagMs, measuredMs, isFinal, List.of());
+    this(timelineId, writes, maxLagMs, measuredMs, isFinal, List.of(), /* jumpId= */ 0);
   }
 
   /** Returns the source of {@code writes} before any node has measured their lag. */
@@ -96,6 +100,7 @@ public record LagSource(
         Math.max(maxLagMs, other.maxLagMs),
         Math.max(measuredMs, other.measuredMs),
         isFinal || other.isFinal,
-        exclusions.equals(other.exclusions) ? exclusions : List.of());
+        exclusions.equals(other.exclusions) ? exclusions : List.of(),
+        jumpId == other.jumpId ? jumpId : 0);
   }
 }

@@ -4,7 +4,10 @@ import dev.weir.core.codec.Codec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -14,12 +17,18 @@ import java.util.stream.Stream;
  * @param offsetMs the highest stamp minus wall time that any of them would have had without a lag
  * @param gaps the stamps between separate lags, which none of the writes has, in ascending order
  * @param sources the timelines of the writes, each of which limits the lag of its own for reads
+ * @param proofs show which {@link Arrival}s limit the lag of a source, sorted by their ids
  */
 public record StampLag(
-    WriteRange writes, long lagMs, long offsetMs, List<Interval> gaps, List<LagSource> sources) {
+    WriteRange writes,
+    long lagMs,
+    long offsetMs,
+    List<Interval> gaps,
+    List<LagSource> sources,
+    List<ClockProof> proofs) {
   public static final StampLag NONE = new StampLag(WriteRange.EMPTY, 0, Long.MIN_VALUE);
 
-  /** Omits {@code gaps} and {@code sources}, and so decodes to a superset. */
+  /** Omits the three lists, and so decodes to a superset. */
   public static final Codec<StampLag> CODEC =
       Codec.of(
           (lag, output) -> {
@@ -29,10 +38,11 @@ public record StampLag(
           input ->
               new StampLag(WriteRange.CODEC.decode(input), input.readLong(), input.readLong()));
 
-  /** A blob of release 0.3.0 has no gaps and no sources. */
+  /** A blob of release 0.3.0 has none of the lists. */
   public StampLag {
     gaps = Objects.requireNonNullElse(gaps, List.of());
     sources = Objects.requireNonNullElse(sources, List.of());
+    proofs = Objects.requireNonNullElse(proofs, List.of());
     if (sources.isEmpty() && lagMs != 0 && writes.minStampMs() <= writes.maxStampMs()) {
       sources = List.of(LagSource.ofFixedLag(writes, lagMs));
     }
@@ -40,6 +50,11 @@ public record StampLag(
 
   public StampLag(WriteRange writes, long lagMs, long offsetMs) {
     this(writes, lagMs, offsetMs, List.of(), List.of());
+  }
+
+  public StampLag(
+      WriteRange writes, long lagMs, long offsetMs, List<Interval> gaps, List<LagSource> sources) {
+    this(writes, lagMs, offsetMs, gaps, sources, List.of());
   }
 
   /** Returns an upper bound, since no exclusion applies without the key. */
@@ -61,16 +76,56 @@ public record StampLag(
         lagMs,
         sources.stream()
             .filter(source -> source.contains(keyHash, version))
-            .mapToLong(LagSource::getLimitMs)
+            .mapToLong(
+                source ->
+                    hasProof(source, version)
+                        ? Math.min(source.getLimitMs(), Arrival.getDelayMs(version.arrival()))
+                        : source.getLimitMs())
             .max()
             .orElse(0));
+  }
+
+  private boolean hasProof(LagSource source, Version version) {
+    long arrivalMs = version.timestampMs() + Arrival.getDelayMs(version.arrival());
+    return new ClockProof(source.jumpId(), Arrival.getPeriodId(version.arrival()), arrivalMs)
+        .followsFrom(proofs);
+  }
+
+  /** Returns whether the arrival of {@code version} limits a lag that it would otherwise have. */
+  public boolean hasProvenArrival(Key key, Version version) {
+    return sources.stream()
+        .anyMatch(
+            source ->
+                source.getLimitMs() != 0
+                    && source.contains(key.getHash(), version)
+                    && hasProof(source, version));
+  }
+
+  /** Returns the writes that still have a lag, by {@link LagSource#jumpId}. */
+  public Map<Long, WriteRange> groupWritesByJump() {
+    return sources.stream()
+        .filter(source -> source.jumpId() != 0 && source.getLimitMs() != 0)
+        .collect(Collectors.toMap(LagSource::jumpId, LagSource::writes, WriteRange::merge));
+  }
+
+  /** Returns this object if it has all of {@code added}. */
+  public StampLag addProofs(List<ClockProof> added) {
+    return added.stream().allMatch(proof -> proof.followsFrom(proofs))
+        ? this
+        : new StampLag(
+            writes, lagMs, offsetMs, gaps, sources, ClockProof.mergeProofs(proofs, added));
   }
 
   /** Returns this object if the timeline of {@code measurement} stamped none of the writes. */
   public StampLag addMeasurement(LagSource measurement) {
     return sources.stream().anyMatch(source -> source.timelineId() == measurement.timelineId())
         ? new StampLag(
-            writes, lagMs, offsetMs, gaps, LagSource.mergeSources(sources, List.of(measurement)))
+            writes,
+            lagMs,
+            offsetMs,
+            gaps,
+            LagSource.mergeSources(sources, List.of(measurement)),
+            proofs)
         : this;
   }
 
@@ -79,7 +134,7 @@ public record StampLag(
         Stream.concat(gaps.stream(), Stream.of(gap))
             .sorted(Comparator.comparingLong(Interval::min))
             .toList();
-    return new StampLag(writes, lagMs, offsetMs, newGaps, sources);
+    return new StampLag(writes, lagMs, offsetMs, newGaps, sources, proofs);
   }
 
   public StampLag merge(StampLag other) {
@@ -91,7 +146,8 @@ public record StampLag(
         Math.max(lagMs, other.lagMs),
         Math.max(offsetMs, other.offsetMs),
         findGaps(Stream.concat(streamStamps(), other.streamStamps())),
-        LagSource.mergeSources(sources, other.sources));
+        LagSource.mergeSources(sources, other.sources),
+        ClockProof.mergeProofs(proofs, other.proofs));
   }
 
   private Stream<Interval> streamStamps() {
@@ -137,6 +193,10 @@ public record StampLag(
             .filter(gap -> gap.max() >= remainingWrites.minStampMs())
             .filter(gap -> gap.min() <= remainingWrites.maxStampMs())
             .toList();
-    return new StampLag(remainingWrites, lagMs, offsetMs, remainingGaps, remaining);
+    Set<Long> jumpIds = remaining.stream().map(LagSource::jumpId).collect(Collectors.toSet());
+    List<ClockProof> remainingProofs =
+        proofs.stream().filter(proof -> jumpIds.contains(proof.jumpId())).toList();
+    return new StampLag(
+        remainingWrites, lagMs, offsetMs, remainingGaps, remaining, remainingProofs);
   }
 }

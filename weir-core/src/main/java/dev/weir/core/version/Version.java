@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     while it is unconfirmed; 0 without a TTL. It separates a lagging write from those that got
  *     the same times from another clock. The tag of any copy will do, so equality and the hash
  *     ignore it.
+ * @param arrival see {@link Arrival}; equality and the hash ignore it too
  */
 public record Version(
     Dot dot,
@@ -32,7 +33,8 @@ public record Version(
     int valueLength,
     byte @Nullable [] value,
     long location,
-    int timelineTag) {
+    int timelineTag,
+    long arrival) {
 
   public static final long NEVER_EXPIRES = Long.MAX_VALUE;
 
@@ -85,7 +87,8 @@ public record Version(
         valueLength,
         value,
         location,
-        /* timelineTag= */ 0);
+        /* timelineTag= */ 0,
+        Arrival.NONE);
   }
 
   /** Returns a value with {@code timeMs} on every clock. */
@@ -110,7 +113,8 @@ public record Version(
         valueLength,
         value,
         location,
-        timelineTag);
+        timelineTag,
+        newTimestampMs == timestampMs ? arrival : Arrival.NONE);
   }
 
   public Version withTimelineTag(int newTag) {
@@ -126,7 +130,23 @@ public record Version(
             valueLength,
             value,
             location,
-            newTag);
+            newTag,
+            arrival);
+  }
+
+  public Version withArrival(long newArrival) {
+    return new Version(
+        dot,
+        timestampMs,
+        horizonMs,
+        writtenAtMs,
+        expiresAtMs,
+        kind,
+        valueLength,
+        value,
+        location,
+        timelineTag,
+        newArrival);
   }
 
   Version withDot(Dot newDot) {
@@ -162,12 +182,23 @@ public record Version(
         newLength,
         newValue,
         newLocation,
-        timelineTag);
+        timelineTag,
+        arrival);
   }
 
   public Version toExpired() {
     return new Version(
-        dot, timestampMs, horizonMs, writtenAtMs, expiresAtMs, Kind.EXPIRED, 0, null, 0);
+        dot,
+        timestampMs,
+        horizonMs,
+        writtenAtMs,
+        expiresAtMs,
+        Kind.EXPIRED,
+        /* valueLength= */ 0,
+        /* value= */ null,
+        /* location= */ 0,
+        timelineTag,
+        arrival);
   }
 
   /** Returns whether a read at {@code nowMs} shows this version. */
@@ -204,6 +235,12 @@ public record Version(
    */
   Version merge(Version other) {
     Version first = COPY_ORDER.compare(this, other) <= 0 ? this : other;
+    if (timestampMs == other.timestampMs
+        && writtenAtMs == other.writtenAtMs
+        && expiresAtMs == other.expiresAtMs
+        && Arrival.isForwarded(arrival) != Arrival.isForwarded(other.arrival)) {
+      first = first.withArrival(Arrival.isForwarded(arrival) ? arrival : other.arrival);
+    }
     long leastHorizonMs = Math.min(horizonMs, other.horizonMs);
     return first.horizonMs == leastHorizonMs
         ? first

@@ -48,7 +48,10 @@ public final class WriterBranches {
     }
     return branch == 0 || isRetryInBranchZero(current, version, dot)
         ? version
-        : version.withDot(dot).withTimelineTag(version.timelineTag());
+        : version
+            .withDot(dot)
+            .withTimelineTag(version.timelineTag())
+            .withArrival(version.arrival());
   }
 
   /** A replica that had collected the ended markers has stored the first attempt. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampNonce;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Arrival;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
@@ -16,7 +18,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hidden pause of two replicas prolongs no value that a running node can date (VE-41). */
 class HiddenPauseExpiryTest extends SingleKeyScenario {
@@ -225,7 +226,6 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-41: a node keeps its receipts only for the first 2.5 s of a silence")
   void laterDirectWriteThatThePairNeverReceivedExpires() {
     assertUnseenDirectWriteExpires(/* delaySeconds= */ 6);
   }
@@ -344,7 +344,7 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     replicas.forEach(host -> host.getLoop().resume());
     writeDirectly(replicas, "lagging");
     fixture.runSeconds(5);
-    assertThat(third.getNode().getContext().blobs().get("receipts-0")).isNotEmpty();
+    assertThat(getDurableCopy(third, "lagging").arrival()).isNotEqualTo(Arrival.NONE);
     if (reboots) {
       third.cutPower();
     } else {
@@ -360,7 +360,6 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-41: a node saves its receipts only after 1 s of silence")
   void valueExpiresAlthoughItsRunningReplicaRestartsAsThePauseStarts() {
     restrictFramesOfThePair(Set.of());
     writeDirectly(replicas, "earlier");
@@ -407,6 +406,37 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     rejoinPair();
 
     assertLive("lagging");
+  }
+
+  @Test
+  void valueExpiresIfItsRunningReplicaReturnsAfterThePairHasRestarted() {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(replicas, "earlier");
+    fixture.runSeconds(0.1);
+    third.crash();
+    pausePair();
+    writeDirectly(pair, "lagging");
+    rejoinPair();
+    assertThat(cluster.readValues(first, findKey("earlier"))).hasSize(1);
+    for (SimulatedHost host : pair) {
+      host.crash();
+      host.start();
+    }
+    third.start();
+    fixture.runSeconds(8);
+
+    assertExpired("earlier");
+    assertLive("lagging");
+    assertThat(pair)
+        .allMatch(host -> Arrival.isForwarded(getDurableCopy(host, "earlier").arrival()));
+  }
+
+  private Version getDurableCopy(SimulatedHost host, String prefix) {
+    return host.getDisk()
+        .getImage()
+        .getState(fixture.getPartitionIndex(KEY), Key.of(findKey(prefix)))
+        .versions()
+        .get(0);
   }
 
   private void restrictFramesOfThePair(Set<Integer> messageIds) {

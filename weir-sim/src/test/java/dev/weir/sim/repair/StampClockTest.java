@@ -381,7 +381,7 @@ class StampClockTest extends SingleKeyScenario {
     var state = StampState.createInitial(getStamps(first).getMillis(), 1L << 60, Downtime.NONE);
     byte[] blob =
         SavedClock.CODEC.toBytes(
-            SavedClock.of(state, BackwardStep.NONE, null, null, 0, OffsetHistory.EMPTY));
+            SavedClock.of(state, BackwardStep.NONE, null, null, 0, OffsetHistory.EMPTY, List.of()));
     cluster.callNode(first, node -> node.getContext().blobs().put("stamp-clock", blob));
     first.crash();
     first.start();

@@ -205,7 +205,8 @@ class UpgradeTest extends SingleKeyScenario {
                         null,
                         null,
                         0,
-                        OffsetHistory.EMPTY))));
+                        OffsetHistory.EMPTY,
+                        List.of()))));
     host.cutPower();
   }
 }

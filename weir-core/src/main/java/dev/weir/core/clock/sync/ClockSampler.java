@@ -4,8 +4,8 @@ import static dev.weir.core.clock.ClusterClock.MAX_ROUND_TRIP_MS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.clock.AgeSnapshot;
+import dev.weir.core.clock.ClockPeriods;
 import dev.weir.core.clock.ClusterClock;
-import dev.weir.core.clock.ReceiptArchive;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
@@ -52,11 +52,11 @@ public final class ClockSampler {
   /** Every running node records the same, so only one that has stopped needs a peer's. */
   public record History(AgeSnapshot ages, OffsetHistory offsets) {}
 
-  /** {@code history} is null in most samples. Release 0.3.0 omits {@code continuousSinceMs}. */
+  /** {@code history} is null in most samples. Release 0.3.0 omits {@code readings}. */
   record Sample(
       long wallClockMs,
       StampState stamps,
-      @Nullable Long continuousSinceMs,
+      ClockPeriods.@Nullable Readings readings,
       @Nullable History history,
       long format1WatermarkMs,
       long format1TimeMs,
@@ -89,7 +89,6 @@ public final class ClockSampler {
   private final Topology topology;
   private final Format1Guard format1Guard;
   private final ReceiptExchange receipts;
-  private final ReceiptArchive archive;
   private final Set<NodeId> pendingSources = new HashSet<>();
 
   /** The sources that the current round has no sample of. */
@@ -124,8 +123,6 @@ public final class ClockSampler {
     this.topology = topology;
     this.format1Guard = new Format1Guard(context, topology.getView());
     this.receipts = new ReceiptExchange(context);
-    this.archive =
-        new ReceiptArchive(loop, context.blobs(), context.stamps(), context.lineage().id());
   }
 
   public static CompletableFuture<StampState> fetchStampState(NodeContext context, NodeId peer) {
@@ -143,7 +140,7 @@ public final class ClockSampler {
   }
 
   public void start() {
-    receipts.start(archive);
+    receipts.start();
     readFormat1Time();
     context
         .rpc()
@@ -165,10 +162,6 @@ public final class ClockSampler {
             peersWithHistory.clear();
           }
           advanceJumpCheck();
-          // The reserve of a full disk is for the blobs that a node needs to run.
-          if (context.store().getStatus().error() == null) {
-            archive.saveChanges();
-          }
         });
     sampleSources();
   }
@@ -192,7 +185,7 @@ public final class ClockSampler {
     return new Sample(
         loop.getWallClockMillis(),
         isMember ? context.stamps().getStateForSample() : StampState.NOT_STARTED,
-        context.stamps().getHiddenPauses().getContinuousSinceMs(),
+        context.stamps().getVerifiedReadings(),
         isMember && peersWithHistory.add(requester)
             ? new History(context.stamps().getAges().takeSnapshot(), context.stamps().getOffsets())
             : null,
@@ -367,13 +360,8 @@ public final class ClockSampler {
               sample.stamps(),
               sentStampMs,
               movedPeers.contains(source),
+              sample.readings(),
               this::includesOtherMembers);
-      Long sinceMs = sample.continuousSinceMs();
-      archive.recordSample(
-          source,
-          sample.stamps(),
-          sentStampMs,
-          sinceMs == null || movedPeers.contains(source) ? 0 : sinceMs);
       unsampledSources.remove(source);
     }
   }

@@ -2,7 +2,6 @@ package dev.weir.core.clock.sync;
 
 import dev.weir.core.clock.ClusterClock;
 import dev.weir.core.clock.HiddenPauseTracker;
-import dev.weir.core.clock.ReceiptArchive;
 import dev.weir.core.clock.Receipts;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.AddressRule;
@@ -44,12 +43,13 @@ final class ReceiptExchange {
     hiddenPauses = context.stamps().getHiddenPauses();
   }
 
-  void start(ReceiptArchive archive) {
+  void start() {
     context
         .rpc()
         .register(
             GET_RECEIPTS,
-            (sender, filters) -> CompletableFuture.completedFuture(archive.listReceipts(filters)));
+            (sender, filters) ->
+                CompletableFuture.completedFuture(hiddenPauses.listReceipts(filters)));
   }
 
   void fetchReceipts(List<NodeId> members) {
