@@ -27,6 +27,7 @@ import dev.weir.core.migration.cluster.Format1Resync;
 import dev.weir.core.range.RangeCoordinator;
 import dev.weir.core.range.RangeReplica;
 import dev.weir.core.relay.FanOut;
+import dev.weir.core.repair.ArrivalForwarder;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
@@ -66,6 +67,7 @@ public final class Node {
   private final PeerHealth health;
   private final Repair repair;
   private final TransferExecutor transfers;
+  private final ArrivalForwarder arrivals;
   private final HintReceiver hintReceiver;
   private final Handoff handoff;
   private final Replica replica;
@@ -99,6 +101,7 @@ public final class Node {
     operations = new ClusterOperations(context, topology, lastCopies, poller);
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
+    arrivals = new ArrivalForwarder(context, topology, scheduler);
     hintReceiver =
         new HintReceiver(
             context,
@@ -106,7 +109,8 @@ public final class Node {
             (partitionIndex, source, entries) ->
                 repair
                     .getPartitionSync()
-                    .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF),
+                    .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF)
+                    .thenRun(() -> arrivals.recordHints(partitionIndex, entries)),
             repair.getPartitionSync()::isRecoveringWithoutFailures,
             () ->
                 !repair.getPartitionSync().hasRecentInterruption()
@@ -148,6 +152,7 @@ public final class Node {
     repair.start();
     repair.getInSyncReporter().start(poller::isWorking, operations::changeInSyncReplicas);
     transfers.start();
+    arrivals.start();
     hintReceiver.start();
     Futures.detachFuture(
         context.loop(),

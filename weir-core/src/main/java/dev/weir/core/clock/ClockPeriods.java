@@ -24,8 +24,14 @@ public final class ClockPeriods {
   /** The reading {@code ownMs} was not taken after {@code otherMs} of another period. */
   record Comparison(long ownMs, long otherMs) {}
 
-  /** {@code comparisonsByPeriodId} has the latest one with each other period. */
-  public record Period(long id, long startMs, Map<Long, Comparison> comparisonsByPeriodId) {}
+  /**
+   * One period.
+   *
+   * @param totalJumpMs the sum of the clock's jumps up to its start
+   * @param comparisonsByPeriodId the latest comparison with each other period
+   */
+  public record Period(
+      long id, long startMs, long totalJumpMs, Map<Long, Comparison> comparisonsByPeriodId) {}
 
   /** {@code verifiedMsById} has the last verified reading of each period, also the current one. */
   public record Readings(long currentId, Map<Long, Long> verifiedMsById) {}
@@ -51,10 +57,11 @@ public final class ClockPeriods {
     return periods.get(periods.size() - 1).id;
   }
 
-  void startPeriod(long id, long startMs) {
+  /** {@code jumpMs} is {@code startMs} minus the last known reading of the previous period. */
+  void startPeriod(long id, long startMs, long jumpMs) {
     verifiedMsById.clear();
-    periods.removeIf(period -> period.comparisonsByPeriodId.isEmpty());
-    periods.add(new Period(id, startMs, new TreeMap<>()));
+    long totalJumpMs = periods.isEmpty() ? 0 : periods.get(periods.size() - 1).totalJumpMs + jumpMs;
+    periods.add(new Period(id, startMs, totalJumpMs, new TreeMap<>()));
   }
 
   Readings getReadings(long nowMs) {
@@ -100,31 +107,47 @@ public final class ClockPeriods {
         .orElse(0);
   }
 
+  /** A period lagged by at most the jumps until the next one with a verified reading. */
   private List<ClockProof> listProofs(StampLag lag, Map<Long, Long> verifiedReadingsMs) {
     List<ClockProof> proofs = new ArrayList<>();
     for (Map.Entry<Long, WriteRange> jump : lag.groupWritesByJump().entrySet()) {
-      long firstArrivalMs = jump.getValue().minStampMs();
       long lastArrivalMs = jump.getValue().maxStampMs() + Arrival.MAX_DELAY_MS;
-      for (Period period : periods) {
+      Period nextVerified = null;
+      for (int i = periods.size() - 1; i >= countPeriodsBefore(jump.getValue().minStampMs()); i--) {
+        Period period = periods.get(i);
         long verifiedMs = verifiedReadingsMs.getOrDefault(period.id, 0L);
-        if (period.startMs <= lastArrivalMs && verifiedMs >= firstArrivalMs) {
-          proofs.add(new ClockProof(jump.getKey(), period.id, Math.min(verifiedMs, lastArrivalMs)));
+        long maxLagMs =
+            nextVerified == null
+                ? ClockProof.UNKNOWN_LAG_MS
+                : nextVerified.totalJumpMs - period.totalJumpMs;
+        if (period.startMs <= lastArrivalMs) {
+          proofs.add(
+              new ClockProof(
+                  jump.getKey(), period.id, Math.min(verifiedMs, lastArrivalMs), maxLagMs));
         }
+        nextVerified = verifiedMs == 0 ? nextVerified : period;
       }
     }
     return proofs;
   }
 
-  /** Forgets the comparisons that can date no write of {@code lag}, or of a later one. */
-  void dropPassedComparisons(long horizonMs, StampLag lag) {
-    long cutoffMs = Math.min(horizonMs - RETENTION_MS, lag.writes().minStampMs());
-    long currentId = getCurrentId();
-    for (Period period : periods) {
-      period.comparisonsByPeriodId.values().removeIf(it -> it.ownMs < cutoffMs);
-      if (period.comparisonsByPeriodId.isEmpty()) {
-        verifiedMsById.remove(period.id);
-      }
+  /** Counts the periods that had no reading of {@code stampMs} or more. */
+  private int countPeriodsBefore(long stampMs) {
+    int count = 0;
+    while (count + 1 < periods.size()
+        && periods.get(count + 1).startMs + SavedClock.MAX_UNSAVED_MS < stampMs) {
+      count++;
     }
-    periods.removeIf(period -> period.id != currentId && period.comparisonsByPeriodId.isEmpty());
+    return count;
+  }
+
+  /** Forgets what can date no write of {@code lag}, or of a later one. */
+  void dropPassedPeriods(long horizonMs, StampLag lag) {
+    long cutoffMs = Math.min(horizonMs - RETENTION_MS, lag.writes().minStampMs());
+    periods.subList(0, countPeriodsBefore(cutoffMs)).clear();
+    periods.forEach(
+        it ->
+            it.comparisonsByPeriodId.values().removeIf(comparison -> comparison.ownMs < cutoffMs));
+    verifiedMsById.values().removeIf(verifiedMs -> verifiedMs < cutoffMs);
   }
 }

@@ -183,7 +183,7 @@ public final class StampClock {
     }
     periods = new ClockPeriods(savedClock.periods());
     if (savedClock.periods().isEmpty() || !savedClock.isContinuous(now)) {
-      startPeriod();
+      startPeriod(Math.max(0, saved.stampMs() - savedClock.stampMs()));
     }
     savedClock.findSuspendedMs(now).ifPresent(this::detectKernelSuspension);
     wallClock.setStepListener(this::handleSuspension);
@@ -200,8 +200,8 @@ public final class StampClock {
     }
   }
 
-  private void startPeriod() {
-    periods.startPeriod(loop.getRandom().nextLong(1, Arrival.PERIOD_ID_LIMIT), getMillis());
+  private void startPeriod(long jumpMs) {
+    periods.startPeriod(loop.getRandom().nextLong(1, Arrival.PERIOD_ID_LIMIT), getMillis(), jumpMs);
   }
 
   public ClockPeriods.Readings getVerifiedReadings() {
@@ -567,7 +567,7 @@ public final class StampClock {
    * @param requestStampMs this clock when the sample was requested
    * @param hasMoved whether {@code peer} has connected from two addresses, and so may be two
    *     processes
-   * @param peerReadings null from release 0.3.0
+   * @param peerReadings null from release 0.3.0, or if this process may be a copy
    */
   public void recordSample(
       NodeId peer,
@@ -591,6 +591,7 @@ public final class StampClock {
     }
     if (isClockEqual && peerReadings != null && !hasMoved) {
       StampLag previousLag = getLag();
+      periods.dropPassedPeriods(horizonMs, previousLag);
       lags.addProofs(
           periods.recordSample(
               peerReadings, state.timeline().lag().dropIfPassed(horizonMs), requestStampMs));
@@ -697,7 +698,6 @@ public final class StampClock {
       horizonMs = timeMs;
       lags.dropPassedLag(timeMs);
       hiddenPauses.dropPassedReport(timeMs);
-      periods.dropPassedComparisons(timeMs, getLag());
     }
   }
 
@@ -716,7 +716,7 @@ public final class StampClock {
               || (peerTimelineId == joinedTimelineId && hiddenPauses.hasReport());
       lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, peerPreviousId, createTimelineId());
       downtimes.discardMeasurement();
-      startPeriod();
+      startPeriod(jumpMs);
       if (isUnexplained) {
         lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));
         publishSharedLag();

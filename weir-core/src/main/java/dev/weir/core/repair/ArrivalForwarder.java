@@ -24,6 +24,7 @@ import dev.weir.core.version.StampLag;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -197,16 +198,21 @@ public final class ArrivalForwarder {
         : store.scanByTime(partitionIndex, scan.writes.minStampMs(), endMs, scan.cursor, limit);
   }
 
-  /** Returns one entry for each version whose arrival limits its part of {@code lag}. */
+  /** Returns an entry for each version whose arrival shortens its lag, with the rank for that. */
   private static List<KeyEntry> selectProven(StampLag lag, List<KeyEntry> entries) {
-    return entries.stream()
-        .flatMap(
-            entry ->
-                entry.state().versions().stream()
-                    .filter(version -> lag.hasProvenArrival(entry.key(), version))
-                    .map(version -> StateParts.isolateVersions(entry.state(), List.of(version)))
-                    .map(state -> new KeyEntry(entry.key(), state)))
-        .toList();
+    List<KeyEntry> selected = new ArrayList<>();
+    for (KeyEntry entry : entries) {
+      for (Version version : entry.state().versions()) {
+        long lagMs = lag.getLagMs(entry.key().getHash(), version);
+        if (lagMs < lag.getLagMs(entry.key().getHash(), version.withArrival(Arrival.NONE))) {
+          Version ranked = version.withArrival(Arrival.assignRank(version.arrival(), lagMs));
+          selected.add(
+              new KeyEntry(
+                  entry.key(), StateParts.isolateVersions(entry.state(), List.of(ranked))));
+        }
+      }
+    }
+    return selected;
   }
 
   private CompletableFuture<Boolean> sendEntries(Destination destination, List<KeyEntry> entries) {
@@ -234,6 +240,7 @@ public final class ArrivalForwarder {
 
   private CompletableFuture<Boolean> adoptArrival(int partitionIndex, KeyEntry entry) {
     Version proven = entry.state().versions().get(0);
+    long rank = Arrival.getRank(proven.arrival());
     boolean[] lacksWrite = {false};
     return store
         .readStates(
@@ -245,7 +252,7 @@ public final class ArrivalForwarder {
                   state.lacksWritesOf(entry.state().collect(store.getWatermarkMs(partitionIndex)));
               List<Version> copies =
                   state.versions().stream()
-                      .filter(it -> it.equals(proven) && !Arrival.isForwarded(it.arrival()))
+                      .filter(it -> it.equals(proven) && Arrival.getRank(it.arrival()) < rank)
                       .toList();
               return List.of(StateParts.isolateVersions(state, copies));
             })
@@ -254,8 +261,8 @@ public final class ArrivalForwarder {
               if (states.get(0).isEmpty()) {
                 return CompletableFuture.completedFuture(!lacksWrite[0]);
               }
-              long arrival = Arrival.markForwarded(proven.arrival());
-              KeyState delta = states.get(0).mapVersions(copy -> copy.withArrival(arrival));
+              KeyState delta =
+                  states.get(0).mapVersions(copy -> copy.withArrival(proven.arrival()));
               var result = new CompletableFuture<ApplyResult>();
               store.apply(partitionIndex, entry.key(), delta, Origin.REPAIR, result::complete);
               return result.thenApply(ApplyResult.DURABLE::equals);

@@ -62,7 +62,7 @@ public record StampLag(
     return getLagMs(/* keyHash= */ 0, version);
   }
 
-  long getLagMs(long keyHash, Version version) {
+  public long getLagMs(long keyHash, Version version) {
     return writes.contains(version)
             && gaps.stream().noneMatch(gap -> gap.contains(version.timestampMs()))
         ? Math.min(
@@ -76,29 +76,15 @@ public record StampLag(
         lagMs,
         sources.stream()
             .filter(source -> source.contains(keyHash, version))
-            .mapToLong(
-                source ->
-                    hasProof(source, version)
-                        ? Math.min(source.getLimitMs(), Arrival.getDelayMs(version.arrival()))
-                        : source.getLimitMs())
+            .mapToLong(source -> getLimitMs(source, version))
             .max()
             .orElse(0));
   }
 
-  private boolean hasProof(LagSource source, Version version) {
-    long arrivalMs = version.timestampMs() + Arrival.getDelayMs(version.arrival());
-    return new ClockProof(source.jumpId(), Arrival.getPeriodId(version.arrival()), arrivalMs)
-        .followsFrom(proofs);
-  }
-
-  /** Returns whether the arrival of {@code version} limits a lag that it would otherwise have. */
-  public boolean hasProvenArrival(Key key, Version version) {
-    return sources.stream()
-        .anyMatch(
-            source ->
-                source.getLimitMs() != 0
-                    && source.contains(key.getHash(), version)
-                    && hasProof(source, version));
+  private long getLimitMs(LagSource source, Version version) {
+    ClockProof proof =
+        ClockProof.findProof(proofs, source.jumpId(), Arrival.getPeriodId(version.arrival()));
+    return Math.min(source.getLimitMs(), proof.getLimitMs(version));
   }
 
   /** Returns the writes that still have a lag, by {@link LagSource#jumpId}. */
@@ -108,12 +94,11 @@ public record StampLag(
         .collect(Collectors.toMap(LagSource::jumpId, LagSource::writes, WriteRange::merge));
   }
 
-  /** Returns this object if it has all of {@code added}. */
   public StampLag addProofs(List<ClockProof> added) {
-    return added.stream().allMatch(proof -> proof.followsFrom(proofs))
+    List<ClockProof> merged = added.isEmpty() ? proofs : ClockProof.mergeProofs(proofs, added);
+    return merged.equals(proofs)
         ? this
-        : new StampLag(
-            writes, lagMs, offsetMs, gaps, sources, ClockProof.mergeProofs(proofs, added));
+        : new StampLag(writes, lagMs, offsetMs, gaps, sources, merged);
   }
 
   /** Returns this object if the timeline of {@code measurement} stamped none of the writes. */

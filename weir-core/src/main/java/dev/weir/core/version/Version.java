@@ -238,8 +238,10 @@ public record Version(
     if (timestampMs == other.timestampMs
         && writtenAtMs == other.writtenAtMs
         && expiresAtMs == other.expiresAtMs
-        && Arrival.isForwarded(arrival) != Arrival.isForwarded(other.arrival)) {
-      first = first.withArrival(Arrival.isForwarded(arrival) ? arrival : other.arrival);
+        && Arrival.getRank(arrival) != Arrival.getRank(other.arrival)) {
+      first =
+          first.withArrival(
+              Arrival.getRank(arrival) > Arrival.getRank(other.arrival) ? arrival : other.arrival);
     }
     long leastHorizonMs = Math.min(horizonMs, other.horizonMs);
     return first.horizonMs == leastHorizonMs

@@ -25,6 +25,7 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
   private static final int PAUSE_SECONDS = 40;
   private static final int HEARTBEAT_MESSAGE_ID = 6;
   private static final int RECEIPTS_MESSAGE_ID = 124;
+  private static final int ARRIVALS_MESSAGE_ID = 126;
 
   private final List<SimulatedHost> pair = List.of(first, second);
 
@@ -153,11 +154,18 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     pausePair();
     writeDirectly(pair, "lagging");
     cluster.getNetwork().heal();
-    dropMessages(RECEIPTS_MESSAGE_ID);
+    cluster
+        .getNetwork()
+        .setFrameFilter((from, to, id) -> id != RECEIPTS_MESSAGE_ID && id != ARRIVALS_MESSAGE_ID);
     fixture.runSeconds(12);
-    assertLive("earlier");
+    Key key = Key.of(findKey("earlier"));
+    Version copy = getDurableCopy(first, "earlier");
+    assertThat(replicas).allMatch(host -> getStamps(host).getReadTime().withKey(key).isLive(copy));
 
-    rejoinPair();
+    dropMessages(ARRIVALS_MESSAGE_ID);
+    fixture.runSeconds(6);
+    pair.forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(4);
 
     assertExpired("earlier");
     assertLive("lagging");
@@ -333,7 +341,7 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     host.start();
   }
 
-  /** The third replica pauses too, and saves its receipt of a lagging write. */
+  /** The third replica pauses too, and stores the arrival of a lagging write. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void savedReceiptOfALaggingClockDatesNoWrite(boolean reboots) {
@@ -428,7 +436,59 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     assertExpired("earlier");
     assertLive("lagging");
     assertThat(pair)
-        .allMatch(host -> Arrival.isForwarded(getDurableCopy(host, "earlier").arrival()));
+        .allMatch(host -> Arrival.getRank(getDurableCopy(host, "earlier").arrival()) > 0);
+  }
+
+  /** The third replica loses power before it compares its clock again, and is down for 5 s. */
+  @Test
+  void rebootOfTheRunningReplicaLimitsTheLagToItsDowntime() {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(replicas, "earlier");
+    suspendPair();
+    fixture.runSeconds(0.1);
+    third.cutPower();
+    fixture.runSeconds(5);
+    third.start();
+    resumePair();
+    writeDirectly(pair, "lagging");
+    rejoinPair();
+
+    assertExpired("earlier");
+    assertLive("lagging");
+  }
+
+  /** A limit: both orders leave all nodes in the same state (journal/bugs/VE-41.md). */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeWhoseThirdReplicaHasNoPowerUntilThePauseEndsIsShownAndStored(boolean precedesPause) {
+    separateHosts(replicas);
+    List<SimulatedHost> paused = precedesPause ? pair : replicas;
+    Runnable writeAndCutPower =
+        () -> {
+          writeDirectly(replicas, "undated");
+          fixture.runSeconds(0.1);
+          third.cutPower();
+        };
+    if (precedesPause) {
+      writeAndCutPower.run();
+    }
+    paused.forEach(host -> host.getLoop().suspend());
+    fixture.runSeconds(PAUSE_SECONDS);
+    paused.forEach(host -> host.setClockSkewMs(-PAUSE_SECONDS * 1_000));
+    paused.forEach(host -> host.getLoop().resume());
+    if (!precedesPause) {
+      writeAndCutPower.run();
+    }
+    third.setClockSkewMs(0);
+    third.start();
+    rejoinPair();
+    fixture.runSeconds(TTL_SECONDS - 12);
+
+    assertLive("undated");
+    assertThat(replicas)
+        .allMatch(host -> cluster.getDurableValues(host, findKey("undated")).size() == 1);
+    fixture.runSeconds(4);
+    assertExpired("undated");
   }
 
   private Version getDurableCopy(SimulatedHost host, String prefix) {
@@ -462,7 +522,7 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
 
   private void resumePair() {
     fixture.runSeconds(PAUSE_SECONDS);
-    long pauseMs = getStamps(third).getMillis() - getStamps(first).getMillis();
+    long pauseMs = getStamps(fallbacks.get(1)).getMillis() - getStamps(first).getMillis();
     pair.forEach(host -> host.setClockSkewMs(-pauseMs));
     pair.forEach(host -> host.getLoop().resume());
   }

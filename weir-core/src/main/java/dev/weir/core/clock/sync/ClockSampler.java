@@ -360,10 +360,17 @@ public final class ClockSampler {
               sample.stamps(),
               sentStampMs,
               movedPeers.contains(source),
-              sample.readings(),
+              hasRecordedAddress() ? sample.readings() : null,
               this::includesOtherMembers);
       unsampledSources.remove(source);
     }
+  }
+
+  /** A process on a copied directory would take the original's current period for an ended one. */
+  private boolean hasRecordedAddress() {
+    ClusterView view = topology.getView();
+    Member member = view == null ? null : view.getMember(context.selfId());
+    return member != null && member.descriptor().hasSameNameAndAddress(context.self());
   }
 
   private boolean includesOtherMembers(Set<NodeId> nodes) {
