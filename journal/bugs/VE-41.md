@@ -62,10 +62,22 @@ Suppose that a running node received a frame that the pair sent after the write,
 All nodes again end in the same state. This covers frames other than writes, heartbeats and samples that changed no state, and heartbeats whose receipts a restart dropped.
 Release 0.3.0 records no issuer and no receipt, so a pause in a mixed cluster keeps the ranges of the earlier fix.
 
-### Still open
+## Arrivals
 
-A running replica can hold a copy without a receipt. The copy's position in its log still dates it until the file is freed, so no proof applies. The value expires late by the pause, and nothing is lost.
+Receipts are in memory, bounded, and kept only around a peer's silence. A running replica could therefore hold a copy without one: after a restart, for a direct write over 2.5 s into the pause, beyond 16 MiB,
+or as no replication peer of the pair. Each copy now has its [arrival](../pause-receipts.md#arrivals), which is as durable as the copy and has none of these bounds. The two tests that were expected to fail pass.
 
-- The replica stops before it has saved the receipt, in the first 1.4 s of the pause (`valueExpiresAlthoughItsRunningReplicaRestartsAsThePauseStarts`, expected to fail), or reboots before its next clock sample.
-- It got a direct write over 2.5 s into the pause, and the pair later gave the same stamp and tag to lagging ones (`laterDirectWriteThatThePairNeverReceivedExpires`, expected to fail). [One fix](../pause-receipts.md#options) hid live values.
-- By reading: it is no replication peer of the pair, its disk fails, or it needs over 16 MiB or 32 blobs for receipts. A write without a TTL has no receipt, and so dates no earlier one.
+### Why a reboot of the other recipients is a limit
+
+A and B pause for P. The only other recipient, C, loses power before it has saved a comparison with a running node's clock from after the write. Its stamp clock later jumps by D: its downtime, and up to 3 s that it had not saved. Let L be the lesser of P and D.
+
+1. The three store the write. C loses power, and A and B pause for P.
+2. All three pause for L, and then store the write. C loses power for L less, and A and B pause for P − L.
+
+The three run the same steps at the same readings in both. If a running node had a frame from C after the write, let C have sent it before it resumed from a memory snapshot in the second history.
+Weir answers for the second, so the value lasts L longer. `rebootOfTheRunningReplicaLimitsTheLagToItsDowntime` checks the bound. `writeWhoseThirdReplicaHasNoPowerUntilThePauseEndsIsShownAndStored` runs both histories for L = P.
+The same holds if C pauses too, or if each node whose clock C compared reboots or pauses with it.
+
+### What dates no write
+
+A write that no running node received is dated only by the heartbeats and later writes with a TTL that running nodes still have in memory. Weir infers nothing from the stored copies of other writes.

@@ -425,7 +425,7 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     pausePair();
     writeDirectly(pair, "lagging");
     rejoinPair();
-    assertThat(cluster.readValues(first, findKey("earlier"))).hasSize(1);
+    assertThat(getStamps(first).getReadTime().isLive(getDurableCopy(first, "earlier"))).isTrue();
     for (SimulatedHost host : pair) {
       host.crash();
       host.start();
