@@ -273,18 +273,21 @@ class FrameFuzzTest {
     fixture.runSeconds(3);
   }
 
-  /** Causes a request for receipts. */
+  /** Causes a request for receipts, which a restart has dropped, and then forwarded arrivals. */
   private void runHiddenPause(SimulatedCluster threeNodes) {
-    SimulatedHost host = threeNodes.getHost(0);
-    threeNodes.runFor(Duration.ofSeconds(3));
+    List<SimulatedHost> pair = threeNodes.getHosts().subList(0, 2);
+    threeNodes.runFor(Duration.ofSeconds(10));
     var write = new WriteRequest(Key.of("key"), new byte[1], new byte[1], 1, null, 60);
-    threeNodes.waitForResponse(threeNodes.submitWrite(host, write)).getResult();
-    host.getLoop().suspend();
-    threeNodes.runFor(Duration.ofSeconds(5));
-    host.setClockSkewMs(-5_000);
-    host.getLoop().resume();
+    threeNodes.waitForResponse(threeNodes.submitWrite(pair.get(0), write)).getResult();
+    pair.forEach(host -> host.getLoop().suspend());
+    threeNodes.runFor(Duration.ofMillis(100));
+    threeNodes.getHost(2).crash();
+    threeNodes.runFor(Duration.ofSeconds(10));
+    threeNodes.getHost(2).start();
+    pair.forEach(host -> host.setClockSkewMs(-10_100));
+    pair.forEach(host -> host.getLoop().resume());
     threeNodes.getNetwork().setFrameListener(this::recordFrame);
-    threeNodes.runFor(Duration.ofSeconds(5));
+    threeNodes.runFor(Duration.ofSeconds(10));
   }
 
   private void recordFrame(byte[] frame) {
