@@ -47,6 +47,7 @@ class SchedulerTest {
   private long syncLatencyNanos = 1_000_000;
   private long pendingSyncMs;
   private double maintenanceBacklog;
+  private boolean isBacklogUrgent = true;
   private QuorumRole role = QuorumRole.REDUNDANT;
   private Scheduler scheduler;
 
@@ -362,6 +363,20 @@ class SchedulerTest {
   }
 
   @Test
+  void recoveryDoesNotYieldToABacklogOfMerges() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    maintenanceBacklog = 0.6;
+    isBacklogUrgent = false;
+    measureFor(Duration.ofSeconds(2));
+
+    measureFor(Duration.ofSeconds(5));
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(5 * 100 * MIB);
+    assertThat(completedBytes.get(WorkClass.MAINTENANCE)).isGreaterThan(5 * 15 * MIB);
+  }
+
+  @Test
   void recoveryKeepsItsLeastRateBesideAMaintenanceBacklog() {
     startScheduler(Map.of());
     startForegroundWrites();
@@ -444,28 +459,31 @@ class SchedulerTest {
     scheduler.start(() -> role, () -> 0);
   }
 
-  /** Returns a store with the only two methods that the scheduler calls. */
+  /** Returns a store with only the methods that the scheduler calls. */
   private Store createStore() {
     return (Store)
         Proxy.newProxyInstance(
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (proxy, method, arguments) ->
-                method.getName().equals("getStatus")
-                    ? new StoreStatus(
-                        0,
-                        0,
-                        0,
-                        0,
-                        0,
-                        pendingSyncMs,
-                        maintenanceBacklog,
-                        null,
-                        0,
-                        null,
-                        false,
-                        null)
-                    : runDiskStep(WorkClass.MAINTENANCE, maintenanceBacklog > 0 ? MIB : 0));
+                switch (method.getName()) {
+                  case "getStatus" ->
+                      new StoreStatus(
+                          0,
+                          0,
+                          0,
+                          0,
+                          0,
+                          pendingSyncMs,
+                          maintenanceBacklog,
+                          null,
+                          0,
+                          null,
+                          false,
+                          null);
+                  case "getUrgentBacklog" -> isBacklogUrgent ? maintenanceBacklog : 0;
+                  default -> runDiskStep(WorkClass.MAINTENANCE, maintenanceBacklog > 0 ? MIB : 0);
+                });
   }
 
   /** Each write waits for a group commit of up to 2 ms, then for the disk, then for its sync. */

@@ -68,7 +68,7 @@ public final class LogStore implements Store, AutoCloseable {
   final Checkpointer checkpointer;
   final TombstoneCollector collector;
   private final RunCollector runCollector;
-  private final Maintenance maintenance;
+  final Maintenance maintenance;
   private final OperationRunner runner;
   private final StoreReads reads;
   private final StoreTicker ticker;
@@ -470,6 +470,11 @@ public final class LogStore implements Store, AutoCloseable {
       // The replay of a damaged log would also find the loss again.
       checkpointer.requestCheckpoint();
     }
+  }
+
+  @Override
+  public double getUrgentBacklog() {
+    return maintenance.getUrgentBacklog();
   }
 
   @Override

@@ -20,7 +20,7 @@ final class Maintenance {
   private final DeltaWriter writer;
   private final DataLossTracker dataLoss;
   private final SegmentCleaner cleaner;
-  private final RunMerger merger;
+  final RunMerger merger;
   private final Checkpointer checkpointer;
   private final TombstoneCollector collector;
   private final List<LongFunction<CompletableFuture<Long>>> jobs;
@@ -97,10 +97,14 @@ final class Maintenance {
   }
 
   /** Reaches 1 at twice the allowed garbage. */
-  double getBacklog() {
+  double getUrgentBacklog() {
     double backlog = Math.max(cleaner.getPressure() - 1, collectionBacklog);
+    return Math.min(1, Math.max(backlog, checkpointer.getFlushBacklog()));
+  }
+
+  double getBacklog() {
+    double backlog = Math.max(getUrgentBacklog(), merger.getBacklog());
     backlog = Math.max(backlog, needsFilterRebuild ? FILTER_BACKLOG : 0);
-    backlog = Math.max(backlog, Math.max(merger.getBacklog(), checkpointer.getFlushBacklog()));
     boolean hasWork = backlog > 0 || !dataLoss.damagedSegmentIds.isEmpty();
     return hasWork ? Math.min(1, Math.max(PENDING_BACKLOG, backlog)) : 0;
   }

@@ -395,4 +395,19 @@ class SortedRunsTest extends RunTestBase {
     }
     assertThat(syncCount).isGreaterThan(8);
   }
+
+  @Test
+  void overdueMergeIsNoUrgentBacklog() {
+    flushReports(16, 1);
+    StoreFixture.waitUntil(
+        () -> {
+          fixture.loop.call(() -> fixture.store.runMaintenance(1));
+          return fixture.loop.get(fixture.store.maintenance.merger::getBacklog) > 0;
+        });
+
+    flushReports(8, 1);
+
+    assertThat(fixture.getStatus().maintenanceBacklog()).isGreaterThan(0.5);
+    assertThat(fixture.loop.get(fixture.store::getUrgentBacklog)).isZero();
+  }
 }

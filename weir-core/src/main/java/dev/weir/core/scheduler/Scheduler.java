@@ -72,7 +72,7 @@ public final class Scheduler {
   /** The maintenance floor at full backlog, as a multiple of the common floor. */
   private static final double MAX_MAINTENANCE_FLOOR_FACTOR = 4096;
 
-  /** From this maintenance backlog on, urgent work is held to the routine limit too. */
+  /** From this {@link Store#getUrgentBacklog} on, recovery is held to the routine limit too. */
   private static final double MAX_URGENT_BACKLOG = 0.5;
 
   /**
@@ -116,7 +116,7 @@ public final class Scheduler {
   private long maxRunningBytes;
   private boolean isDispatchQueued;
   private boolean isTimerSet;
-  private double maintenanceBacklog;
+  private double urgentBacklog;
   private double maxUrgentBacklog = MAX_URGENT_BACKLOG;
   private double maintenanceFloorFactor = 1;
   private long lastRefillNanos;
@@ -215,7 +215,7 @@ public final class Scheduler {
     return Math.min(
         (double) maxBytesPerSecond,
         controller.getBytesPerSecond(
-            maintenanceBacklog < maxUrgentBacklog ? priority : Priority.ROUTINE));
+            urgentBacklog < maxUrgentBacklog ? priority : Priority.ROUTINE));
   }
 
   private void requestDispatch() {
@@ -315,7 +315,7 @@ public final class Scheduler {
 
   /** On a host that lacks CPU time, maintenance alone would use up the limit of recovery. */
   private double getFloorBytesPerSecond(WorkClass workClass) {
-    if (workClass == WorkClass.CATCH_UP && maintenanceBacklog < MAX_FILL_BACKLOG) {
+    if (workClass == WorkClass.CATCH_UP && urgentBacklog < MAX_FILL_BACKLOG) {
       return Math.max(
           (double) floorBytesPerSecond,
           Math.min((double) maxBytesPerSecond, controller.getMinRecoveryBytesPerSecond()));
@@ -357,7 +357,8 @@ public final class Scheduler {
   private void closeInterval() {
     refillBuckets();
     StoreStatus storeStatus = store.getStatus();
-    maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
+    urgentBacklog = store.getUrgentBacklog();
+    double maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
     maintenanceFloorFactor = Math.pow(MAX_MAINTENANCE_FLOOR_FACTOR, maintenanceBacklog);
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
     QuorumRole role = roleSupplier.get();

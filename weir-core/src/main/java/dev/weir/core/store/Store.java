@@ -290,6 +290,14 @@ public interface Store {
   /** Returns a snapshot. It is cheap enough to call every few milliseconds. */
   StoreStatus getStatus();
 
+  /**
+   * Returns {@link StoreStatus#maintenanceBacklog} without the work that only makes reads cheaper
+   * or data smaller. Recovery yields to this backlog alone.
+   */
+  default double getUrgentBacklog() {
+    return getStatus().maintenanceBacklog();
+  }
+
   /** As {@link StoreStatus#diskBytes}, but cheap enough for the write path. */
   default long getDiskBytes() {
     return getStatus().diskBytes();
