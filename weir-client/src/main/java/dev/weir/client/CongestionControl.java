@@ -3,22 +3,22 @@ package dev.weir.client;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Arrays;
-
 /**
  * Makes one event loop's requests cheaper while its own host or link delays them
  * (journal/client-congestion.md). It has two inputs:
  *
  * <ul>
  *   <li>The lateness of the loop's timer, which shows a lack of CPU time.
- *   <li>The time that probes of all nodes spend in the network.
+ *   <li>The delay of probes of all nodes.
  * </ul>
  *
  * <p>Their sum first lengthens the flush interval, because a path can be limited by packets, of
  * which coordinators save none. Only a longer delay lowers the share of direct requests.
  *
- * <p>A queue inside a node is no input, because a coordinated request costs the nodes more than a
- * direct one. The outputs are continuous, so they settle where the host and the link keep up.
+ * <p>Invariant: that share falls only for a queue that coordinators shorten. It must persist
+ * through a whole window of samples, which a pause does not, and exceed what a coordinator would
+ * add in the nodes' queues. The outputs are continuous, so they settle where the host and the link
+ * keep up.
  *
  * <p>Event loop only.
  */
@@ -26,7 +26,7 @@ final class CongestionControl {
   /** Less traffic than this is not the cause of a delay, and has nothing to save. */
   static final int MIN_REQUEST_COUNT_PER_TICK = 8;
 
-  /** With this limit, one pause of any length does not affect the direct share. */
+  /** With this limit, one pause of any length has little effect on the flush interval. */
   private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(25);
 
   private static final long SMOOTHING_NANOS = MILLISECONDS.toNanos(250);
@@ -42,8 +42,14 @@ final class CongestionControl {
 
   private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  /** The least of this many consecutive probes is the delay of the link, and not of one node. */
+  /** The least of this many consecutive probes is the delay of all nodes, and not of one. */
   private static final int PROBE_SAMPLE_COUNT = 4;
+
+  /** The least of this many consecutive samples is a standing queue. */
+  static final int STANDING_SAMPLE_COUNT = 12;
+
+  /** A coordinated request waits in a node's queue three times, and a direct one once. */
+  private static final int ADDED_NODE_WAIT_COUNT = 2;
 
   // A link's queue integrates its excess load, so its control is proportional and integral.
   private static final long LINK_TARGET_NANOS = MILLISECONDS.toNanos(10);
@@ -51,11 +57,13 @@ final class CongestionControl {
   private static final long LINK_INTEGRATION_NANOS = MILLISECONDS.toNanos(400);
 
   private final long maxBatchDelayNanos;
-  private final long[] probeDelaysNanos = new long[PROBE_SAMPLE_COUNT];
-  private int probeIndex;
+  private final SlidingMinimum probeDelayNanos = new SlidingMinimum(PROBE_SAMPLE_COUNT);
+  private final SlidingMinimum nodeWaitNanos = new SlidingMinimum(PROBE_SAMPLE_COUNT);
+  private final SlidingMinimum probeLinkExcessNanos = new SlidingMinimum(PROBE_SAMPLE_COUNT);
+  private final SlidingMinimum linkExcessNanos = new SlidingMinimum(STANDING_SAMPLE_COUNT);
+  private final SlidingMinimum standingLatenessNanos = new SlidingMinimum(STANDING_SAMPLE_COUNT);
   private int requestCount;
   private long lastTickNanos;
-  private long smoothedLatenessNanos;
   private long smoothedDelayNanos;
   private long congestedIntervalNanos;
   private double linkIntegral;
@@ -71,10 +79,14 @@ final class CongestionControl {
     requestCount++;
   }
 
-  /** {@code delayNanos} excludes the node's lowest round trip and the wait inside the node. */
-  void recordProbe(long delayNanos) {
-    probeDelaysNanos[probeIndex] = delayNanos;
-    probeIndex = (probeIndex + 1) % PROBE_SAMPLE_COUNT;
+  /**
+   * @param delayNanos the round trip less the node's lowest
+   * @param waitNanos the part of it that the node reports as its own
+   */
+  void recordProbe(long delayNanos, long waitNanos) {
+    probeDelayNanos.addSample(delayNanos);
+    nodeWaitNanos.addSample(waitNanos);
+    probeLinkExcessNanos.addSample(delayNanos - waitNanos - ADDED_NODE_WAIT_COUNT * waitNanos);
   }
 
   /**
@@ -89,12 +101,9 @@ final class CongestionControl {
     requestCount = 0;
 
     long latenessNanos = isLoaded ? Math.max(0, elapsedNanos - NodeHealth.TICK_NANOS) : 0;
-    smoothedLatenessNanos +=
-        (latenessNanos - smoothedLatenessNanos) * elapsedNanos / SMOOTHING_NANOS;
-    long linkDelayNanos = isLoaded ? Arrays.stream(probeDelaysNanos).min().orElseThrow() : 0;
+    long delayNanos = isLoaded ? latenessNanos + Math.max(0, probeDelayNanos.getMinimum()) : 0;
     smoothedDelayNanos +=
-        (Math.min(MAX_SAMPLE_NANOS, latenessNanos + Math.max(0, linkDelayNanos))
-                - smoothedDelayNanos)
+        (Math.min(MAX_SAMPLE_NANOS, delayNanos) - smoothedDelayNanos)
             * elapsedNanos
             / SMOOTHING_NANOS;
     long maxIntervalNanos =
@@ -104,13 +113,22 @@ final class CongestionControl {
             (maxIntervalNanos
                 * scaleToUnit(smoothedDelayNanos, IDLE_DELAY_NANOS, BATCHING_DELAY_NANOS));
 
-    double linkError = (double) (linkDelayNanos - LINK_TARGET_NANOS) / LINK_BAND_NANOS;
-    linkIntegral = clampToUnit(linkIntegral + linkError * elapsedNanos / LINK_INTEGRATION_NANOS);
-
-    double hostReduction =
-        scaleToUnit(smoothedLatenessNanos, COORDINATING_LATENESS_NANOS, MAX_LATENESS_NANOS);
-    directShare = clampToUnit(1 - Math.max(hostReduction, linkIntegral + linkError));
+    standingLatenessNanos.addSample(latenessNanos);
+    // One sample per tick, because the probes of one pause return together.
+    linkExcessNanos.addSample(isLoaded ? probeLinkExcessNanos.getMinimum() : 0);
+    updateDirectShare(elapsedNanos);
     return isLoaded;
+  }
+
+  private void updateDirectShare(long elapsedNanos) {
+    double linkError =
+        (double) (linkExcessNanos.getMinimum() - LINK_TARGET_NANOS) / LINK_BAND_NANOS;
+    linkIntegral = clampToUnit(linkIntegral + linkError * elapsedNanos / LINK_INTEGRATION_NANOS);
+    long hostExcessNanos =
+        standingLatenessNanos.getMinimum() - ADDED_NODE_WAIT_COUNT * nodeWaitNanos.getMinimum();
+    double hostReduction =
+        scaleToUnit(hostExcessNanos, COORDINATING_LATENESS_NANOS, MAX_LATENESS_NANOS);
+    directShare = clampToUnit(1 - Math.max(hostReduction, linkIntegral + linkError));
   }
 
   private static double scaleToUnit(long nanos, long lowNanos, long highNanos) {

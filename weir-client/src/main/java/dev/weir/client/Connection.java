@@ -37,6 +37,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** A node that is only short of CPU time gives results more often than this. */
   private static final long RESULT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A duplicate reply that ends sooner costs less than a new connection. */
+  private static final int MAX_DUPLICATE_TICK_COUNT = 4;
+
   /** Half of the keys that a node admits on one connection. The rest is for single operations. */
   private static final int MAX_BATCH_KEY_COUNT = 8192;
 
@@ -91,6 +94,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int inFlightBatchKeyCount;
   private long lastReadNanos;
   private long replyStartNanos;
+  private int duplicateTickCount;
 
   /** The latest read completed no reply. */
   private boolean isWithinReply;
@@ -185,6 +189,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return !inFlight.isEmpty() || dispatcher.congestion.delaysIdleConnections();
   }
 
+  boolean isReceivingReply() {
+    return isWithinReply && !closed;
+  }
+
   private boolean isReady() {
     return handshakeReplyCount == 0;
   }
@@ -219,8 +227,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     int batchKeyCount = inFlightBatchKeyCount + operation.command.getBatchKeyCount();
     boolean mayUseWindow = isNext && isReady() && batchKeyCount <= MAX_BATCH_KEY_COUNT;
     DirectRouter.Result result =
-        dispatcher.directRouter.tryStartAttempt(
-            operation, node, mayUseWindow && window.isOpen(), nowNanos);
+        dispatcher.directRouter.tryStartAttempt(operation, node, isNext, nowNanos);
     if (result != DirectRouter.Result.NEEDS_COORDINATOR
         || !(mayUseWindow && window.hasRoomForOperation())) {
       return result == DirectRouter.Result.STARTED;
@@ -253,6 +260,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       writeRequest(clockPoller, false, nowNanos);
     }
     return isSent;
+  }
+
+  boolean isWindowOpen() {
+    return window.isOpen();
   }
 
   boolean hasRoomForCopy() {
@@ -312,22 +323,43 @@ final class Connection extends ChannelInboundHandlerAdapter {
     overdueDetector.runTick(nowNanos);
     checkStall(nowNanos);
     if (isWithinReply) {
-      deferReadResends();
+      handleIncompleteReply(nowNanos);
     }
   }
 
-  /** The delay outlasts a TCP retransmission. */
-  private void deferReadResends() {
+  /**
+   * Makes each read's reply cross the link once. The connection on which it starts first defers the
+   * resends, for longer than a TCP retransmission. One that carries only duplicates is closed,
+   * which is the only way to stop a reply.
+   */
+  private void handleIncompleteReply(long nowNanos) {
+    long transferEndNanos = lastReadNanos + RESULT_TIMEOUT_NANOS;
     if (lastReadNanos - replyStartNanos > NodeHealth.TICK_NANOS) {
-      dispatcher.slowReplies.extendUntil(lastReadNanos + RESULT_TIMEOUT_NANOS);
+      dispatcher.slowReplies.extendUntil(transferEndNanos);
     }
+    boolean hasDuplicate = false;
+    boolean isNeeded = false;
     for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
       OutboundRequest request = inFlight.get(index);
       Operation<?> operation =
           Dispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
-      if (operation != null && !(operation.command instanceof WriteCommand)) {
-        operation.replyTransferEndNanos = lastReadNanos + RESULT_TIMEOUT_NANOS;
+      if (operation == null || operation == ping) {
+        continue;
       }
+      if (operation.command instanceof WriteCommand) {
+        isNeeded = true;
+      } else if (request instanceof DirectAttempt.Copy copy && !copy.isPrimary()) {
+        // Its own reply is small, but waits behind the incomplete one.
+        operation.replyTransferEndNanos = transferEndNanos;
+        isNeeded |= !operation.done;
+      } else if (operation.tryClaimReply(this, transferEndNanos, nowNanos)) {
+        isNeeded = true;
+      } else {
+        hasDuplicate = true;
+      }
+    }
+    if (hasDuplicate && !isNeeded && ++duplicateTickCount >= MAX_DUPLICATE_TICK_COUNT) {
+      close("another node sends the same reply");
     }
   }
 
@@ -370,6 +402,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       isWithinReply = true;
       while (!closed && (reply = decoder.decode(input)) != null) {
         isWithinReply = false;
+        duplicateTickCount = 0;
         if (isReady() || reply instanceof Reply.Array) {
           handleReply(reply, nowNanos);
         } else {
@@ -378,6 +411,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
       if (!closed) {
         node.health.recordBytesReceived();
+        dispatcher.stallDetector.recordInput();
         sendQueued(nowNanos);
       }
     } finally {
@@ -470,7 +504,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void handleClockReply(Reply reply, long latencyNanos, long nowNanos) {
     if (clockPoller.handleReply(reply, nowNanos - latencyNanos, nowNanos)) {
       dispatcher.congestion.recordProbe(
-          latencyNanos - node.health.getRoundTripNanos() - Replies.parseClockWaitNanos(reply));
+          latencyNanos - node.health.getRoundTripNanos(), Replies.parseClockWaitNanos(reply));
     }
   }
 

@@ -43,6 +43,10 @@ final class DirectAttempt<T> {
       return attempt.operation;
     }
 
+    boolean isPrimary() {
+      return role == DirectRole.PRIMARY;
+    }
+
     /** A prompt refusal stops the node's direct requests. A late one shows only a past queue. */
     void handleReply(Connection connection, Reply reply, long nowNanos) {
       if (reply instanceof Reply.SimpleError error) {
@@ -54,6 +58,10 @@ final class DirectAttempt<T> {
       } else {
         attempt.handleResult(this, connection, reply, nowNanos);
       }
+    }
+
+    boolean tryRetryWithFallback(long nowNanos) {
+      return attempt.tryRetryWithFallback(nowNanos);
     }
 
     /** Stops waiting for the reply, because the node is silent or the connection is lost. */
@@ -86,9 +94,12 @@ final class DirectAttempt<T> {
   final long startNanos;
   private int unfinishedCount;
   private boolean lacksVote;
+  private boolean hasError;
   private boolean isRequestInvalid;
   private boolean hasFallenBack;
   private boolean isSuperseded;
+  private boolean isRetry;
+  private boolean hasRetry;
   private boolean areRefusalsPermanent = true;
 
   /** This attempt's part of {@link Operation#possiblyStoredCount}. */
@@ -127,6 +138,37 @@ final class DirectAttempt<T> {
     }
   }
 
+  /**
+   * Replaces a write that only one replica has stored with an attempt on that replica and a
+   * fallback. The replica gets it again, because its vote must approve the fallback.
+   *
+   * @return whether this attempt has been replaced, now or earlier
+   */
+  private boolean tryRetryWithFallback(long nowNanos) {
+    Connection holder = quorum.findSoleVoter();
+    if (holder == null
+        || fallback != null
+        || !isUndecided()
+        || !(command instanceof WriteCommand)
+        || operation.activeAttemptCount > 1
+        || operation.sentAttemptCount > 0) {
+      return hasRetry;
+    }
+    Connection newFallback = dispatcher.directRouter.findFallback(operation.slot, nowNanos);
+    if (newFallback == null || !holder.refreshClock(nowNanos)) {
+      return false;
+    }
+    hasFallenBack = true;
+    hasRetry = true;
+    dispatcher.counters.retries.increment();
+    var retry =
+        new DirectAttempt<>(dispatcher, operation, command, List.of(holder), newFallback, nowNanos);
+    retry.isRetry = true;
+    // A primary would forward the write to the late replicas, which already have it in a queue.
+    retry.sendCopy(holder, DirectRole.SECONDARY, nowNanos);
+    return true;
+  }
+
   /** Lets the fallback's copy count from now on. */
   void handleLateQuorum(long nowNanos) {
     if (isUndecided()) {
@@ -148,7 +190,7 @@ final class DirectAttempt<T> {
     unfinishedCount++;
     possiblyStoredCount++;
     operation.possiblyStoredCount++;
-    connection.sendCopy(new Copy(this, role), role != DirectRole.FETCH, nowNanos);
+    connection.sendCopy(new Copy(this, role), role != DirectRole.FETCH && !isRetry, nowNanos);
   }
 
   /** Returns whether the outcome of {@code copy} still matters. */
@@ -199,6 +241,7 @@ final class DirectAttempt<T> {
       possiblyStoredCount--;
       operation.possiblyStoredCount--;
     }
+    hasError = true;
     isRequestInvalid |= failure instanceof RefusedException && !failure.isTemporary();
     if (!tryFinishCopy(copy)) {
       return;
@@ -244,6 +287,9 @@ final class DirectAttempt<T> {
       sendCopy(quorum.getSource(), DirectRole.FETCH, nowNanos);
     } else if (decision == Decision.FALL_BACK && (!isRequestInvalid || unfinishedCount == 0)) {
       // An invalid request waits for all refusals, so that it is not reported as possibly stored.
+      if (!lacksVote && !hasError && tryRetryWithFallback(nowNanos)) {
+        return;
+      }
       hasFallenBack = true;
       if (lacksVote) {
         dispatcher.directRouter.suspendRange(operation, nowNanos);

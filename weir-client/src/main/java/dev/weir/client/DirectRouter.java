@@ -37,7 +37,7 @@ final class DirectRouter {
   /** A replica has stalled after this multiple of that time. */
   private static final int STALL_MULTIPLE = 3;
 
-  private static final int REPLICA_COUNT = 3;
+  static final int REPLICA_COUNT = 3;
 
   /**
    * Only failed direct attempts spend this. A suspension doubles the nodes' packets, so resends of
@@ -71,12 +71,10 @@ final class DirectRouter {
    * Replaces the first attempt of {@code operation} on {@code selected} with a direct one if
    * possible.
    *
-   * @param isAdmitted whether the window of {@code selected} is open. If not, any two recipients
-   *     must have room: the copies of other operations could keep that window closed indefinitely.
+   * @param isNext whether no earlier operation waits in the queue of {@code selected}
    */
-  <T> Result tryStartAttempt(
-      Operation<T> operation, Node selected, boolean isAdmitted, long nowNanos) {
-    if (!isEligible(operation, selected, nowNanos)) {
+  <T> Result tryStartAttempt(Operation<T> operation, Node selected, boolean isNext, long nowNanos) {
+    if (!isEligible(operation, nowNanos)) {
       return Result.NEEDS_COORDINATOR;
     }
     var command = (DirectCommand<T>) operation.command;
@@ -85,12 +83,15 @@ final class DirectRouter {
     List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
     int reliableCount = 0;
     int storingCount = 0;
-    int slowDiskCount = 0;
+    int slowCount = 0;
     // Before the first topology, the replicas of every slot are the seeds.
     for (int index = 0; index < Math.min(REPLICA_COUNT, replicas.length); index++) {
       Connection connection = findAvailable(replicas[index], nowNanos);
-      if (connection != null && isWrite && connection.clockPoller.clock.isDiskSlow()) {
-        slowDiskCount++;
+      if (isWrite
+          && (connection == null
+              ? isStalled(replicas[index], nowNanos)
+              : connection.clockPoller.clock.isDiskSlow())) {
+        slowCount++;
       } else if (connection != null) {
         recipients.add(connection);
         storingCount += connection.isStoringCopies ? 1 : 0;
@@ -98,7 +99,7 @@ final class DirectRouter {
       }
     }
     // With two replicas out of its reach, the client may be cut off where a coordinator is not.
-    if (recipients.isEmpty() || recipients.size() + slowDiskCount < 2) {
+    if (recipients.isEmpty() || recipients.size() + slowCount < 2) {
       return Result.NEEDS_COORDINATOR;
     }
     if (!isWrite
@@ -116,7 +117,7 @@ final class DirectRouter {
     if (fallback == null && !hasPromptQuorum(recipients, nowNanos)) {
       return Result.NEEDS_COORDINATOR;
     }
-    if (!isAdmitted && countWithRoom(recipients) + (fallback == null ? 0 : 1) < 2) {
+    if (!hasRoom(recipients, fallback != null, isNext, nowNanos)) {
       return Result.NEEDS_ROOM;
     }
     if (!dispatcher.congestion.tryReserveDirectRequest(isWrite)) {
@@ -134,12 +135,10 @@ final class DirectRouter {
     return Result.STARTED;
   }
 
-  /** In a sustained overload, copies that pass the windows would turn refusals into timeouts. */
-  private boolean isEligible(Operation<?> operation, Node selected, long nowNanos) {
+  private boolean isEligible(Operation<?> operation, long nowNanos) {
     return dispatcher.config.directRequests()
         && operation.getSendCount() == 0
         && nowNanos - budgetSuspensionEndNanos >= 0
-        && !selected.isOverloaded(nowNanos)
         && operation.command instanceof DirectCommand<?> command
         && command.allowsDirect()
         && !getSuspensions(operation).containsKey(router.getReplicas(operation.slot));
@@ -154,6 +153,15 @@ final class DirectRouter {
             && connection.getLagNanos(nowNanos) < MAX_LAG_NANOS
         ? connection
         : null;
+  }
+
+  /** Returns whether a coordinator would probably wait for {@code node} too. */
+  private static boolean isStalled(Node node, long nowNanos) {
+    Connection connection = node.getConnection();
+    return connection != null
+        && (node.health.getState() == NodeHealth.State.UNRESPONSIVE
+            ? node.health.mayBePaused() && !connection.inFlight.isEmpty()
+            : connection.getLagNanos(nowNanos) >= MAX_LAG_NANOS);
   }
 
   /** Returns whether the node is likely to vote in time. */
@@ -188,8 +196,23 @@ final class DirectRouter {
             && recipients.get(1).getLagNanos(nowNanos) < MAX_REQUIRED_LAG_NANOS);
   }
 
-  private static int countWithRoom(List<Connection> recipients) {
-    return (int) recipients.stream().filter(Connection::hasRoomForCopy).count();
+  /**
+   * Paces direct attempts by their quorum. In a sustained overload each recipient gets one window,
+   * and the excess is refused unsent: a coordinator would cost the nodes more.
+   */
+  private static boolean hasRoom(
+      List<Connection> recipients, boolean hasFallback, boolean isNext, long nowNanos) {
+    boolean isOverloaded = false;
+    int openCount = 0;
+    int burstRoomCount = 0;
+    for (int index = 0; index < recipients.size(); index++) {
+      Connection connection = recipients.get(index);
+      isOverloaded |= connection.node.isOverloaded(nowNanos);
+      openCount += connection.isWindowOpen() ? 1 : 0;
+      burstRoomCount += connection.hasRoomForCopy() ? 1 : 0;
+    }
+    int requiredCount = hasFallback ? 1 : 2;
+    return isOverloaded ? isNext && openCount >= requiredCount : burstRoomCount >= requiredCount;
   }
 
   /** The primary is {@code selected} if that node is likely to give a result. */
@@ -208,7 +231,7 @@ final class DirectRouter {
   }
 
   /** The slot selects among the fallbacks, so that the hints of one key merge. */
-  private @Nullable Connection findFallback(int slot, long nowNanos) {
+  @Nullable Connection findFallback(int slot, long nowNanos) {
     List<Endpoint> fallbacks = router.getFallbacks(slot);
     for (int offset = 0; offset < fallbacks.size(); offset++) {
       Node node = router.findNode(fallbacks.get((slot + offset) % fallbacks.size()));

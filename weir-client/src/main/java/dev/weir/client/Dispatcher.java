@@ -42,6 +42,7 @@ final class Dispatcher {
   final Runnable refreshRequester;
   final CongestionControl congestion;
   private final CongestionSampler congestionSampler;
+  final StallDetector stallDetector = new StallDetector(System.nanoTime());
 
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
@@ -401,9 +402,10 @@ final class Dispatcher {
     directRouter.runTick(nowNanos);
     List<Node> nodes = router.getNodes();
     congestionSampler.runTick(nodes, nowNanos);
+    boolean isPathStalled = stallDetector.runTick(nodes, nowNanos);
     Node healthiest = null;
     for (Node node : nodes) {
-      node.runTick(nowNanos);
+      node.runTick(isPathStalled, nowNanos);
       if (node.canAccept(nowNanos) && (healthiest == null || isHealthier(node, healthiest))) {
         healthiest = node;
       }

@@ -45,10 +45,11 @@ final class LateAttempts {
             ? dispatcher.directRouter.getHedgeDelayNanos()
             : dispatcher.hedgePolicy.getDelayNanos()
                 + dispatcher.congestion.getFlushIntervalNanos();
+    long maxSendNanos = dispatcher.stallDetector.getResendClockNanos() - delayNanos;
     long index = Math.max(cursor, inFlight.getOldestIndex());
     long firstDeferredIndex = Long.MAX_VALUE;
     for (;
-        index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;
+        index < inFlight.getNextIndex() && maxSendNanos - inFlight.getSendNanos(index) >= 0;
         index++) {
       Operation<?> operation = Dispatcher.findOperation(inFlight.get(index), isDirect);
       if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
@@ -57,6 +58,10 @@ final class LateAttempts {
       if (mayBeReceivingReply(operation, nowNanos)
           || (!isDirect && mayBeInTransit(operation, nowNanos))) {
         firstDeferredIndex = Math.min(firstDeferredIndex, index);
+        continue;
+      }
+      if (inFlight.get(index) instanceof DirectAttempt.Copy copy
+          && copy.tryRetryWithFallback(nowNanos)) {
         continue;
       }
       Node next = dispatcher.selectNextNode(operation, nowNanos);

@@ -92,9 +92,10 @@ final class Node {
     return connection;
   }
 
-  void runTick(long nowNanos) {
+  void runTick(boolean isPathStalled, long nowNanos) {
     boolean needsPing =
-        health.recordTick(connection != null && connection.isAwaitingReply(), nowNanos);
+        !isPathStalled
+            && health.recordTick(connection != null && connection.isAwaitingReply(), nowNanos);
     if (needsPing && (canAccept(nowNanos) || isFull(nowNanos))) {
       ensureConnection(nowNanos).sendPing(nowNanos);
     }

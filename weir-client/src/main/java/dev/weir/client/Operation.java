@@ -63,6 +63,9 @@ final class Operation<T> implements OutboundRequest {
   /** Until then, a large reply that is arriving may be the result of this read. */
   long replyTransferEndNanos;
 
+  /** Where that reply is arriving. */
+  private @Nullable Connection replyConnection;
+
   private int unansweredAttemptCount;
 
   /** Whether an attempt may get a later stamp than one that a coordinator has refused. */
@@ -131,6 +134,20 @@ final class Operation<T> implements OutboundRequest {
     if (quorumTerm != SupersededTerm.PERMANENT && ageMs <= SupersededRule.MAX_ATTEMPT_AGE_MS) {
       quorumTerm = term;
     }
+  }
+
+  /** Returns false if this read is done, or may be receiving its result on another connection. */
+  boolean tryClaimReply(Connection connection, long transferEndNanos, long nowNanos) {
+    if (done
+        || (replyConnection != null
+            && replyConnection != connection
+            && replyConnection.isReceivingReply()
+            && nowNanos - replyTransferEndNanos < 0)) {
+      return false;
+    }
+    replyConnection = connection;
+    replyTransferEndNanos = transferEndNanos;
+    return true;
   }
 
   boolean hasContext() {

@@ -8,6 +8,7 @@ import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.Vote;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -123,6 +124,31 @@ class ClientDirectTest extends ClientTestBase {
   }
 
   @Test
+  void staysDirectAfterASendQueueHasOverflowed() throws Exception {
+    byte[] value = new byte[WriteCommand.MAX_DIRECT_VALUE_BYTES];
+    long writeCount = (replicas.size() + 1) * SendQueue.MAX_BURST_BYTES / value.length;
+    cluster.nodes.forEach(node -> node.recording = false);
+
+    var writes =
+        client
+            .eventLoops
+            .submit(
+                () ->
+                    Stream.generate(() -> client.put(key, value, WRITER))
+                        .limit(writeCount)
+                        .toList())
+            .get();
+    List<Object> results =
+        writes.stream()
+            .map(write -> write.<Object>handle((it, failure) -> it == null ? failure : it).join())
+            .toList();
+
+    assertThat(results).anyMatch(RefusedException.class::isInstance);
+    assertThat(Collections.frequency(results, WriteOutcome.OK))
+        .isGreaterThan(2 * Collections.frequency(results, WriteOutcome.HINTED));
+  }
+
+  @Test
   void usesCoordinatorsWhileItsEventLoopIsShortOfTime() {
     var delay =
         client.eventLoops.scheduleWithFixedDelay(
@@ -179,6 +205,51 @@ class ClientDirectTest extends ClientTestBase {
         () ->
             client.put(key, VALUE, WRITER).exceptionally(unused -> null).join()
                 == WriteOutcome.HINTED);
+  }
+
+  /** A replica that is not frozen still answers PING, so it never counts as silent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fallbackCompletesAWriteWhileTwoStoringReplicasAreStarved(boolean areFrozen) {
+    MockNode fallback = cluster.nodes.get(3);
+    fallback.directReply = ":" + Vote.createReceipt(1, 1) + "\r\n";
+    firstNode.directReply = ":" + Vote.approveFallback(Vote.createVote(1, 1, 1)) + "\r\n";
+    sampleAllClocks();
+    dropCoordinatedRequests();
+    for (MockNode replica : replicas.subList(1, 3)) {
+      replica.dropFilter = arguments -> true;
+      replica.setFrozen(areFrozen);
+    }
+
+    for (int writeIndex = 0; writeIndex < 3; writeIndex++) {
+      var result = client.put(key, VALUE, WRITER);
+      waitUntil(result::isDone);
+      assertThat(result.join()).isEqualTo(WriteOutcome.HINTED);
+    }
+  }
+
+  @Test
+  void usesACoordinatorIfTheFallbackOfARetryRefuses() {
+    cluster.nodes.get(3).directReply = ":0\r\n";
+    sampleAllClocks();
+    cluster.nodes.forEach(node -> node.fixedReply = MockNode.OK);
+    replicas.subList(1, 3).forEach(node -> node.dropFilter = arguments -> true);
+
+    assertThat(putValue()).isEqualTo(WriteOutcome.OK);
+  }
+
+  /** The fallback of {@link #key} is a replica of the next range, where it needs a full vote. */
+  private void sampleAllClocks() {
+    MockNode fallback = cluster.nodes.get(3);
+    String reply = fallback.directReply;
+    fallback.directReply = ":" + Vote.createVote(1, 1, 1) + "\r\n";
+    waitUntil(
+        () ->
+            client.put(cluster.createKey(1, "k"), VALUE, WRITER).join() == WriteOutcome.OK
+                && putValue() == WriteOutcome.OK
+                && countDirectWrites(fallback) > 0);
+    cluster.waitForPass();
+    fallback.directReply = reply;
   }
 
   @Test
@@ -429,16 +500,18 @@ class ClientDirectTest extends ClientTestBase {
   @Test
   void stopsDirectAttemptsWhoseFallbacksExceedTheBudget() {
     replicas.forEach(node -> node.directReply = "-SIBLINGS too many\r\n");
-    for (int writeCount = 0; writeCount < 6000; writeCount += 3000) {
+    // On a slow host, hedges take over up to a burst of writes before they can fall back.
+    int writeCount = 4 * ResendBudget.MAX_BURST_ATTEMPT_COUNT;
+    for (int roundIndex = 0; roundIndex < 2; roundIndex++) {
       // Late replies of the coordinators refund nothing.
       cluster.nodes.forEach(node -> node.replyDelayMs = 60);
-      assertThat(putMany(3000, LATE_WRITER))
+      assertThat(putMany(writeCount, LATE_WRITER))
           .extracting(CompletableFuture::join)
           .containsOnly(WriteOutcome.HINTED);
     }
 
     assertThat(firstNode.commands)
         .filteredOn(command -> command.startsWith("DIRECT.WRITE") && command.contains("late"))
-        .hasSizeBetween(1, 3000);
+        .hasSizeBetween(1, writeCount);
   }
 }

@@ -8,12 +8,16 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClientFaultTest extends ClientTestBase {
   /** More than the retry budget holds, so only failover can complete them all. */
@@ -592,11 +595,12 @@ class ClientFaultTest extends ClientTestBase {
   }
 
   @Test
-  @ExpectedToFail("CL-29: the size of a reply is unknown until it starts, so two can share a link")
   void readsALargeValueOnceIfItsReplyStartsLate() {
-    connectClient();
+    connectClient(builder -> builder.eventLoopThreadCount(1));
     var gate = new CompletableFuture<Void>();
+    Map<Channel, ByteBuf> unsentReplies = new ConcurrentHashMap<>();
     for (MockNode node : cluster.nodes) {
+      node.gatedReplyWriter = unsentReplies::put;
       node.replyGate = gate;
       node.fixedReply =
           "*3\r\n+ctx\r\n*1\r\n*4\r\n$1000000\r\n"
@@ -605,10 +609,23 @@ class ClientFaultTest extends ClientTestBase {
     }
     CompletableFuture<ReadResult> read = client.get(key);
     waitForTicks(20);
+    // The reply to a PING would be inserted into the value.
+    cluster.nodes.forEach(node -> node.setFrozen(true));
     gate.complete(null);
-    read.join();
 
-    assertThat(getAllCommands()).hasSize(1);
+    long sentBytes = 0;
+    while (!read.isDone()) {
+      for (var entry : unsentReplies.entrySet()) {
+        ByteBuf reply = entry.getValue();
+        int partBytes = Math.min(10_000, reply.readableBytes());
+        var write = entry.getKey().writeAndFlush(reply.readRetainedSlice(partBytes));
+        sentBytes += write.awaitUninterruptibly().isSuccess() ? partBytes : 0;
+      }
+      waitForTicks(1);
+    }
+
+    assertThat(read.join().siblings()).hasSize(1);
+    assertThat(sentBytes).isLessThan(1_000_000L + unsentReplies.size() * 100_000L);
   }
 
   @Test

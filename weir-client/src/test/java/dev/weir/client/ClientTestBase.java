@@ -16,19 +16,32 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 
-/** A 4-node mock cluster. Timeouts here only bound a hang; no test asserts a latency. */
+/**
+ * A mock cluster, by default of 4 nodes. Timeouts here only bound a hang; no test asserts a
+ * latency.
+ */
 @Timeout(60)
 abstract class ClientTestBase {
   static final byte[] VALUE = "v".getBytes(UTF_8);
   static final WriteOptions WRITER = WriteOptions.ofWriter("w", 1);
 
-  final MockCluster cluster = new MockCluster(4, 1);
-  final MockNode firstNode = cluster.nodes.get(0);
+  final MockCluster cluster;
+  final MockNode firstNode;
 
   /** Its replicas are nodes 0, 1 and 2. */
-  final byte[] key = cluster.createKey(0, "k");
+  final byte[] key;
 
   WeirClient client;
+
+  ClientTestBase() {
+    this(4);
+  }
+
+  ClientTestBase(int nodeCount) {
+    cluster = new MockCluster(nodeCount, 1);
+    firstNode = cluster.nodes.get(0);
+    key = cluster.createKey(0, "k");
+  }
 
   @AfterEach
   void closeAll() {

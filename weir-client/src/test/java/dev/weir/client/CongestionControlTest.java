@@ -58,7 +58,7 @@ class CongestionControlTest {
     assertThat(measureDirectShare()).isOne();
 
     for (int index = 0; index < 300; index++) {
-      control.recordProbe(index % 3 == 0 ? 500 * MILLISECOND_NANOS : 0);
+      control.recordProbe(index % 3 == 0 ? 500 * MILLISECOND_NANOS : 0, 0);
       runTicks(1, 0, LOADED_COUNT, 3);
     }
     assertThat(measureDirectShare()).isOne();
@@ -72,7 +72,7 @@ class CongestionControlTest {
     for (int tick = 0; tick < 4_000; tick++) {
       double packetRate = Math.min(60_000, 120e9 / Math.max(1, control.getFlushIntervalNanos()));
       queueNanos = Math.max(0, queueNanos + (packetRate / 10_000 - 1) * NodeHealth.TICK_NANOS);
-      control.recordProbe((long) queueNanos);
+      control.recordProbe((long) queueNanos, 0);
       runTicks(1, 0, LOADED_COUNT, 120);
       if (tick >= 3_000) {
         shares.accept(measureDirectShare());
@@ -92,7 +92,7 @@ class CongestionControlTest {
       double share = measureDirectShare();
       double excess = (1 + 2 * share) / capacity - 1;
       queueNanos = Math.max(0, queueNanos + excess * NodeHealth.TICK_NANOS);
-      control.recordProbe((long) queueNanos);
+      control.recordProbe((long) queueNanos, 0);
       runTicks(1, 0, LOADED_COUNT, 12);
       if (tick >= 1_000) {
         shares.accept(share);
@@ -102,5 +102,29 @@ class CongestionControlTest {
     double expectedShare = (capacity - 1) / 2;
     assertThat(shares.getMin()).isGreaterThan(expectedShare - 0.1);
     assertThat(shares.getMax()).isLessThan(expectedShare + 0.1);
+  }
+
+  /** A node cannot report the delay that its saturated host adds outside the process. */
+  @Test
+  void staysDirectWhileCoordinatorsWouldWaitLongerInTheNodes() {
+    for (int tick = 0; tick < 400; tick++) {
+      control.recordProbe(50 * MILLISECOND_NANOS, 20 * MILLISECOND_NANOS);
+      runTicks(1, 15, LOADED_COUNT, 12);
+    }
+
+    assertThat(measureDirectShare()).isOne();
+    assertThat(control.getFlushIntervalNanos()).isGreaterThan(MILLISECOND_NANOS);
+  }
+
+  @Test
+  void staysDirectIfTheLoopAndThePathKeepUpBetweenPauses() {
+    for (int pauseIndex = 0; pauseIndex < 100; pauseIndex++) {
+      IntStream.range(0, 20).forEach(unused -> control.recordProbe(60 * MILLISECOND_NANOS, 0));
+      runTicks(2, 25, LOADED_COUNT, 120);
+      assertThat(measureDirectShare()).isOne();
+
+      control.recordProbe(0, 0);
+      runTicks(2, 0, LOADED_COUNT, 120);
+    }
   }
 }

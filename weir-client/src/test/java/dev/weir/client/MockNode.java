@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,6 +54,9 @@ final class MockNode {
 
   /** Replies to data commands are held until this completes. */
   volatile CompletableFuture<Void> replyGate = CompletableFuture.completedFuture(null);
+
+  /** Sends the replies that were held. */
+  volatile BiConsumer<Channel, ByteBuf> gatedReplyWriter = Channel::writeAndFlush;
 
   /** A minimum delay of the replies to data commands. It replaces {@link #replyGate}. */
   volatile long replyDelayMs;
@@ -158,8 +162,8 @@ final class MockNode {
       }
       input.release();
       context.writeAndFlush(output);
-      if (!isGateOpen) {
-        gate.thenRun(() -> context.writeAndFlush(dataOutput));
+      if (!isGateOpen && dataOutput.isReadable()) {
+        gate.thenRun(() -> gatedReplyWriter.accept(context.channel(), dataOutput));
       }
     }
 

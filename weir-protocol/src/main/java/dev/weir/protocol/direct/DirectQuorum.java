@@ -128,6 +128,11 @@ public final class DirectQuorum<N, T> {
     return isReplacedOnQuorum;
   }
 
+  /** Returns the replica that has voted, if it is the only one and none has refused. */
+  public @Nullable N findSoleVoter() {
+    return counted.size() == 1 && refusalVotes.isEmpty() ? counted.get(0).node() : null;
+  }
+
   public N getSource() {
     return Objects.requireNonNull(confirmed).node();
   }
