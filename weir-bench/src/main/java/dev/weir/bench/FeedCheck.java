@@ -11,6 +11,7 @@ import dev.weir.client.Sibling;
 import dev.weir.protocol.Slots;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,11 @@ final class FeedCheck implements AutoCloseable {
   private final List<FeedModel> models;
   private final List<Phase> phases = new ArrayList<>();
   private Violations violations = new Violations();
+
+  /** The slots whose last page was caught up, and was requested after the load had stopped. */
+  private final BitSet caughtUpSlots = new BitSet();
+
+  private volatile boolean hasLoadStopped;
   private volatile boolean isClosed;
 
   FeedCheck(BenchConfig config, Store store, List<History> histories) {
@@ -50,14 +56,11 @@ final class FeedCheck implements AutoCloseable {
   /** Returns once every consumer has its first cursor. */
   private void startConsumers(int consumerCount) {
     for (int index = 0; index < consumerCount; index++) {
-      ChangeQuery query =
-          ChangeQuery.NOW
-              .match(glob)
-              .slots(
-                  Slots.SLOT_COUNT * index / consumerCount,
-                  Slots.SLOT_COUNT * (index + 1) / consumerCount - 1);
+      int firstSlot = Slots.SLOT_COUNT * index / consumerCount;
+      int endSlot = Slots.SLOT_COUNT * (index + 1) / consumerCount;
+      ChangeQuery query = ChangeQuery.NOW.match(glob).slots(firstSlot, endSlot - 1);
       ChangeQuery next = query.after(readFirstCursor(query)).block(BLOCK_TIMEOUT);
-      var thread = new Thread(() -> consumeChanges(next), "bench-feed");
+      var thread = new Thread(() -> consumeChanges(next, firstSlot, endSlot), "bench-feed");
       thread.setDaemon(true);
       thread.start();
     }
@@ -79,7 +82,8 @@ final class FeedCheck implements AutoCloseable {
     }
   }
 
-  private void consumeChanges(ChangeQuery firstQuery) {
+  private void consumeChanges(ChangeQuery firstQuery, int firstSlot, int endSlot) {
+    boolean followsLoad = false;
     ChangeQuery query = firstQuery;
     CompletableFuture<ChangePage> next = store.getChanges(query);
     boolean hasFailed = false;
@@ -87,8 +91,13 @@ final class FeedCheck implements AutoCloseable {
       try {
         ChangePage page = next.join();
         query = query.after(page.cursor());
+        boolean isCaughtUp = followsLoad && page.isCaughtUp();
+        followsLoad = hasLoadStopped;
         next = store.getChanges(query);
         applyPage(page, System.currentTimeMillis());
+        synchronized (this) {
+          caughtUpSlots.set(firstSlot, endSlot, isCaughtUp);
+        }
       } catch (CompletionException e) {
         if (!hasFailed && !isClosed) {
           LOG.warn("first error of a feed consumer: {}", e.getMessage());
@@ -128,17 +137,23 @@ final class FeedCheck implements AutoCloseable {
   /** Waits up to {@code timeoutSeconds} for the consumers to hold every acknowledged write. */
   void verifyState(double timeoutSeconds) {
     long deadlineNanos = System.nanoTime() + (long) (timeoutSeconds * 1e9);
+    hasLoadStopped = true;
     Violations found;
     do {
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+      BitSet slots = copyCaughtUpSlots();
       found = new Violations();
       for (FeedModel model : models) {
-        found.addAll(model.findViolations(this::readValues));
+        found.addAll(model.findViolations(this::readValues, key -> slots.get(Slots.getSlot(key))));
       }
     } while (!found.getCounts().isEmpty() && System.nanoTime() - deadlineNanos < 0);
     synchronized (this) {
       violations = found;
     }
+  }
+
+  private synchronized BitSet copyCaughtUpSlots() {
+    return (BitSet) caughtUpSlots.clone();
   }
 
   private Optional<List<byte[]>> readValues(byte[] key) {

@@ -12,8 +12,10 @@ public final class Violations {
     STALE_READ(1),
     /** A quorum read after the run lacked a write that was answered OK. */
     LOST_WRITE(1),
-    /** A consumer of the change feed ended without an acknowledged write or its successor. */
+    /** A caught-up consumer of the change feed lacked an acknowledged write or its successor. */
     FEED_GAP(1),
+    /** A consumer that had not caught up within the timeout lacked such a write. */
+    FEED_BACKLOG(1),
     /** A quorum read returned a replaced, deleted or expired value. */
     OBSOLETE_VALUE(1),
     /** A read returned bytes, a writer or a sequence that nobody wrote to the key. */

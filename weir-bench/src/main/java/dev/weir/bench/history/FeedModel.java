@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** What a consumer of the change feed holds of one worker's keys. Thread-safe. */
 public final class FeedModel {
@@ -22,7 +23,11 @@ public final class FeedModel {
   private final BitSet deliveredWrites = new BitSet();
   private final long[] latestIndexes;
   private final Map<Integer, long[]> sharedIndexes = new HashMap<>();
-  private final Violations invalidValues = new Violations();
+
+  /** No later entry removes these. */
+  private final Violations finalViolations = new Violations();
+
+  private final BitSet missedWrites = new BitSet();
   private int firstWriteIndex;
 
   public FeedModel(History history) {
@@ -54,7 +59,7 @@ public final class FeedModel {
     boolean isNew = false;
     for (int i = indexes.length - 1; i >= 0; i--) {
       if (indexes[i] == NONE || (i > 0 && parsed.kind().hasSingleWriter())) {
-        invalidValues.addViolation(
+        finalViolations.addViolation(
             Violations.Type.INVALID_VALUE, "feed entry of " + new String(key, US_ASCII));
         return false;
       }
@@ -73,11 +78,13 @@ public final class FeedModel {
    * Compares the consumer's state with the acknowledged writes, after the load has stopped.
    *
    * @param reader returns the values of a quorum read of a shared key, or nothing if it failed
+   * @param isCaughtUp whether a key's consumer has caught up since the load stopped
    */
-  public Violations findViolations(Function<byte[], Optional<List<byte[]>>> reader) {
+  public Violations findViolations(
+      Function<byte[], Optional<List<byte[]>>> reader, Predicate<byte[]> isCaughtUp) {
     var violations = new Violations();
     Set<Integer> sharedVehicles = new HashSet<>();
-    addMissingWrites(violations, sharedVehicles);
+    addMissingWrites(violations, sharedVehicles, isCaughtUp);
     for (int vehicleIndex : sharedVehicles) {
       byte[] key = keySpace.getKey(KeyKind.SHARED, vehicleIndex, 0);
       if (reader
@@ -85,7 +92,8 @@ public final class FeedModel {
           .filter(values -> hasSharedValues(vehicleIndex, decodeIndexes(vehicleIndex, key, values)))
           .isEmpty()) {
         violations.addViolation(
-            Violations.Type.FEED_GAP, new String(key, US_ASCII) + " differs from a read");
+            isCaughtUp.test(key) ? Violations.Type.FEED_GAP : Violations.Type.FEED_BACKLOG,
+            new String(key, US_ASCII) + " differs from a read");
       }
     }
     return violations;
@@ -95,12 +103,12 @@ public final class FeedModel {
     return Arrays.equals(sharedIndexes.get(vehicleIndex), indexes);
   }
 
-  private synchronized void addMissingWrites(Violations violations, Set<Integer> sharedVehicles) {
-    violations.addAll(invalidValues);
+  private synchronized void addMissingWrites(
+      Violations violations, Set<Integer> sharedVehicles, Predicate<byte[]> isCaughtUp) {
     for (int index = firstWriteIndex; index < Math.toIntExact(log.getSize()); index++) {
       KeyKind kind = log.getKind(index);
       int vehicleIndex = log.getVehicleIndex(index);
-      if (!log.hasFlag(index, WriteLog.ACKNOWLEDGED)) {
+      if (!log.hasFlag(index, WriteLog.ACKNOWLEDGED) || missedWrites.get(index)) {
         continue;
       }
       if (kind == KeyKind.SHARED) {
@@ -108,9 +116,19 @@ public final class FeedModel {
       } else if (kind == KeyKind.LATEST
           ? latestIndexes[vehicleIndex] < index
           : !deliveredWrites.get(index)) {
-        String key = new String(keySpace.getKey(kind, vehicleIndex, index), US_ASCII);
-        violations.addViolation(Violations.Type.FEED_GAP, key + " sequence " + index);
+        byte[] key = keySpace.getKey(kind, vehicleIndex, index);
+        String example = new String(key, US_ASCII) + " sequence " + index;
+        if (!isCaughtUp.test(key)) {
+          violations.addViolation(Violations.Type.FEED_BACKLOG, example);
+        } else if (log.hasFlag(index, WriteLog.OK)) {
+          missedWrites.set(index);
+          finalViolations.addViolation(Violations.Type.FEED_GAP, example);
+        } else {
+          // A HINTED write can still reach a replica.
+          violations.addViolation(Violations.Type.FEED_GAP, example);
+        }
       }
     }
+    violations.addAll(finalViolations);
   }
 }

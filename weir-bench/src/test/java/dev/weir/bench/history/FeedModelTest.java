@@ -16,6 +16,7 @@ class FeedModelTest {
       new History(
           60, new KeySpace("run", new int[] {3, 17}, new RandomPayload(64)), new WriteLog(0));
   private final FeedModel model = new FeedModel(history);
+  private boolean isCaughtUp = true;
 
   private Write acknowledgeReport(KeyKind kind) {
     Write write = history.sendReport(history.log.append(kind, 1, 0), 0);
@@ -28,7 +29,9 @@ class FeedModelTest {
   }
 
   private Map<Violations.Type, Long> countViolations(byte[]... sharedValues) {
-    return model.findViolations(key -> Optional.of(List.of(sharedValues))).getCounts();
+    return model
+        .findViolations(key -> Optional.of(List.of(sharedValues)), key -> isCaughtUp)
+        .getCounts();
   }
 
   @Test
@@ -43,6 +46,28 @@ class FeedModelTest {
     deliverWrite(report);
     assertThat(countViolations()).isEmpty();
     deliverWrite(older);
+    assertThat(countViolations()).isEqualTo(Map.of(Violations.Type.FEED_GAP, 1L));
+  }
+
+  @Test
+  void reportsABacklogUntilTheConsumerHasCaughtUp() {
+    Write report = acknowledgeReport(KeyKind.HISTORY);
+    history.recordWriteReply(report.sequence(), DataOperations.OK, 0);
+    isCaughtUp = false;
+
+    assertThat(countViolations()).isEqualTo(Map.of(Violations.Type.FEED_BACKLOG, 1L));
+    deliverWrite(report);
+    isCaughtUp = true;
+    assertThat(countViolations()).isEmpty();
+  }
+
+  @Test
+  void reportsAGapIfAnOkWriteFollowsACaughtUpPage() {
+    Write report = acknowledgeReport(KeyKind.HISTORY);
+    history.recordWriteReply(report.sequence(), DataOperations.OK, 0);
+
+    assertThat(countViolations()).isEqualTo(Map.of(Violations.Type.FEED_GAP, 1L));
+    deliverWrite(report);
     assertThat(countViolations()).isEqualTo(Map.of(Violations.Type.FEED_GAP, 1L));
   }
 
