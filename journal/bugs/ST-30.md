@@ -12,7 +12,10 @@ Without direct I/O, a control read could also come from the page cache while the
 **Fix.** Invariant: a sector is bad only if failures depend on the address alone. The block must fail 16 times, between 24 reads of one other block that all succeed.
 At any rate of independent failures, that happens for under 1 in 10^11 reads. The number of control reads varies, against periodic failures. Without direct I/O, no sector counts as bad.
 
-**What remains.** Without direct I/O, the node cannot tell a bad sector from a failed device whose control blocks are cached, so it keeps the value and reports `DISK_ERROR`. `CorruptionTest.badSectorStartsARepairWithBufferedIo` is the expected failure.
+**Replacement needs no proof.** Without direct I/O, the node cannot tell a bad sector from a failed device whose control blocks are cached. It therefore keeps a value whose read fails, fetches that version from the other replicas, and only then moves it.
+`CorruptionTest.replacesValueInBadSectorFromOtherReplicasWithBufferedIo` covers that. Evicting the control block with `posix_fadvise`, or testing it with `mincore`, was rejected by reasoning: neither need see a file system's own cache, and a false proof destroys data.
+
+**What remains.** Without direct I/O, the node does not know which keys an unreadable sector of the index, of a run's keys or of the log's tail holds, so it cannot fetch them. `CorruptionTest.startsWithBadSectorInLastCommitWithBufferedIo` is the expected failure.
 A region that fails every read for a while, beside a readable one, still equals a bad sector, and counts as a damaged disk.
 
 **Tests.** `CorruptionTest.intermittentReadErrorsDropNoValue` (random failures, and every second read) and `cachedControlBlockProvesNoBadSector` failed without the fix. The script is `intermittent_read_errors_drop_values.py`.

@@ -168,6 +168,7 @@ public final class Node {
     lastCopies.start(operations::readCommittedEpoch);
     lossEpochs.start();
     backupReplica.start();
+    context.store().setValueSource(backup::readPart);
     new RangeReplica(context, createCopyGuard()).start();
     new ChangeSource(
             context, topology, replica, repair.getCatchUp().getLossRecords()::listLossPeriods)

@@ -16,6 +16,7 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.core.store.ValueSource;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -70,6 +71,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final RunCollector runCollector;
   final Maintenance maintenance;
   private final OperationRunner runner;
+  private final UnreadableValues unreadableValues;
   private final StoreReads reads;
   private final StoreTicker ticker;
   final StoreHealth health;
@@ -115,7 +117,9 @@ public final class LogStore implements Store, AutoCloseable {
     repairWrites = new BulkWrites(resources, index, log, diskSpace, writer);
     remover = new KeyRemover(index);
     checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
-    var reader = new ValueReader(resources, index, dataLoss, checkpointer::getExpiryTime);
+    unreadableValues = new UnreadableValues(resources, index, diskSpace, checkpointer);
+    var reader =
+        new ValueReader(resources, index, dataLoss, unreadableValues, checkpointer::getExpiryTime);
     scanner = new KeyScanner(resources, index);
     treeRebuilder = new TreeRebuilder(resources, index);
     var rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
@@ -154,7 +158,8 @@ public final class LogStore implements Store, AutoCloseable {
             compactor,
             maintenance,
             runCollector,
-            fileCheck);
+            fileCheck,
+            unreadableValues);
     deferredDeletes =
         new DeferredDeletes(resources, writer, clientWrites, ticker::makeRoomForDeletes);
     health =
@@ -415,6 +420,11 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public void setCatchUpCheck(IntPredicate isCatchingUp) {
     writer.setCatchUpCheck(isCatchingUp);
+  }
+
+  @Override
+  public void setValueSource(ValueSource source) {
+    unreadableValues.setSource(source);
   }
 
   @Override

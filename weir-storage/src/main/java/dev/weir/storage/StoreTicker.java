@@ -19,6 +19,7 @@ final class StoreTicker {
   private final Maintenance maintenance;
   private final RunCollector runCollector;
   private final SegmentFileCheck fileCheck;
+  private final UnreadableValues unreadableValues;
   private volatile boolean isStopped;
 
   StoreTicker(
@@ -31,7 +32,8 @@ final class StoreTicker {
       IndexCompactor compactor,
       Maintenance maintenance,
       RunCollector runCollector,
-      SegmentFileCheck fileCheck) {
+      SegmentFileCheck fileCheck,
+      UnreadableValues unreadableValues) {
     this.resources = resources;
     this.index = index;
     this.log = log;
@@ -42,6 +44,7 @@ final class StoreTicker {
     this.maintenance = maintenance;
     this.runCollector = runCollector;
     this.fileCheck = fileCheck;
+    this.unreadableValues = unreadableValues;
   }
 
   void handleSealedCommit() {
@@ -73,6 +76,7 @@ final class StoreTicker {
       checkpointer.removeExpiredSegments();
       resources.changeStore.runTick(index.changeLog);
       runCollector.requestSearch();
+      unreadableValues.startReplacement();
       fileCheck.startCheck(checkpointer.getDurableManifest().segments());
       startReclamation();
       resources.loop.scheduleMillis(

@@ -13,6 +13,7 @@ import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.run.RunLocations;
 import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -53,13 +54,16 @@ final class ValueReader {
   private final KeyIndex index;
   private final LargeStateReads largeStateReads;
   private final DataLossTracker dataLoss;
+  private final UnreadableValues unreadableValues;
   private final Supplier<ExpiryTime> expiryTime;
 
   ValueReader(
       StoreResources resources,
       KeyIndex index,
       DataLossTracker dataLoss,
+      UnreadableValues unreadableValues,
       Supplier<ExpiryTime> expiryTime) {
+    this.unreadableValues = unreadableValues;
     this.expiryTime = expiryTime;
     this.resources = resources;
     this.index = index;
@@ -249,15 +253,36 @@ final class ValueReader {
       List<FrameRead> part =
           diskReads.subList(first, Math.min(diskReads.size(), first + framesPerTask));
       tasks.add(
-          getValueReaders(purpose)
-              .run(() -> FrameRead.readFrames(part, resources.files, resources.format)));
+          submitReads(
+              part,
+              states,
+              purpose,
+              () -> FrameRead.readFrames(part, resources.files, resources.format)));
     }
     for (List<FrameRead> part : splitRunReads(runReads, framesPerTask)) {
       tasks.add(
-          getValueReaders(purpose)
-              .run(() -> FrameRead.readRunValues(part, resources.storedStates.runs().getBlocks())));
+          submitReads(
+              part,
+              states,
+              purpose,
+              () -> FrameRead.readRunValues(part, resources.storedStates.runs().getBlocks())));
     }
     return Futures.awaitAll(tasks).thenCompose(unused -> attachValues(keys, states, reads));
+  }
+
+  /** A read that times out in the queue does not make its values unreadable. */
+  private CompletableFuture<Void> submitReads(
+      List<FrameRead> reads, List<KeyState> states, Purpose purpose, IoExecutor.IoAction action) {
+    return getValueReaders(purpose)
+        .run(
+            () -> {
+              try {
+                action.run();
+              } catch (IOException e) {
+                resources.mailbox.post(() -> unreadableValues.addValues(reads, states));
+                throw e;
+              }
+            });
   }
 
   /** Keeps the values of a run in one segment together, so that each block is read once. */

@@ -3,8 +3,10 @@ package dev.weir.storage;
 import static dev.weir.storage.StoreFixture.getKey;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Key;
@@ -23,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
@@ -571,11 +574,33 @@ class CorruptionTest extends StoreTestBase {
   }
 
   @Test
-  @ExpectedToFail("ST-30: without direct I/O, a bad sector looks like a failing device")
-  void badSectorStartsARepairWithBufferedIo() throws IOException {
+  void replacesValueInBadSectorFromOtherReplicasWithBufferedIo() throws IOException {
     readUnreadableValueWithBufferedIo();
+    var requestCount = new AtomicInteger();
+    fixture.loop.execute(
+        () ->
+            fixture.store.setValueSource(
+                request ->
+                    switch (requestCount.incrementAndGet()) {
+                      case 1 -> CompletableFuture.failedFuture(new OperationException("no quorum"));
+                      case 2 -> CompletableFuture.completedFuture(createFirstPut(3));
+                      default -> CompletableFuture.completedFuture(createFirstPut(2));
+                    }));
 
-    assertThat(fixture.getStatus().corruptionCount()).isPositive();
+    StoreFixture.waitUntil(() -> fixture.read(0, getKey(2)) != null);
+
+    fixture.verifyKeys(2, 3, StoreTestBase::createFirstPut);
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("ST-30: without direct I/O, a bad sector looks like a failing device")
+  void startsWithBadSectorInLastCommitWithBufferedIo() throws IOException {
+    writeSeparateCommits(5);
+    fixture.disk.isBuffered = true;
+    makeValueUnreadable(4);
+
+    assertThatCode(fixture::restart).doesNotThrowAnyException();
   }
 
   private void readUnreadableValueWithBufferedIo() throws IOException {

@@ -76,6 +76,7 @@ final class StoreFixture implements AutoCloseable {
     disk = new FaultyDisk(seed++, volume);
     if (previousDisk != null) {
       disk.badSectorOffsets.putAll(previousDisk.badSectorOffsets);
+      disk.isBuffered = previousDisk.isBuffered;
     }
     store = LogStore.open(directory, new Settings(settings), loop, faults, startListener, disk);
   }

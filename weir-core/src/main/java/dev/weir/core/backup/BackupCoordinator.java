@@ -7,6 +7,7 @@ import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
@@ -73,6 +74,15 @@ public final class BackupCoordinator {
     Placement placement = view.getPlacement(partitionIndex);
     return new PageRead(context, placement, afterKey)
         .readFrom(listSources(view, placement).iterator());
+  }
+
+  /** As {@link #readPart(ClusterView, PartRequest)}, in the current ring. */
+  public CompletableFuture<KeyState> readPart(PartRequest request) {
+    ClusterView view = topology.getView();
+    if (view == null) {
+      throw new OperationException("node " + context.selfId() + " is not a member of a cluster");
+    }
+    return readPart(view, request);
   }
 
   /** Answers {@code request} with the merged state of a quorum. */

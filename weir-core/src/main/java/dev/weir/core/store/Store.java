@@ -313,4 +313,7 @@ public interface Store {
    * its reads yet. Repairs of such a partition may use more of a full disk than client writes.
    */
   default void setCatchUpCheck(IntPredicate isCatchingUp) {}
+
+  /** {@code source} replaces the values that this store cannot read. */
+  default void setValueSource(ValueSource source) {}
 }
