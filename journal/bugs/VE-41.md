@@ -78,6 +78,12 @@ The three run the same steps at the same readings in both. If a running node had
 Weir answers for the second, so the value lasts L longer. `rebootOfTheRunningReplicaLimitsTheLagToItsDowntime` checks the bound. `writeWhoseThirdReplicaHasNoPowerUntilThePauseEndsIsShownAndStored` runs both histories for L = P.
 The same holds if C pauses too, or if each node whose clock C compared reboots or pauses with it.
 
-### What dates no write
+### Why a later write dates an earlier one only through the pair's memory
 
-A write that no running node received is dated only by the heartbeats and later writes with a TTL that running nodes still have in memory. Weir infers nothing from the stored copies of other writes.
+A proven arrival also reaches the nodes that paused. They take it as a receipt, which dates the earlier writes of its coordinator. That needs one of them to have both writes in one series in memory.
+If none has, let the pair store the later write, resume from an earlier memory snapshot after P, and then stamp the other. All nodes end in the same state, and that write lags.
+
+A write without a TTL has no arrival, and its copy equals one that repair brought. It is evidence without a trace.
+
+An independent reviewer (a model) checked these proofs, and found two wrong answers in the first form. A forwarded arrival replaced a better one that had no proof yet (`valueExpiresAfterPausesOfUnequalLength`), so a version now keeps both.
+And arrivals did not date earlier writes, as the saved receipts had (`arrivalOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator`).

@@ -10,11 +10,13 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteFingerprint;
 import dev.weir.core.version.WriteRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,7 @@ public final class HiddenPauseTracker {
   /** The stamp at the request of each peer's last sample since {@link #continuousSinceMs}. */
   private final Map<NodeId, Long> requestStampsMs = new HashMap<>();
 
+  private final Set<NodeId> requesters = new TreeSet<>();
   private JumpHistory jumps;
 
   /** The ids of the {@link LagSource} of each range that is published and not withdrawn. */
@@ -196,7 +199,13 @@ public final class HiddenPauseTracker {
     return jumps.listReceiptFilters();
   }
 
-  public Receipts listReceipts(List<Receipts.Filter> filters) {
+  /** Returns the nodes that have had a jump and asked for receipts. */
+  public Set<NodeId> getRequesters() {
+    return Collections.unmodifiableSet(requesters);
+  }
+
+  public Receipts listReceipts(NodeId requester, List<Receipts.Filter> filters) {
+    requesters.add(requester);
     Map<Integer, Receipts.Filter> filtersByTag = new HashMap<>();
     filters.forEach(filter -> filtersByTag.put(filter.timelineTag(), filter));
     Stream<Receipts.Write> writes =
@@ -215,6 +224,21 @@ public final class HiddenPauseTracker {
   public void recordReceipts(NodeId peer, Receipts receipts) {
     jumps.recordReceipts(peer, receipts);
     isPublishedLagOutdated = true;
+  }
+
+  /** Takes an arrival as a receipt, if {@code lag} proves it on time for the last jump. */
+  public void recordArrival(Key key, Version version, StampLag lag) {
+    if (lag.getProvenLimitMs(computeJumpId(), version) <= LagTracker.TOLERANCE_MS) {
+      long fingerprint = WriteFingerprint.computeFingerprint(key.getHash(), version);
+      jumps.recordReceipt(
+          new Receipts.Write(
+              version.timelineTag(), new StampedWrite(version.timestampMs(), fingerprint)));
+      isPublishedLagOutdated = true;
+    }
+  }
+
+  private long computeJumpId() {
+    return Key.HASHER.hashLongLongToLong(reporterId, continuousSinceMs) | 1;
   }
 
   boolean isCheckPending() {
@@ -308,7 +332,7 @@ public final class HiddenPauseTracker {
   /** No timeline has a negative id. A withdrawn id is never used again. */
   private SourceIds createSourceIds(LaggingRange range) {
     long rangeHash = Key.HASHER.hashLongLongToLong(range.hashCode(), sourceCount++);
-    long jumpId = Key.HASHER.hashLongLongToLong(reporterId, continuousSinceMs) | 1;
+    long jumpId = computeJumpId();
     return new SourceIds(Key.HASHER.hashLongLongToLong(jumpId, rangeHash) | Long.MIN_VALUE, jumpId);
   }
 
@@ -328,9 +352,7 @@ public final class HiddenPauseTracker {
   }
 
   private boolean mayShrinkLag(long horizonMs) {
-    return lacksEvidence
-        && !sourceIdsByRange.isEmpty()
-        && jumps.getUpperBound().writes().maxBoundMs() > horizonMs;
+    return !sourceIdsByRange.isEmpty() && jumps.getUpperBound().writes().maxBoundMs() > horizonMs;
   }
 
   private StampLag createUpperBoundLag(WriteRange writes) {

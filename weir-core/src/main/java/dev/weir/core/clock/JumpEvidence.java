@@ -44,13 +44,15 @@ final class JumpEvidence {
     finalityByPeer.put(peer, receipts.isFinal());
     if (receipts.continuousSinceMs() == getContinuousSinceMs(peer)) {
       hashes.addAll(receipts.nonces());
-      for (Receipts.Write receipt : receipts.writes()) {
-        if (hashes.add(receipt.write().fingerprint())) {
-          writesByTag
-              .computeIfAbsent(receipt.timelineTag(), tag -> new ArrayList<>())
-              .add(receipt.write());
-        }
-      }
+      receipts.writes().forEach(this::addReceipt);
+    }
+  }
+
+  void addReceipt(Receipts.Write receipt) {
+    if (hashes.add(receipt.write().fingerprint())) {
+      writesByTag
+          .computeIfAbsent(receipt.timelineTag(), tag -> new ArrayList<>())
+          .add(receipt.write());
     }
   }
 

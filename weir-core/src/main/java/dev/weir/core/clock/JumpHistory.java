@@ -137,6 +137,28 @@ final class JumpHistory {
     isSelectionOutdated = true;
   }
 
+  /**
+   * Keeps only a receipt that can date other writes: one in the range of a coordinator's entries.
+   */
+  void recordReceipt(Receipts.Write receipt) {
+    long stampMs = receipt.write().stampMs();
+    var filter = new Receipts.Filter(receipt.timelineTag(), stampMs, stampMs);
+    if (jumps.stream()
+        .flatMap(jump -> jump.segments.stream())
+        .flatMap(segment -> segment.seriesByIssuer.entrySet().stream())
+        .filter(
+            it ->
+                it.getKey().coordinator() != null
+                    && it.getKey().timelineTag() == receipt.timelineTag())
+        .anyMatch(
+            it ->
+                it.getValue().getEntryCount() > 0
+                    && filter.overlapsStamps(it.getValue().getRange()))) {
+      latestEvidence.addReceipt(receipt);
+      isSelectionOutdated = true;
+    }
+  }
+
   private void updateSelection() {
     if (!isSelectionOutdated) {
       return;

@@ -216,7 +216,7 @@ public final class StampClock {
     }
     long arrival =
         Arrival.encodeArrival(periods.getCurrentId(), getMillis() - version.timestampMs());
-    return new KeyState(write.vector(), List.of(version.withArrival(arrival)));
+    return new KeyState(write.vector(), List.of(version.withArrivals(arrival, Arrival.NONE)));
   }
 
   private void handleSuspension() {

@@ -25,6 +25,7 @@ import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,14 +40,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each owner of a key the {@link Arrival} that limits the lag of a copy here, so that every
  * read quorum expires the value on time (journal/pause-receipts.md). Repair does not, because
- * arrivals are no part of a version's hash. It is idle unless a hidden pause has left a lag.
+ * arrivals are no part of a version's hash. The nodes that paused get them too, since an arrival
+ * also dates the earlier writes of its coordinator. This class is idle unless a hidden pause has
+ * left a lag.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class ArrivalForwarder {
   private record Page(int partitionIndex, List<KeyEntry> entries) {}
 
-  private record Destination(int partitionIndex, NodeId owner) {}
+  private record Destination(int partitionIndex, NodeId node) {}
 
   /** The progress of one scan for one {@link Destination}. */
   private static final class Scan {
@@ -100,8 +103,8 @@ public final class ArrivalForwarder {
   private final Scheduler scheduler;
   private final Map<Destination, Scan> scans = new HashMap<>();
 
-  /** Each owner is served by itself, so one that is down delays no other. */
-  private final Set<NodeId> busyOwners = new HashSet<>();
+  /** Each node is served by itself, so one that is down delays no other. */
+  private final Set<NodeId> busyNodes = new HashSet<>();
 
   public ArrivalForwarder(NodeContext context, Topology topology, Scheduler scheduler) {
     this.context = context;
@@ -131,27 +134,31 @@ public final class ArrivalForwarder {
       scans.clear();
       return;
     }
-    Map<NodeId, List<Destination>> destinationsByOwner =
+    Map<NodeId, List<Destination>> destinationsByNode =
         store.getPartitionsWithData().stream()
             .map(view::getPlacement)
             .flatMap(this::streamDestinations)
-            .collect(Collectors.groupingBy(Destination::owner, TreeMap::new, Collectors.toList()));
-    destinationsByOwner.forEach(
-        (owner, destinations) -> {
-          if (!view.isBanned(owner) && busyOwners.add(owner)) {
+            .collect(Collectors.groupingBy(Destination::node, TreeMap::new, Collectors.toList()));
+    destinationsByNode.forEach(
+        (node, destinations) -> {
+          if (!view.isBanned(node) && busyNodes.add(node)) {
             Futures.detachFuture(
                 context.loop(),
                 Futures.forEachItem(context.loop(), destinations, 1, this::advanceScan)
-                    .whenComplete((result, failure) -> busyOwners.remove(owner)));
+                    .whenComplete((result, failure) -> busyNodes.remove(node)));
           }
         });
   }
 
   private Stream<Destination> streamDestinations(Placement placement) {
-    return Stream.concat(placement.replicas().stream(), placement.getNextReplicas().stream())
+    return Stream.of(
+            placement.replicas(),
+            placement.getNextReplicas(),
+            context.stamps().getHiddenPauses().getRequesters())
+        .flatMap(Collection::stream)
         .distinct()
-        .filter(owner -> !owner.equals(context.selfId()))
-        .map(owner -> new Destination(placement.partitionIndex(), owner));
+        .filter(node -> !node.equals(context.selfId()))
+        .map(node -> new Destination(placement.partitionIndex(), node));
   }
 
   /** Runs the scan until it ends, or until a page has to be sent again later. */
@@ -203,9 +210,13 @@ public final class ArrivalForwarder {
     List<KeyEntry> selected = new ArrayList<>();
     for (KeyEntry entry : entries) {
       for (Version version : entry.state().versions()) {
-        long lagMs = lag.getLagMs(entry.key().getHash(), version);
-        if (lagMs < lag.getLagMs(entry.key().getHash(), version.withArrival(Arrival.NONE))) {
-          Version ranked = version.withArrival(Arrival.assignRank(version.arrival(), lagMs));
+        long keyHash = entry.key().getHash();
+        long lagMs = lag.getLagMs(keyHash, version);
+        if (lagMs < lag.getLagMs(keyHash, version.withArrivals(Arrival.NONE, Arrival.NONE))) {
+          long ownLagMs =
+              lag.getLagMs(keyHash, version.withArrivals(version.arrival(), Arrival.NONE));
+          long arrival = ownLagMs == lagMs ? version.arrival() : version.forwardedArrival();
+          Version ranked = version.withArrivals(Arrival.NONE, Arrival.assignRank(arrival, lagMs));
           selected.add(
               new KeyEntry(
                   entry.key(), StateParts.isolateVersions(entry.state(), List.of(ranked))));
@@ -219,10 +230,24 @@ public final class ArrivalForwarder {
     var page = new Page(destination.partitionIndex, entries);
     return entries.isEmpty()
         ? CompletableFuture.completedFuture(true)
-        : context.rpc().call(destination.owner, FORWARD_ARRIVALS, page, TIMEOUT_MS);
+        : context.rpc().call(destination.node, FORWARD_ARRIVALS, page, TIMEOUT_MS);
   }
 
   private CompletableFuture<Boolean> adoptPage(Page page) {
+    StampLag lag = context.stamps().getLag();
+    for (KeyEntry entry : page.entries) {
+      entry
+          .state()
+          .versions()
+          .forEach(it -> context.stamps().getHiddenPauses().recordArrival(entry.key(), it, lag));
+    }
+    ClusterView view = topology.getView();
+    if (view == null || page.partitionIndex >= view.getPartitionCount()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (!view.getPlacement(page.partitionIndex).isOwner(context.selfId())) {
+      return CompletableFuture.completedFuture(true);
+    }
     boolean[] isComplete = {true};
     return Futures.forEachItem(
             context.loop(),
@@ -240,7 +265,7 @@ public final class ArrivalForwarder {
 
   private CompletableFuture<Boolean> adoptArrival(int partitionIndex, KeyEntry entry) {
     Version proven = entry.state().versions().get(0);
-    long rank = Arrival.getRank(proven.arrival());
+    long rank = Arrival.getRank(proven.forwardedArrival());
     boolean[] lacksWrite = {false};
     return store
         .readStates(
@@ -252,7 +277,8 @@ public final class ArrivalForwarder {
                   state.lacksWritesOf(entry.state().collect(store.getWatermarkMs(partitionIndex)));
               List<Version> copies =
                   state.versions().stream()
-                      .filter(it -> it.equals(proven) && Arrival.getRank(it.arrival()) < rank)
+                      .filter(
+                          it -> it.equals(proven) && Arrival.getRank(it.forwardedArrival()) < rank)
                       .toList();
               return List.of(StateParts.isolateVersions(state, copies));
             })
@@ -262,7 +288,10 @@ public final class ArrivalForwarder {
                 return CompletableFuture.completedFuture(!lacksWrite[0]);
               }
               KeyState delta =
-                  states.get(0).mapVersions(copy -> copy.withArrival(proven.arrival()));
+                  states
+                      .get(0)
+                      .mapVersions(
+                          copy -> copy.withArrivals(copy.arrival(), proven.forwardedArrival()));
               var result = new CompletableFuture<ApplyResult>();
               store.apply(partitionIndex, entry.key(), delta, Origin.REPAIR, result::complete);
               return result.thenApply(ApplyResult.DURABLE::equals);

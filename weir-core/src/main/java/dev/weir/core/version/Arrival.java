@@ -5,8 +5,7 @@ package dev.weir.core.version;
  * Version#arrival}: {@code periodId:u48 delay:u4 rank:u12}. It holds for every copy of the write,
  * and limits its lag once a {@link ClockProof} covers it.
  *
- * <p>A merge of two copies keeps the higher rank. The rank is 0 until the arrival is forwarded, and
- * is then higher for a shorter lag.
+ * <p>Only a {@link Version#forwardedArrival} has a rank, which is higher for a shorter lag.
  */
 public final class Arrival {
   public static final long NONE = 0;
@@ -46,6 +45,11 @@ public final class Arrival {
 
   public static long getRank(long arrival) {
     return arrival & MAX_RANK;
+  }
+
+  /** Returns {@code left} on a tie. */
+  static long selectByRank(long left, long right) {
+    return getRank(left) >= getRank(right) ? left : right;
   }
 
   /** Returns {@code arrival} with the rank of one that limits the lag to {@code lagMs}. */

@@ -42,21 +42,25 @@ public record ClockProof(long jumpId, long periodId, long untilMs, long maxLagMs
     return List.copyOf(proofsById.values());
   }
 
-  /** Returns a proof that says nothing if {@code sortedProofs} has none with these ids. */
-  static ClockProof findProof(List<ClockProof> sortedProofs, long jumpId, long periodId) {
-    var empty = new ClockProof(jumpId, periodId, /* untilMs= */ 0, UNKNOWN_LAG_MS);
-    int index = Collections.binarySearch(sortedProofs, empty, ID_ORDER);
-    return index < 0 ? empty : sortedProofs.get(index);
+  /** Returns the highest lag behind the jump that the arrivals of {@code version} allow. */
+  static long getLimitMs(List<ClockProof> sortedProofs, long jumpId, Version version) {
+    return Math.min(
+        getLimitMs(sortedProofs, jumpId, version.timestampMs(), version.arrival()),
+        getLimitMs(sortedProofs, jumpId, version.timestampMs(), version.forwardedArrival()));
+  }
+
+  private static long getLimitMs(
+      List<ClockProof> sortedProofs, long jumpId, long stampMs, long arrival) {
+    var searchKey =
+        new ClockProof(jumpId, Arrival.getPeriodId(arrival), /* untilMs= */ 0, UNKNOWN_LAG_MS);
+    int index = Collections.binarySearch(sortedProofs, searchKey, ID_ORDER);
+    ClockProof proof = index < 0 ? searchKey : sortedProofs.get(index);
+    long delayMs = Arrival.getDelayMs(arrival);
+    return stampMs + delayMs <= proof.untilMs ? delayMs : delayMs + proof.maxLagMs;
   }
 
   private ClockProof merge(ClockProof other) {
     return new ClockProof(
         jumpId, periodId, Math.max(untilMs, other.untilMs), Math.min(maxLagMs, other.maxLagMs));
-  }
-
-  /** Returns the highest lag that {@code version} can have, which arrived in this period. */
-  long getLimitMs(Version version) {
-    long delayMs = Arrival.getDelayMs(version.arrival());
-    return version.timestampMs() + delayMs <= untilMs ? delayMs : delayMs + maxLagMs;
   }
 }

@@ -130,7 +130,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
               : mergedVector.findCoveringDot(copy);
       if (coveringDot == null || coveringDot.equals(copy.dot())) {
         merged.add(copy);
-        changesCopy |= copy.kind() != version.kind() || copy.arrival() != version.arrival();
+        changesCopy |=
+            copy.kind() != version.kind() || copy.forwardedArrival() != version.forwardedArrival();
       }
     }
     for (Version version : other.versions) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound, copy time]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
- *            [timeline tag (4 bytes)], [arrival (8 bytes)], payload
+ *            [timeline tag (4 bytes)], [arrival, forwarded arrival (8 bytes each)], payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
  *
@@ -69,6 +69,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   private static final int HAS_TIMELINE_TAG = 0x80;
 
   private static final int HAS_ARRIVAL = 0x40;
+  private static final int HAS_FORWARDED_ARRIVAL = 0x20;
 
   @Override
   public void encode(KeyState state, ByteBuf output) {
@@ -132,16 +133,21 @@ public enum KeyStateCodec implements Codec<KeyState> {
     writeDifference(output, version.writtenAtMs() - version.timestampMs());
     writeOptionalTime(output, version.getTtlMs());
     boolean hasTag = version.timelineTag() != 0;
+    boolean hasForwardedArrival = version.forwardedArrival() != Arrival.NONE;
     boolean hasArrival = version.arrival() != Arrival.NONE;
     output.writeByte(
         version.kind().ordinal()
             | (hasTag ? HAS_TIMELINE_TAG : 0)
-            | (hasArrival ? HAS_ARRIVAL : 0));
+            | (hasArrival ? HAS_ARRIVAL : 0)
+            | (hasForwardedArrival ? HAS_FORWARDED_ARRIVAL : 0));
     if (hasTag) {
       output.writeInt(version.timelineTag());
     }
     if (hasArrival) {
       output.writeLong(version.arrival());
+    }
+    if (hasForwardedArrival) {
+      output.writeLong(version.forwardedArrival());
     }
     if (version.kind() == Version.Kind.VALUE) {
       Wire.writeVarLong(output, version.valueLength());
@@ -229,10 +235,12 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long ttlMs = readOptionalTime(input);
     long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : writtenAtMs + ttlMs;
     int kindByte = input.readUnsignedByte();
-    int ordinal = kindByte & ~(HAS_TIMELINE_TAG | HAS_ARRIVAL);
+    int ordinal = kindByte & ~(HAS_TIMELINE_TAG | HAS_ARRIVAL | HAS_FORWARDED_ARRIVAL);
     requireValid(ordinal < KINDS.length, "unknown kind");
     int timelineTag = (kindByte & HAS_TIMELINE_TAG) == 0 ? 0 : input.readInt();
     long arrival = (kindByte & HAS_ARRIVAL) == 0 ? Arrival.NONE : input.readLong();
+    long forwardedArrival =
+        (kindByte & HAS_FORWARDED_ARRIVAL) == 0 ? Arrival.NONE : input.readLong();
     return decodePayload(
         new Version(
             dot,
@@ -245,7 +253,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
             null,
             0,
             timelineTag,
-            arrival),
+            arrival,
+            forwardedArrival),
         input);
   }
 

@@ -82,9 +82,11 @@ public record StampLag(
   }
 
   private long getLimitMs(LagSource source, Version version) {
-    ClockProof proof =
-        ClockProof.findProof(proofs, source.jumpId(), Arrival.getPeriodId(version.arrival()));
-    return Math.min(source.getLimitMs(), proof.getLimitMs(version));
+    return Math.min(source.getLimitMs(), getProvenLimitMs(source.jumpId(), version));
+  }
+
+  public long getProvenLimitMs(long jumpId, Version version) {
+    return ClockProof.getLimitMs(proofs, jumpId, version);
   }
 
   /** Returns the writes that still have a lag, by {@link LagSource#jumpId}. */

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     the same times from another clock. The tag of any copy will do, so equality and the hash
  *     ignore it.
  * @param arrival see {@link Arrival}; equality and the hash ignore it too
+ * @param forwardedArrival that of another recipient, with a rank. It does not replace {@code
+ *     arrival}, whose proof may be still to come.
  */
 public record Version(
     Dot dot,
@@ -34,7 +36,8 @@ public record Version(
     byte @Nullable [] value,
     long location,
     int timelineTag,
-    long arrival) {
+    long arrival,
+    long forwardedArrival) {
 
   public static final long NEVER_EXPIRES = Long.MAX_VALUE;
 
@@ -88,6 +91,7 @@ public record Version(
         value,
         location,
         /* timelineTag= */ 0,
+        Arrival.NONE,
         Arrival.NONE);
   }
 
@@ -114,7 +118,8 @@ public record Version(
         value,
         location,
         timelineTag,
-        newTimestampMs == timestampMs ? arrival : Arrival.NONE);
+        newTimestampMs == timestampMs ? arrival : Arrival.NONE,
+        newTimestampMs == timestampMs ? forwardedArrival : Arrival.NONE);
   }
 
   public Version withTimelineTag(int newTag) {
@@ -131,10 +136,11 @@ public record Version(
             value,
             location,
             newTag,
-            arrival);
+            arrival,
+            forwardedArrival);
   }
 
-  public Version withArrival(long newArrival) {
+  public Version withArrivals(long newArrival, long newForwardedArrival) {
     return new Version(
         dot,
         timestampMs,
@@ -146,7 +152,8 @@ public record Version(
         value,
         location,
         timelineTag,
-        newArrival);
+        newArrival,
+        newForwardedArrival);
   }
 
   Version withDot(Dot newDot) {
@@ -183,7 +190,8 @@ public record Version(
         newValue,
         newLocation,
         timelineTag,
-        arrival);
+        arrival,
+        forwardedArrival);
   }
 
   public Version toExpired() {
@@ -198,7 +206,8 @@ public record Version(
         /* value= */ null,
         /* location= */ 0,
         timelineTag,
-        arrival);
+        arrival,
+        forwardedArrival);
   }
 
   /** Returns whether a read at {@code nowMs} shows this version. */
@@ -238,10 +247,10 @@ public record Version(
     if (timestampMs == other.timestampMs
         && writtenAtMs == other.writtenAtMs
         && expiresAtMs == other.expiresAtMs
-        && Arrival.getRank(arrival) != Arrival.getRank(other.arrival)) {
+        && forwardedArrival != other.forwardedArrival) {
       first =
-          first.withArrival(
-              Arrival.getRank(arrival) > Arrival.getRank(other.arrival) ? arrival : other.arrival);
+          first.withArrivals(
+              first.arrival, Arrival.selectByRank(forwardedArrival, other.forwardedArrival));
     }
     long leastHorizonMs = Math.min(horizonMs, other.horizonMs);
     return first.horizonMs == leastHorizonMs

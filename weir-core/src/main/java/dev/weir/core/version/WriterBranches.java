@@ -51,7 +51,7 @@ public final class WriterBranches {
         : version
             .withDot(dot)
             .withTimelineTag(version.timelineTag())
-            .withArrival(version.arrival());
+            .withArrivals(version.arrival(), version.forwardedArrival());
   }
 
   /** A replica that had collected the ended markers has stored the first attempt. */

@@ -436,7 +436,7 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     assertExpired("earlier");
     assertLive("lagging");
     assertThat(pair)
-        .allMatch(host -> Arrival.getRank(getDurableCopy(host, "earlier").arrival()) > 0);
+        .allMatch(host -> Arrival.getRank(getDurableCopy(host, "earlier").forwardedArrival()) > 0);
   }
 
   /** The third replica loses power before it compares its clock again, and is down for 5 s. */
@@ -497,6 +497,76 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
         .getState(fixture.getPartitionIndex(KEY), Key.of(findKey(prefix)))
         .versions()
         .get(0);
+  }
+
+  /** The first node's own arrival shortens the second one's lag, so the pair forwards it too. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250})
+  void valueExpiresAfterPausesOfUnequalLength(int startDelayMs) {
+    restrictFramesOfThePair(Set.of());
+    writeDirectly(replicas, "earlier");
+    fixture.runSeconds(0.1);
+    third.crash();
+    suspendPair();
+    fixture.runSeconds(PAUSE_SECONDS);
+    for (SimulatedHost host : pair) {
+      host.setClockSkewMs(getStamps(host).getMillis() - getStamps(fallbacks.get(1)).getMillis());
+      host.getLoop().resume();
+      fixture.runSeconds(2);
+    }
+    rejoinPair();
+    fixture.runSeconds(startDelayMs / 1_000.0);
+    third.start();
+    fixture.runSeconds(8);
+
+    assertExpired("earlier");
+  }
+
+  @Test
+  void arrivalOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator() {
+    restrictFramesOfThePair(Set.of());
+    writeThrough(first, "earlier");
+    restrictFramesOfThePair(Set.of(WRITE_MESSAGE_ID));
+    writeThrough(first, "later");
+    suspendPair();
+    for (SimulatedHost host : List.of(third, fallbacks.get(0), fallbacks.get(1))) {
+      fixture.runSeconds(5);
+      host.crash();
+      host.start();
+    }
+    resumePair();
+    writeThrough(first, "lagging");
+    rejoinPair();
+
+    assertExpired("later");
+    assertLive("lagging");
+    assertExpired("earlier");
+  }
+
+  /** The second history of the proof, for a downtime that is shorter than the pause. */
+  @Test
+  void writeAfterAShortPauseOfAllReplicasLastsForItsTtl() {
+    separateHosts(replicas);
+    replicas.forEach(host -> host.getLoop().suspend());
+    fixture.runSeconds(15);
+    replicas.forEach(host -> host.setClockSkewMs(-15_000));
+    replicas.forEach(host -> host.getLoop().resume());
+    writeDirectly(replicas, "lagging");
+    fixture.runSeconds(0.1);
+    third.cutPower();
+    cluster.getNetwork().heal();
+    suspendPair();
+    third.setClockSkewMs(0);
+    third.start();
+    fixture.runSeconds(12);
+    pair.forEach(host -> host.setClockSkewMs(-27_000));
+    pair.forEach(host -> host.getLoop().resume());
+    rejoinPair();
+    fixture.runSeconds(TTL_SECONDS - 24);
+
+    assertLive("lagging");
+    fixture.runSeconds(5);
+    assertExpired("lagging");
   }
 
   private void restrictFramesOfThePair(Set<Integer> messageIds) {

@@ -49,7 +49,7 @@ final class ReceiptExchange {
         .register(
             GET_RECEIPTS,
             (sender, filters) ->
-                CompletableFuture.completedFuture(hiddenPauses.listReceipts(filters)));
+                CompletableFuture.completedFuture(hiddenPauses.listReceipts(sender, filters)));
   }
 
   void fetchReceipts(List<NodeId> members) {
