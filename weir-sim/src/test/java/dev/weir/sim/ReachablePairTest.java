@@ -2,6 +2,8 @@ package dev.weir.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -52,6 +55,32 @@ class ReachablePairTest {
             .toList();
 
     assertThat(responses).allMatch(response -> cluster.waitForResponse(response).isSuccess());
+  }
+
+  @Test
+  void restartedFallbackWritesWithAFallbackThatIsNoClockSource() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder()
+            .nodeCount(15)
+            .partitionCount(4)
+            .setting("tombstone.grace_ms", "5000")
+            .build();
+    // The first horizon confirms all stamp clocks, after which few frames carry their state.
+    cluster.runFor(Duration.ofSeconds(10));
+    SimulatedHost coordinator = cluster.getHost(6);
+    SimulatedHost peer = cluster.getHost(5);
+    assertThat(cluster.getFallbacks("k0")).contains(coordinator, peer);
+    cluster.getHosts().stream()
+        .filter(host -> host != coordinator && host != peer)
+        .forEach(cluster::isolateHost);
+    coordinator.crash();
+    coordinator.start();
+    cluster.runFor(FAULT_DURATION);
+
+    var request = new WriteRequest(Key.of("k0"), new byte[1], new byte[1], 1, null, 0);
+
+    assertThat(cluster.waitForResponse(cluster.submitWrite(coordinator, request)).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
   }
 
   static LongStream listSeeds() {

@@ -83,6 +83,9 @@ final class OwnCopy {
   boolean advanceCopy(long nowNanos) {
     if (isDeferred() && dispatcher.context.stamps().hasHeardFromPeer()) {
       sendCopy(nowNanos);
+    } else if (isDeferred()) {
+      // The reachable holders may be no clock sources of this node.
+      dispatcher.ownCopies.requestClocks(write.placement, dispatcher.allocateRequestId());
     }
     if (!isDelayed()) {
       return false;
