@@ -20,7 +20,8 @@ public final class RequestMetrics {
   /**
    * A snapshot. Counts run from the start of the process; the rest covers the last second.
    *
-   * @param outcomeCounts by acknowledgement, read source or error code
+   * @param outcomeCounts by acknowledgement, read source or error code; {@code REPLACED} for a
+   *     replaced write whose error is not {@code SUPERSEDED}
    */
   public record Status(
       Map<String, Long> outcomeCounts,
@@ -82,20 +83,22 @@ public final class RequestMetrics {
 
       @Override
       public void onFailure(ErrorCode code, String message) {
-        countFailure(code);
+        countFailure(code, code);
         callback.onFailure(code, message);
       }
 
       @Override
       public void onRefusal(ErrorCode code, RefusalCause cause, String message) {
-        countFailure(code);
+        // The replicas answered, so an unknown outcome of a replaced write shows no fault.
+        countFailure(
+            code, cause == RefusalCause.REPLACED && code != ErrorCode.SUPERSEDED ? cause : code);
         callback.onRefusal(code, cause, message);
       }
 
-      private void countFailure(ErrorCode code) {
+      private void countFailure(ErrorCode code, Enum<?> outcome) {
         unansweredCount--;
         if (isCounted.test(code)) {
-          countOutcome(code);
+          countOutcome(outcome);
         }
       }
 

@@ -5,16 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.admin.ClusterStatus;
 import dev.weir.core.admin.HealthCode;
 import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.membership.ClusterOperations;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,5 +160,29 @@ class RestartSafetyTest {
 
     cluster.getHost(2).getNode().getActivityMonitor().setShedCounter(() -> 1);
     assertThat(listCodes()).containsExactly(HealthCode.WRITES_FAILING);
+  }
+
+  @Test
+  void retriesOfARestartedSequenceAreNoFailingWrites() {
+    startCluster(3);
+    IntStream.range(0, 30).forEach(index -> retryWrite("vehicle" + index, 100).getResult());
+    List<@Nullable ErrorCode> errorCodes = new ArrayList<>();
+
+    // Some of the retries arrive while their key is about to forget the higher sequence.
+    for (int index = 0; index < 30; index++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      errorCodes.add(retryWrite("vehicle" + index, 1).getErrorCode());
+      assertThat(listCodes()).isEmpty();
+    }
+
+    assertThat(errorCodes).contains(ErrorCode.UNAVAILABLE);
+  }
+
+  private Response<WriteOutcome> retryWrite(String key, long sequence) {
+    var request =
+        new WriteRequest(
+            Key.of(key), new byte[1], new byte[1], sequence, null, /* ttlSeconds= */ 1);
+    return cluster.waitForResponse(
+        cluster.submitWrite(cluster.getHost(1), request.withEarlierCopy()));
   }
 }
