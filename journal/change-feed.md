@@ -108,5 +108,17 @@ The two examples, with redis-py and ioredis, followed the feed through `weir pro
 | Load of about 118 | 7 | 23,992 | 122 s, 197 s | **Failed with 9,477 `FEED_GAP`** at the check's timeout |
 | Less busy, with `--verify-timeout 300` | 13 | 24 | 38 ms, 4.3 s | No gap |
 
-The second run was to tell a backlog from a gap, but had no backlog. In the first, the printed missing writes were about as old as the highest lag, which suggests that the consumers had not reached them. That is not proved.
-They got only about 150 entries a second, so the collapse on an overloaded host remains.
+The second run was to tell a backlog from a gap, but had no backlog. In the first, the printed missing writes were about as old as the highest lag.
+Its consumers got only about 150 entries a second, so the collapse on an overloaded host remains.
+
+**The check could not tell a backlog from a gap.** It now reports `FEED_BACKLOG` until a key's consumer has applied a caught-up page that it requested after the load stopped. Both fail promise 1.
+An `OK` write that is missing then stays a `FEED_GAP`, even if a later page has it. The former check excused that.
+
+Two generators then ran at once on 4 small nodes, each with 400 writes/s for 100 s, through 4 kills and 4 pauses at a host load of up to 137. Their consumers slept 10 ms per entry.
+
+| `--verify-timeout` | Highest lag | Result |
+|---|---|---|
+| 5 s | 67 s | 18,240 `FEED_BACKLOG`, and no gap |
+| 200 s | 198 s | Caught up, and no gap |
+
+So a backlog reproduces the failure, and consumers that far behind missed nothing. The first run itself cannot be checked again, and this one had no reboots or disk stalls.
