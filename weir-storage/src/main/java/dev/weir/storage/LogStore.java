@@ -295,11 +295,20 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> sync() {
+    return syncAfter(repairWrites.awaitLogged());
+  }
+
+  @Override
+  public CompletableFuture<Void> syncClientWrites() {
+    return syncAfter(CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> syncAfter(CompletableFuture<Void> repairs) {
     clientWrites.applyQueuedWrites();
     return runner.runAfter(
         CompletableFuture.allOf(
             deferredDeletes.awaitForwarded().thenCompose(unused -> clientWrites.awaitMerged()),
-            repairWrites.awaitLogged()),
+            repairs),
         () -> appendDurably(() -> resources.records.appendSync(log)));
   }
 

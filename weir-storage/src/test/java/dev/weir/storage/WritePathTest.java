@@ -331,4 +331,20 @@ class WritePathTest extends StoreTestBase {
     assertThat(fixture.disk.readBytes.get()).isGreaterThan(readBytes);
     release.complete(null);
   }
+
+  @Test
+  void healthProbeDoesNotWaitForTheLookupOfARepair() throws IOException {
+    fixture.writeKeys(0, 1, StoreTestBase::createFirstPut);
+    emptyCaches();
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.backgroundReaders);
+    try {
+      var repair = fixture.startApply(0, KEY, createFirstPut(1), Origin.REPAIR);
+
+      fixture.loop.call(fixture.store::syncClientWrites);
+
+      assertThat(repair).isNotDone();
+    } finally {
+      release.complete(null);
+    }
+  }
 }

@@ -118,7 +118,10 @@ public final class PeerHealth {
   public void start() {
     context.messenger().register(Heartbeat.TYPE, this::handleHeartbeat);
     context.messenger().addPeerUnreachableListener(this::handleUnreachable);
-    context.rpc().register(PROBE, (sender, unused) -> context.store().sync().thenApply(x -> true));
+    context
+        .rpc()
+        .register(
+            PROBE, (sender, unused) -> context.store().syncClientWrites().thenApply(x -> true));
     gossip.start();
     topology.addListener(this::updateReplicationPeers);
     updateReplicationPeers();

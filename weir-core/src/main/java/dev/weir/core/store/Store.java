@@ -179,9 +179,14 @@ public interface Store {
 
   /**
    * Completes when every apply called before it has finished and is durable. It always performs at
-   * least one disk sync, so it also serves as a health probe.
+   * least one disk sync.
    */
   CompletableFuture<Void> sync();
+
+  /** As {@link #sync}, but need not wait for repairs, so it takes as long as a client's write. */
+  default CompletableFuture<Void> syncClientWrites() {
+    return sync();
+  }
 
   /**
    * Lists, in {@link Key} order, up to {@code limit} keys whose unsigned order hash is from {@code
