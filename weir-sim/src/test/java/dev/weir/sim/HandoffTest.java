@@ -163,6 +163,21 @@ class HandoffTest {
   }
 
   @Test
+  void scansHintsOnceForARebootedOwner() {
+    replicas.get(2).cutPower();
+    cluster.runFor(ONE_SECOND);
+    writeKeys(0, 2_000);
+    cluster.runFor(Duration.ofSeconds(15));
+    long earlierCount = getStatus().confirmedCount();
+    cluster.getNetwork().delayFrames(replicas.get(2).getId(), DESCRIBE_ID, 2_000);
+
+    replicas.get(2).start();
+    cluster.runUntil(() -> getStatus().removedCount() == 2_000, Duration.ofSeconds(60));
+
+    assertThat(getStatus().confirmedCount() - earlierCount).isLessThan(4 * 2_000);
+  }
+
+  @Test
   void deliversOnlyCopiesWhileTheOwnersPullOtherPartitions() {
     crashReplicas(0, 1, 2);
     writeKeys(0, 10);

@@ -143,7 +143,10 @@ public final class Handoff {
                 .filter(owner -> !holders.isWithdrawn(placement, owner))
                 .toList(),
             nanos);
-    unconfirmedOwners.forEach(owner -> partition.requestScan(owner, nanos));
+    // The scan for an owner that lacks hints serves the others too.
+    if (unconfirmedOwners.stream().allMatch(partition::hasConfirmedHints)) {
+      unconfirmedOwners.forEach(owner -> partition.requestScan(owner, nanos));
+    }
     return unconfirmedOwners.isEmpty();
   }
 

@@ -146,7 +146,7 @@ final class HintedPartition {
         hasOtherSource ? HintOffer.Deferral.DURING_CATCH_UP : HintOffer.Deferral.DURING_PULL);
   }
 
-  private boolean hasConfirmedHints(NodeId owner) {
+  boolean hasConfirmedHints(NodeId owner) {
     return !laggingOwners.contains(owner)
         && !(scanOwners.contains(owner) && scanLaggingOwners.contains(owner));
   }
