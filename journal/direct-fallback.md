@@ -35,3 +35,17 @@ The price is `HINTED` answers: 0.2 to 0.6% of the writes with the slow disk alon
 The read p99 was 18 to 19 ms with the slow disk and 29 to 32 with a node down too, which is above that of writes. The generator times 20 keys as one read, and a key with several writers needs a coordinator if the slow replica is behind.
 
 Leaving out the offers changed no latency beyond the noise. `HandoffTest` shows the saving: 200 confirmations for 100 spare copies became none.
+
+## Two starved replicas
+
+While three replicas stored copies, a write had no fallback. If two then stalled, it went to a coordinator, which waits 200 ms for replicas that it has not cooled.
+
+| Option | Assessment |
+|---|---|
+| Name a fallback in every header, and send its copy only when the quorum is late | Reasoned only. It saves a round trip, but every write pays for the selection and depends on a fourth clock. |
+| **Repeat the write on the replica that has voted, with a fallback** | Chosen. It is an ordinary attempt with one replica, so the nodes need no change. |
+
+The retry starts in place of the hedge, or when the two replicas fall silent. It replaces the first attempt, whose late votes still count. As a second active attempt, its failure would have left the write without a hedge.
+New writes use the fallback at once while the two are 250 ms behind, or have been silent for less than a second. After that second the client may be the one that is cut off, so it asks a coordinator.
+
+`ClientDirectTest.fallbackCompletesAWriteWhileTwoStoringReplicasAreStarved` fails without it. The gain on real nodes was not measured by itself.

@@ -79,4 +79,4 @@ At least two hosts' disks were full at the end of the last row, which can accoun
 
 **A loaded node looks like a congested link.** Clients move all writes to coordinators just when the nodes are saturated, which costs them more.
 By reading, a probe reports its wait only from the socket read, so its time in the socket during a long pass counts as the link's delay. The overload rule of `DirectRouter` diverts writes too.
-An unbuilt fix: the node reports the time since its sockets were last drained, the direct share uses the rest, and the flush interval uses the whole delay.
+[The fix](client-stalls.md): the node reports the time since its sockets were last drained, the direct share uses the rest, and the flush interval uses the whole delay.

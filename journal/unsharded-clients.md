@@ -73,7 +73,7 @@ In the first row, all 45 million copies of those generators were confirmed 40 s 
 ## Open
 
 - An idle generator has a p99 of 39 ms at a median of 11, so the tail is probably in the servers. They use 1.3 of 2 cores, and their event loop waits for a core for 30% of the time.
-- A direct write that two starved replicas delay has no fallback while all three store copies.
+- A direct write that two starved replicas delay had no fallback while all three store copies. It now has [a retry](direct-fallback.md#two-starved-replicas).
 - The logged `UNAVAILABLE` results of healthy phases were nearly all refused lower sequences with an unknown outcome ([VE-8](bugs/VE-8.md)).
 - On the first cluster, the read-back of 180 s of writes had not ended after 150 s. The storage threads took 0.6 cores, probably for point reads from sorted runs.
 

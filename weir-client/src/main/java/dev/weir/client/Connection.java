@@ -226,8 +226,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean trySend(Operation<?> operation, boolean isNext, long nowNanos) {
     int batchKeyCount = inFlightBatchKeyCount + operation.command.getBatchKeyCount();
     boolean mayUseWindow = isNext && isReady() && batchKeyCount <= MAX_BATCH_KEY_COUNT;
-    DirectRouter.Result result =
-        dispatcher.directRouter.tryStartAttempt(operation, node, isNext, nowNanos);
+    DirectRouter.Result result = dispatcher.directRouter.tryStartAttempt(operation, node, nowNanos);
     if (result != DirectRouter.Result.NEEDS_COORDINATOR
         || !(mayUseWindow && window.hasRoomForOperation())) {
       return result == DirectRouter.Result.STARTED;
@@ -260,10 +259,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       writeRequest(clockPoller, false, nowNanos);
     }
     return isSent;
-  }
-
-  boolean isWindowOpen() {
-    return window.isOpen();
   }
 
   boolean hasRoomForCopy() {

@@ -69,12 +69,10 @@ final class DirectRouter {
 
   /**
    * Replaces the first attempt of {@code operation} on {@code selected} with a direct one if
-   * possible.
-   *
-   * @param isNext whether no earlier operation waits in the queue of {@code selected}
+   * possible. It waits for room on any two recipients, which need not include {@code selected}.
    */
-  <T> Result tryStartAttempt(Operation<T> operation, Node selected, boolean isNext, long nowNanos) {
-    if (!isEligible(operation, nowNanos)) {
+  <T> Result tryStartAttempt(Operation<T> operation, Node selected, long nowNanos) {
+    if (!isEligible(operation, selected, nowNanos)) {
       return Result.NEEDS_COORDINATOR;
     }
     var command = (DirectCommand<T>) operation.command;
@@ -108,8 +106,7 @@ final class DirectRouter {
       return Result.NEEDS_COORDINATOR;
     }
     movePrimaryFirst(recipients, selected, nowNanos);
-    // While three replicas store copies, a pause of two is rare and not worth the weaker HINTED
-    // answer.
+    // While three replicas store copies, only the retry of a late write has a fallback.
     Connection fallback =
         isWrite && reliableCount > 0 && storingCount < REPLICA_COUNT
             ? findFallback(operation.slot, nowNanos)
@@ -117,7 +114,7 @@ final class DirectRouter {
     if (fallback == null && !hasPromptQuorum(recipients, nowNanos)) {
       return Result.NEEDS_COORDINATOR;
     }
-    if (!hasRoom(recipients, fallback != null, isNext, nowNanos)) {
+    if (countWithRoom(recipients) + (fallback == null ? 0 : 1) < 2) {
       return Result.NEEDS_ROOM;
     }
     if (!dispatcher.congestion.tryReserveDirectRequest(isWrite)) {
@@ -135,10 +132,15 @@ final class DirectRouter {
     return Result.STARTED;
   }
 
-  private boolean isEligible(Operation<?> operation, long nowNanos) {
+  /**
+   * In a sustained overload, direct attempts turn refusals into unknown outcomes, and gain no
+   * throughput (journal/client-stalls.md).
+   */
+  private boolean isEligible(Operation<?> operation, Node selected, long nowNanos) {
     return dispatcher.config.directRequests()
         && operation.getSendCount() == 0
         && nowNanos - budgetSuspensionEndNanos >= 0
+        && !selected.isOverloaded(nowNanos)
         && operation.command instanceof DirectCommand<?> command
         && command.allowsDirect()
         && !getSuspensions(operation).containsKey(router.getReplicas(operation.slot));
@@ -196,23 +198,12 @@ final class DirectRouter {
             && recipients.get(1).getLagNanos(nowNanos) < MAX_REQUIRED_LAG_NANOS);
   }
 
-  /**
-   * Paces direct attempts by their quorum. In a sustained overload each recipient gets one window,
-   * and the excess is refused unsent: a coordinator would cost the nodes more.
-   */
-  private static boolean hasRoom(
-      List<Connection> recipients, boolean hasFallback, boolean isNext, long nowNanos) {
-    boolean isOverloaded = false;
-    int openCount = 0;
-    int burstRoomCount = 0;
+  private static int countWithRoom(List<Connection> recipients) {
+    int roomCount = 0;
     for (int index = 0; index < recipients.size(); index++) {
-      Connection connection = recipients.get(index);
-      isOverloaded |= connection.node.isOverloaded(nowNanos);
-      openCount += connection.isWindowOpen() ? 1 : 0;
-      burstRoomCount += connection.hasRoomForCopy() ? 1 : 0;
+      roomCount += recipients.get(index).hasRoomForCopy() ? 1 : 0;
     }
-    int requiredCount = hasFallback ? 1 : 2;
-    return isOverloaded ? isNext && openCount >= requiredCount : burstRoomCount >= requiredCount;
+    return roomCount;
   }
 
   /** The primary is {@code selected} if that node is likely to give a result. */

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Detects stalls of one event loop or of its network path. They delay the replies of all nodes, so
- * a resend would only add load when they end (journal/client-congestion.md).
+ * a resend would only add load when they end (journal/client-stalls.md).
  *
  * <p>Event loop only.
  */

@@ -8,7 +8,6 @@ import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.Vote;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -121,31 +120,6 @@ class ClientDirectTest extends ClientTestBase {
     replicas.forEach(node -> node.setFrozen(false));
     write.join();
     assertThat(cluster.nodes.get(3).commands).noneMatch(command -> command.contains("coordinated"));
-  }
-
-  @Test
-  void staysDirectAfterASendQueueHasOverflowed() throws Exception {
-    byte[] value = new byte[WriteCommand.MAX_DIRECT_VALUE_BYTES];
-    long writeCount = (replicas.size() + 1) * SendQueue.MAX_BURST_BYTES / value.length;
-    cluster.nodes.forEach(node -> node.recording = false);
-
-    var writes =
-        client
-            .eventLoops
-            .submit(
-                () ->
-                    Stream.generate(() -> client.put(key, value, WRITER))
-                        .limit(writeCount)
-                        .toList())
-            .get();
-    List<Object> results =
-        writes.stream()
-            .map(write -> write.<Object>handle((it, failure) -> it == null ? failure : it).join())
-            .toList();
-
-    assertThat(results).anyMatch(RefusedException.class::isInstance);
-    assertThat(Collections.frequency(results, WriteOutcome.OK))
-        .isGreaterThan(2 * Collections.frequency(results, WriteOutcome.HINTED));
   }
 
   @Test
