@@ -15,6 +15,8 @@ REPORTS_PER_TTL = 90
 WATERMARK_LAG_SECONDS = 50
 DISK_SAMPLE_SECONDS = 1
 MIN_ACCEPTED_PERCENT = 99
+# The files whose size does not grow with the number of reports, provided that flushes take them all.
+FIXED_FILE_SUFFIXES = (".log", ".spare", "reserve")
 
 
 def get_grace_seconds(options):
@@ -31,19 +33,21 @@ def start_expiring_cluster(fixture, *settings):
     fixture.start_cluster([f"tombstone.grace_ms={1000 * get_grace_seconds(fixture.options)}", *settings])
 
 
-def get_disk_bytes(cluster):
-    return sum(node.get_disk_bytes() for node in cluster.members if node.process)
+def get_disk_bytes(cluster, excluded_suffixes=()):
+    return sum(node.get_disk_bytes(excluded_suffixes) for node in cluster.members if node.process)
 
 
 def sample_disk_bytes(fixture, phase_name):
     """Returns the cluster's sizes throughout the phase, and adds their trend, which is near 0 at steady state."""
-    load, samples = fixture.load, []
+    load, samples, fixed_samples = fixture.load, [], []
     load.wait_for_start(phase_name)
     while len(samples) < 2 or time.time() < load.get_end_time(phase_name):
         samples.append(get_disk_bytes(fixture.cluster))
+        fixed_samples.append(samples[-1] - get_disk_bytes(fixture.cluster, FIXED_FILE_SUFFIXES))
         load.wait_until_time(time.time() + DISK_SAMPLE_SECONDS)
     first_half, second_half = samples[: len(samples) // 2], samples[len(samples) // 2 :]
     fixture.figures["disk_growth_percent"] = 100 * (statistics.mean(second_half) / statistics.mean(first_half) - 1)
+    fixture.figures["fixed_node_mib"] = statistics.mean(fixed_samples) / len(fixture.cluster.members) / 2**20
     return samples
 
 
@@ -93,10 +97,12 @@ def measure_disk_bytes(fixture):
         fixture.failures.append(f"steady_accepted_percent is under {MIN_ACCEPTED_PERCENT}; lower --rate")
     acknowledged_rate = fixture.report.get_acknowledged_count("steady") / fixture.report.phases["steady"]["seconds"]
     copy_count = REPLICA_COUNT * acknowledged_rate * options.ttl_seconds
+    fixed_bytes = fixture.figures["fixed_node_mib"] * options.nodes * 2**20
     fixture.figures |= {
         "live_reports_per_node": round(copy_count / options.nodes),
         "empty_node_mib": empty_bytes / options.nodes / 2**20,
         "gross_bytes_per_report": statistics.mean(samples) / copy_count,
+        "marginal_bytes_per_report": (statistics.mean(samples) - fixed_bytes) / copy_count,
         "peak_bytes_per_report": (max(samples) - empty_bytes) / copy_count,
         "disk_bytes_per_report": (statistics.mean(samples) - empty_bytes) / copy_count,
     }

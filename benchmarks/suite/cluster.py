@@ -68,12 +68,13 @@ class Node:
     def delete_data(self):
         shutil.rmtree(self.data_directory)
 
-    def get_disk_bytes(self):
+    def get_disk_bytes(self, excluded_suffixes=()):
         disk_bytes = 0
         for parent, _, names in os.walk(self.data_directory):
             for name in names:
-                with suppress(FileNotFoundError):
-                    disk_bytes += Path(parent, name).stat().st_blocks * 512
+                if not name.endswith(excluded_suffixes):
+                    with suppress(FileNotFoundError):
+                        disk_bytes += Path(parent, name).stat().st_blocks * 512
         return disk_bytes
 
     def get_peak_rss_mib(self):
