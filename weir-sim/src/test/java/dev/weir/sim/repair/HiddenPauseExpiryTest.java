@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hidden pause of two replicas prolongs no value that a running node can date (VE-41). */
@@ -567,6 +568,62 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     assertLive("lagging");
     fixture.runSeconds(5);
     assertExpired("lagging");
+  }
+
+  /** Only the pair's node with {@code ownerIndex} is a replica of the later write. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "0,true", "1,false", "1,true"})
+  void laterWriteThatOneOfThePairStoredDatesAnEarlierOne(int ownerIndex, boolean restarts) {
+    int index = 0;
+    while (!cluster.getReplicas("later" + index).contains(pair.get(ownerIndex))
+        || cluster.getReplicas("later" + index).contains(pair.get(1 - ownerIndex))) {
+      assertThat(index++).isLessThan(1_000);
+    }
+    restrictFramesOfThePair(Set.of());
+    writeThrough(first, "earlier");
+    restrictFramesOfThePair(Set.of(WRITE_MESSAGE_ID));
+    cluster.waitForResponse(cluster.submitWrite(first, createRequest("later" + index))).getResult();
+    suspendPair();
+    for (SimulatedHost host : List.of(third, fallbacks.get(0), fallbacks.get(1))) {
+      fixture.runSeconds(5);
+      if (restarts) {
+        host.crash();
+        host.start();
+      }
+    }
+    resumePair();
+    rejoinPair();
+
+    assertExpired("earlier");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseOfOneHostShowsNoValueThatHadExpired(boolean followsLag) {
+    if (followsLag) {
+      pausePair();
+      putSequence(first, 1, /* ttlSeconds= */ 3_600).getResult();
+      rejoinPair();
+    }
+    fixture.runSeconds(60);
+    writeThrough(first, "expired");
+    fixture.runSeconds(TTL_SECONDS + 8);
+    assertExpired("expired");
+    writeThrough(first, "recent");
+    first.getLoop().suspend();
+    fixture.runSeconds(5);
+    first.setClockSkewMs(-5_000);
+    first.getLoop().resume();
+
+    List<Integer> shownSteps = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      var read = cluster.waitForResponse(cluster.submitRead(first, findKey("expired"), false));
+      if (read.isSuccess() && !read.getResult().siblings().isEmpty()) {
+        shownSteps.add(step);
+      }
+      fixture.runSeconds(0.01);
+    }
+    assertThat(shownSteps).isEmpty();
   }
 
   private void restrictFramesOfThePair(Set<Integer> messageIds) {
