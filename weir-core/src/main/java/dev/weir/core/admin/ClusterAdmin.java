@@ -203,8 +203,12 @@ public final class ClusterAdmin {
     return CompletableFuture.allOf(reports, transfers, quorum, unjoined)
         .thenApply(
             allDone ->
-                // None of these blocks: allOf has completed.
-                new HealthRules(view, reports.join().responses(), reports.join().failedNodes())
+                // None of these blocks: allOf has completed. The quorum's status has waited for the
+                // leader's view, which may lack a copy that the first one has.
+                new HealthRules(
+                        requireNonNull(topology.getView()),
+                        reports.join().responses(),
+                        reports.join().failedNodes())
                     .evaluateStatus(
                         context.self(),
                         startMillis,

@@ -141,6 +141,31 @@ class RestartSafetyTest {
   }
 
   @Test
+  void nodeWithALateViewReportsAForcedRemoval() {
+    startCluster(7);
+    SimulatedHost leader = driver.waitForLeader();
+    List<SimulatedHost> others = new ArrayList<>(cluster.getHosts());
+    others.remove(leader);
+    SimulatedHost stale = others.get(0);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                !receiver.equals(stale.getId())
+                    || !StaleViewRemovalTest.VIEW_MESSAGE_IDS.contains(id));
+    long epoch =
+        cluster
+            .callNode(
+                leader, node -> node.getOperations().removeNode(others.get(5).getId(), true, false))
+            .epoch();
+    cluster.getNetwork().heal();
+
+    ClusterStatus status = cluster.callNode(stale, node -> node.getAdmin().getClusterStatus());
+
+    assertThat(status.epoch()).isGreaterThanOrEqualTo(epoch);
+  }
+
+  @Test
   void failingRequestsAreReportedWhateverTheirCause() {
     startCluster(3);
     cluster
