@@ -76,7 +76,8 @@ public record RecoveredPositions(
 
   private LostPosition correctStart(LostPosition lost, List<Long> history) {
     int index = history.indexOf(lost.incarnation());
-    if (index < 0) {
+    // The history cannot tell a lost process from a successor that has reused its incarnation.
+    if (index < 0 || lost.incarnation() == lost.startIncarnation()) {
       return lost;
     }
     List<Long> later = history.subList(0, index);

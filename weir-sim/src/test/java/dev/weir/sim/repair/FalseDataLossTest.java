@@ -34,6 +34,27 @@ class FalseDataLossTest {
   }
 
   @Test
+  void rebootIsNoRollbackAfterAnOldDiskHasReusedAnIncarnation() {
+    SimulatedHost rebooted = cluster.getHost(0);
+    cluster.runFor(Duration.ofSeconds(2));
+    DiskImage backup = rebooted.getDisk().getImage().copy();
+    rebooted.crash();
+    rebooted.start();
+    rebooted.replaceDisk(backup);
+    startHostsAndConverge();
+
+    // The only peer that remembers the incarnation answers after the other two have synced.
+    cluster.getHost(2).crash();
+    rebooted.cutPower();
+    cluster.getHost(1).replaceDisk(new DiskImage());
+    cluster.getHosts().subList(0, 2).forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(2));
+    startHostsAndConverge();
+
+    assertNoLossIsReported();
+  }
+
+  @Test
   void rebootIsNoRollbackAfterCloneHasStopped() {
     SimulatedHost original = cluster.getHost(0);
     cluster.runFor(Duration.ofSeconds(2));
