@@ -77,7 +77,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-38](VE-38.md) | Two slow clocks of five erase an outage of all hosts | documented limit |
 | [VE-39](VE-39.md) | An outage of all hosts does not count if one was suspended | fixed, with a documented limit |
 | [VE-40](VE-40.md) | A recorded lag delays expiry after an outage of all hosts | fixed |
-| [VE-41](VE-41.md) | A hidden pause of two hosts prolongs the values just before it | partly fixed |
+| [VE-41](VE-41.md) | A hidden pause of two hosts prolongs the values just before it | fixed, with a documented limit |
 | [VE-42](VE-42.md) | One replica that refuses every stamp fails a write | fixed |
 | [VE-43](VE-43.md) | A backward step of two hosts revives expired values in `STALE` reads | documented limit |
 | [VE-44](VE-44.md) | Two paused nodes that exchange no frames free their values early | fixed |

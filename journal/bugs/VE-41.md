@@ -1,6 +1,6 @@
 # VE-41: A hidden pause of two hosts prolongs the values just before it
 
-Status: partly fixed
+Status: fixed, with a documented limit
 
 **Found by** the independent reviewer of the changed checks (a model), on real processes. After a pause of 45 s, quorum reads showed 68 and 72 of 100 values 28 s after their expiry. 0.2.0 showed none.
 
@@ -87,3 +87,4 @@ A write without a TTL has no arrival, and its copy equals one that repair brough
 
 An independent reviewer (a model) checked these proofs, and found two wrong answers in the first form. A forwarded arrival replaced a better one that had no proof yet (`valueExpiresAfterPausesOfUnequalLength`), so a version now keeps both.
 And arrivals did not date earlier writes, as the saved receipts had (`arrivalOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator`).
+Its second check found that a node did not pass such a receipt on to its partner (`laterWriteThatOneOfThePairStoredDatesAnEarlierOne`). The two now ask each other every 2 s while a range lasts.

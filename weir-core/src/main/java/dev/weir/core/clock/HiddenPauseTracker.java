@@ -91,9 +91,6 @@ public final class HiddenPauseTracker {
   private Report ownReport = Report.NONE;
   private long reportBoundMs;
 
-  /** Whether the report is kept only so that late evidence can withdraw its ranges. */
-  private boolean isReportPassed;
-
   /** The stamp at which the pending check times out, or 0 without one. */
   private long checkDeadlineMs;
 
@@ -157,10 +154,6 @@ public final class HiddenPauseTracker {
 
   /** Returns a lag without writes, which delays freeing and the horizon, and changes no read. */
   StampLag recordJump(long jumpMs, long newStampMs) {
-    if (isReportPassed && !lacksEvidence) {
-      clearReport();
-    }
-    isReportPassed = false;
     ownReport =
         new Report(reporterId, previousRoundStartMs - StampClock.FLOOR_LAG_MS, newStampMs)
             .merge(ownReport);
@@ -347,18 +340,15 @@ public final class HiddenPauseTracker {
     peerReportsById
         .values()
         .removeIf(report -> report.maxStampMs + REPORT_LIFETIME_MS <= horizonMs);
-    isReportPassed = hasReport() && reportBoundMs <= horizonMs && !isCheckPending();
-    if (isReportPassed && !mayShrinkLag(horizonMs)) {
-      clearReport();
+    if (hasReport()
+        && reportBoundMs <= horizonMs
+        && !isCheckPending()
+        && !mayShrinkLag(horizonMs)) {
+      jumps = new JumpHistory(selfId);
+      sourceIdsByRange = Map.of();
+      ownReport = Report.NONE;
+      lacksEvidence = false;
     }
-  }
-
-  private void clearReport() {
-    jumps = new JumpHistory(selfId);
-    sourceIdsByRange = Map.of();
-    ownReport = Report.NONE;
-    lacksEvidence = false;
-    isReportPassed = false;
   }
 
   private boolean mayShrinkLag(long horizonMs) {

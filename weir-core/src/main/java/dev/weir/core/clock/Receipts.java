@@ -8,7 +8,7 @@ import java.util.List;
  * The writes and heartbeats that one node knows not to lag behind its present clock.
  *
  * @param continuousSinceMs that clock after its last start or jump
- * @param isFinal false if the node's own check of a jump can still add writes
+ * @param isFinal false while the node has writes that may lag, which later evidence can add
  * @param nonces values of {@link StampNonce}
  */
 public record Receipts(
