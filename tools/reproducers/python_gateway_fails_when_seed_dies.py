@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The Python gateway example must keep writing when one of three nodes is killed (A9, P19, J15).
 
-It kills the node whose address the gateway was given. --control kills another node. Needs Debian's redis-py 4.3.4.
+The gateway writes through `weir proxy`, whose only seed is killed. --control kills another node. Needs redis-py.
 """
 import signal
 import subprocess
@@ -10,20 +10,34 @@ import sys
 from lib.cluster import Cluster
 from lib.harness import HOST, execute_commands, log_message, require_precondition, run_main, wait_until
 
-VEHICLE_COUNT = 3000
+VEHICLE_COUNT = 10_000
 
 
 def run_scenario():
     with Cluster() as cluster:
         cluster.form_cluster(3)
-        port = cluster.ports["n0"]
-        command = [sys.executable, "-B", "examples/python/gateway.py", f"{HOST}:{port}", "reports", str(VEHICLE_COUNT)]
+        port, proxy_port = cluster.ports["n0"], cluster.base_port + 20
+        cluster.processes["proxy"] = subprocess.Popen(
+            [cluster.launcher, "proxy", "--listen", f"{HOST}:{proxy_port}", "--host", f"{HOST}:{port}"]
+        )
+        require_precondition(
+            wait_until(lambda: execute_commands(proxy_port, [("PING",)]) == ["PONG"], 60), "the proxy did not start"
+        )
+        command = [
+            sys.executable,
+            "-B",
+            "examples/python/gateway.py",
+            f"{HOST}:{proxy_port}",
+            "reports",
+            str(VEHICLE_COUNT),
+        ]
         gateway = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         cluster.processes["gateway"] = gateway
         require_precondition(
             wait_until(lambda: execute_commands(port, [("KV.RANGE", 100)])[0][1], 30, 0.05), "the gateway wrote nothing"
         )
         cluster.stop_node("n2" if "--control" in sys.argv else "n0", signal.SIGKILL)
+        require_precondition(gateway.poll() is None, "the gateway ended before the node was killed")
         output = gateway.communicate(timeout=90)[0]
         log_message("\n".join(line for line in output.splitlines() if line and not line.startswith(" "))[-900:])
     return [f"the gateway exited with {gateway.returncode}"] if gateway.returncode else []

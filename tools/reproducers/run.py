@@ -4,6 +4,7 @@ import argparse
 import concurrent.futures
 import fnmatch
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -15,9 +16,10 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
 RESULT_BY_EXIT_STATUS = {0: "pass", 1: "fail", 2: "inconclusive", 124: "timeout"}
 EXPECTED_RESULTS = ("pass", "fail")
+MAX_ATTEMPT_COUNT = 3
 GROUPS = ("ci", "timing", "heavy", "release")
 # Each case has its own network and mounts, and the end of its PID namespace ends every process that it started.
-ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c"]
+ISOLATION_COMMAND = "setpriv --pdeathsig KILL unshare --net --pid --mount-proc --kill-child bash -c".split()
 SETUP_SCRIPT = "ip link set lo up && mount -t tmpfs tmpfs /dev/shm"
 # In memory, one case's syncs cannot delay those of another.
 TMPFS_SCRIPT = 'export TMPDIR=/mnt && mount -t tmpfs -o size=64g tmpfs "$TMPDIR"'
@@ -63,15 +65,16 @@ def run_script(case, log_directory, timeout_s):
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=subprocess.STDOUT,
+            # The kernel divides CPU time by session first, so one case's starting JVMs cannot starve another case.
+            start_new_session=True,
         )
     _, wait_status, usage = os.wait4(process.pid, 0)
     process.returncode = os.waitstatus_to_exitcode(wait_status)
     return RESULT_BY_EXIT_STATUS.get(process.returncode, "error"), usage.ru_utime + usage.ru_stime
 
 
-def run_case(case, output_directory, timeout_s):
-    """Return whether the case had its expected result."""
-    log_directory = output_directory / "_".join([case.bug_id, *case.command])
+def run_attempt(case, log_directory, timeout_s):
+    """Print and return the result."""
     log_directory.mkdir(parents=True, exist_ok=True)
     with START_LOCK:
         time.sleep(START_INTERVAL_S)
@@ -86,16 +89,34 @@ def run_case(case, output_directory, timeout_s):
         output_lines = (log_directory / "output.log").read_text(errors="replace").splitlines()
         lines += [f"    {line[:300]}" for line in output_lines[-8:]]
     print("\n".join(lines) + "\n", end="", flush=True)
-    return is_expected
+    return result
+
+
+def run_case(case, output_directory, timeout_s):
+    """Return whether the case had its expected result. Only a scenario that could not be set up is repeated."""
+    case_directory = output_directory / "_".join([case.bug_id, *case.command])
+    for attempt in range(1, MAX_ATTEMPT_COUNT + 1):
+        result = run_attempt(case, case_directory / str(attempt), timeout_s)
+        if result != "inconclusive":
+            break
+    return result == case.expected_result
+
+
+def parse_count(text):
+    if int(text) < 1:
+        raise argparse.ArgumentTypeError(f"expected at least 1, got {text}")
+    return int(text)
 
 
 def main():
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="bug ids or script names, such as ST-1 or 'VE-*'")
     parser.add_argument("--expected", choices=EXPECTED_RESULTS, help="only cases with this expected result")
     parser.add_argument("--group", choices=GROUPS, help="only cases of this group")
-    parser.add_argument("--jobs", type=int, default=1, help="concurrent cases")
-    parser.add_argument("--timeout-s", type=int, default=900, help="the timeout of one case")
+    parser.add_argument("--max-cases", type=parse_count, help="only this many cases, spread evenly over the selection")
+    parser.add_argument("--jobs", type=parse_count, default=1, help="concurrent cases")
+    parser.add_argument("--timeout-s", type=parse_count, default=900, help="the timeout of one case")
     parser.add_argument("--output-directory", type=Path, default=PROJECT_DIRECTORY / "target" / "reproducers")
     arguments = parser.parse_args()
     cases = [
@@ -107,9 +128,15 @@ def main():
     ]
     if not cases:
         parser.error(f"no case matches patterns={arguments.patterns}")
+    if arguments.max_cases and arguments.max_cases < len(cases):
+        print(f"running only {arguments.max_cases} of {len(cases)} cases", flush=True)
+        cases = [cases[index * len(cases) // arguments.max_cases] for index in range(arguments.max_cases)]
     output_directory = arguments.output_directory.resolve()
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
         results = list(executor.map(lambda case: run_case(case, output_directory, arguments.timeout_s), cases))
+    for case, is_expected in zip(cases, results):
+        if not is_expected:
+            print(f"FAILED: {case.bug_id} {' '.join(case.command)}")
     print(f"{sum(results)} of {len(results)} cases had the expected result; the logs are in {output_directory}")
     return 0 if all(results) else 1
 
