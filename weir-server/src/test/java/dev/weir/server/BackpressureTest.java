@@ -3,6 +3,7 @@ package dev.weir.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class BackpressureTest extends SharedCluster {
@@ -35,6 +36,26 @@ class BackpressureTest extends SharedCluster {
           });
     }
     TestSupport.waitUntil("the replies are freed", () -> http.readMetric(series) == 0);
+  }
+
+  @Test
+  void keepsSeveralPipelinesTogetherWithinAdmissionLimit() throws IOException {
+    var clients = new ArrayList<RespTestClient>();
+    for (int clientIndex = 0; clientIndex < 6; clientIndex++) {
+      RespTestClient pipeline = cluster.connect(0);
+      clients.add(pipeline);
+      for (int index = 0; index < 500; index++) {
+        pipeline.appendCommand("KV.PUT", clientIndex + ":" + index, "v");
+      }
+    }
+    for (RespTestClient pipeline : clients) {
+      pipeline.flush();
+    }
+    for (RespTestClient pipeline : clients) {
+      try (pipeline) {
+        assertThat(pipeline.readRawToEnd().lines()).hasSize(500).containsOnly("+OK");
+      }
+    }
   }
 
   @Test

@@ -81,6 +81,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             id,
             replies,
             sequencer,
+            resources.writeWindows().createWindow(),
             resources.deadlines(),
             channel.remoteAddress(),
             dispatcher.isPasswordRequired(),

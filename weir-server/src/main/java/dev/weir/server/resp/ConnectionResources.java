@@ -3,7 +3,6 @@ package dev.weir.server.resp;
 import dev.weir.server.loop.NettyEventLoop;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 
 /** What all client connections of a node share. */
 record ConnectionResources(
@@ -13,7 +12,7 @@ record ConnectionResources(
     ReplyBudget replyBudget,
     CommandDispatcher dispatcher,
     DeadlinePolicy deadlines,
-    IntSupplier admissionLimit,
+    WriteWindows writeWindows,
     BooleanSupplier hasReadBacklog) {
   /** Call every {@link RespServer#TICK_MS}. */
   void runTick(List<ClientConnection> connections, long nowNanos, long outputTimeoutNanos) {

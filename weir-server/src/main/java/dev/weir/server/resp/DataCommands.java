@@ -44,6 +44,9 @@ final class DataCommands {
    */
   private static final long MAX_BATCH_RESULT_BYTES = 1 << 20;
 
+  /** About the size of the objects of one result, without its values. */
+  private static final int MAX_EARLY_ENCODING_BYTES = 512;
+
   /** An upper estimate of the RESP framing and numbers of one sibling. */
   private static final int SIBLING_OVERHEAD_BYTES = 80;
 
@@ -105,25 +108,25 @@ final class DataCommands {
     int[] remainingCount = {replies.length};
     var window = new MultiReadWindow();
     var progress = new Progress(call.receipt.deadlineStartNanos());
-    for (int index = 0; index < replies.length; index++) {
-      int replyIndex = index;
-      Consumer<ReplyWriter> receiver =
-          reply -> {
-            replies[replyIndex] = reply;
-            if (--remainingCount[0] == 0) {
-              session.replies.finishCall(call, ReplyWriter.ofArray(replies));
-            }
-          };
-      session.sequencer.submitOperation(
-          new MultiKeyRead(
+    session.sequencer.submitReads(
+        replies.length,
+        index -> {
+          Consumer<ReplyWriter> receiver =
+              reply -> {
+                replies[index] = reply;
+                if (--remainingCount[0] == 0) {
+                  session.replies.finishCall(call, ReplyWriter.ofArray(replies));
+                }
+              };
+          return new MultiKeyRead(
               session,
               call,
               new Key(arguments[index + 1]),
               allowsStale,
               receiver,
               window,
-              progress));
-    }
+              progress);
+        });
     return null;
   }
 
@@ -202,6 +205,7 @@ final class DataCommands {
     private final Session session;
     private final Call call;
     private final WriteRequest request;
+    private final int weight;
     private long startedNanos;
 
     Write(Session session, Call call, WriteRequest request) {
@@ -209,11 +213,13 @@ final class DataCommands {
       this.session = session;
       this.call = call;
       this.request = request;
+      weight = WriteWindows.computeWeight(call.requestBytes);
       call.usesSloppyQuorum = request.writer() == null || request.context() == null;
     }
 
     @Override
     void start() {
+      session.writeWindow.startWrite(weight, loop.getNanos());
       if (writerQueues == null || request.writer() == null) {
         recordStart();
         sendRequest(this);
@@ -241,13 +247,17 @@ final class DataCommands {
 
     @Override
     public void onSuccess(WriteOutcome outcome) {
-      session.progress.recordSuccess(startedNanos, loop.getNanos());
+      long nowNanos = loop.getNanos();
+      session.progress.recordSuccess(startedNanos, nowNanos);
+      session.writeWindow.recordSuccess(weight, startedNanos, nowNanos);
       finishWrite(outcome == WriteOutcome.OK ? ReplyWriter.OK : HINTED);
     }
 
     @Override
     public void onFailure(ErrorCode code, String message) {
-      session.recordFailure(session.progress, code, startedNanos, loop.getNanos());
+      long nowNanos = loop.getNanos();
+      session.recordFailure(session.progress, code, startedNanos, nowNanos);
+      session.writeWindow.recordFailure(weight, nowNanos - startedNanos);
       finishWrite(ReplyWriter.ofError(code, message));
     }
 
@@ -305,6 +315,10 @@ final class DataCommands {
       return session.getDeadlineStartNanos(call);
     }
 
+    ReplyWriter createReply(ReadResult result, long replyBytes) {
+      return describeResult(result);
+    }
+
     @Override
     public void onStalled() {
       session.sequencer.recordStall(this);
@@ -321,7 +335,7 @@ final class DataCommands {
       } else if (command == Command.GET) {
         receiver.accept(describeSingleValue(result.siblings()));
       } else {
-        receiver.accept(describeResult(result));
+        receiver.accept(createReply(result, replyBytes));
       }
       session.sequencer.recordResult(replyBytes);
       session.sequencer.finishOperation(this);
@@ -373,6 +387,15 @@ final class DataCommands {
     @Override
     long getDeadlineStartNanos() {
       return DeadlinePolicy.getDeadlineStartNanos(call.receipt, session.progress, progress);
+    }
+
+    /** A small result takes several times its reserved bytes while it waits for the other keys. */
+    @Override
+    ReplyWriter createReply(ReadResult result, long replyBytes) {
+      ReplyWriter reply = describeResult(result);
+      return replyBytes > MAX_EARLY_ENCODING_BYTES
+          ? reply
+          : ReplyWriter.ofEncoded(output -> reply.writeTo(output, session.replies.getVersion()));
     }
 
     @Override

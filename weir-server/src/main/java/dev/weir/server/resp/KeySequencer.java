@@ -3,6 +3,7 @@ package dev.weir.server.resp;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,18 @@ final class KeySequencer {
     int runningCount;
   }
 
+  /** The reads of one command, of which those from {@code nextIndex} on do not exist yet. */
+  private static final class ReadBatch {
+    final int readCount;
+    final IntFunction<Operation> readFactory;
+    int nextIndex;
+
+    ReadBatch(int readCount, IntFunction<Operation> readFactory) {
+      this.readCount = readCount;
+      this.readFactory = readFactory;
+    }
+  }
+
   private static final long READ_WINDOW_BYTES = 4 << 20;
   private static final int MIN_READ_WINDOW = 4;
   private static final int MAX_READ_WINDOW = 1024;
@@ -112,6 +125,9 @@ final class KeySequencer {
 
   /** Replaces {@link #locks} once writes pass reads. */
   private final Long2ObjectOpenHashMap<WriteOrder> keyOrders = new Long2ObjectOpenHashMap<>();
+
+  /** Follows every other submitted operation on a key. */
+  private @Nullable ReadBatch lastBatch;
 
   private long expectedResultBytes = INITIAL_RESULT_BYTES;
   private int stalledReadCount;
@@ -165,15 +181,46 @@ final class KeySequencer {
 
   /** Returns whether a write to this key would start at once. */
   boolean canStartWrite(long keyHash) {
+    queueWholeBatch();
     KeyLock lock = locks.get(keyHash);
     return lock == null || (lock.isWrite && (lock.waiters == null || lock.waiters.isEmpty()));
   }
 
   void submitOperation(Operation operation) {
+    queueWholeBatch();
     operationCount++;
     writeCount += operation.isWrite ? 1 : 0;
+    queueOperation(operation);
+    startReadyOperations();
+  }
+
+  /**
+   * Submits one or more reads. Each is created only when it is next to start, or when a later
+   * operation needs its position. Thousands of waiting reads would prolong every collection pause.
+   */
+  void submitReads(int readCount, IntFunction<Operation> readFactory) {
+    queueWholeBatch();
+    operationCount += readCount;
+    lastBatch = new ReadBatch(readCount, readFactory);
+    startReadyOperations();
+  }
+
+  private void queueWholeBatch() {
+    queueBatchReads(Integer.MAX_VALUE);
+  }
+
+  private void queueBatchReads(int maxReadyCount) {
+    while (lastBatch != null && keyWindow.readyReads.size() < maxReadyCount) {
+      queueOperation(lastBatch.readFactory.apply(lastBatch.nextIndex++));
+      if (lastBatch.nextIndex == lastBatch.readCount) {
+        lastBatch = null;
+      }
+    }
+  }
+
+  private void queueOperation(Operation operation) {
     if (!doReadsHoldLocks) {
-      submitUnordered(operation);
+      queueUnordered(operation);
       return;
     }
     if (operation.isWrite) {
@@ -187,7 +234,6 @@ final class KeySequencer {
     if ((lock.waiters == null || lock.waiters.isEmpty()) && canGrant(lock, operation)) {
       grantLock(lock, operation);
       removeIfFree(lock, operation.keyHash);
-      startReadyOperations();
     } else {
       if (lock.waiters == null) {
         lock.waiters = new ArrayDeque<>();
@@ -197,7 +243,7 @@ final class KeySequencer {
   }
 
   /** Range reads do not wait here: on a shared connection, earlier writes are other callers'. */
-  private void submitUnordered(Operation operation) {
+  private void queueUnordered(Operation operation) {
     if (operation.isWrite) {
       joinGroup(
           keyOrders.computeIfAbsent(operation.keyHash, unused -> new WriteOrder()), operation);
@@ -207,7 +253,6 @@ final class KeySequencer {
     } else {
       keyWindow.readyReads.add(operation);
     }
-    startReadyOperations();
   }
 
   private static void joinGroup(WriteOrder order, Operation write) {
@@ -239,6 +284,9 @@ final class KeySequencer {
     if (operation.holdsLock) {
       releaseLock(operation.keyHash);
     }
+    if (!isStarting && !keyWindow.readyReads.isEmpty() && isBacklogged()) {
+      turnReadStartCount = MAX_READ_STARTS_PER_TURN; // All connections share the time of turns.
+    }
     startReadyOperations();
   }
 
@@ -266,6 +314,7 @@ final class KeySequencer {
     }
     isStarting = true;
     try {
+      queueBatchReads(1);
       while (!readyWrites.isEmpty() || canStartRead(keyWindow) || canStartRead(rangeWindow)) {
         if (!readyWrites.isEmpty()) {
           readyWrites.remove().start();
@@ -274,6 +323,7 @@ final class KeySequencer {
           ReadWindow window = canStartRead(rangeWindow) ? rangeWindow : keyWindow;
           window.runningCount++;
           window.readyReads.remove().start();
+          queueBatchReads(1);
         } else {
           turnRequester.run();
           break;
@@ -322,12 +372,15 @@ final class KeySequencer {
   }
 
   private boolean hasCapacityForRead(int runningReadCount) {
-    int maxCount =
-        doReadsHoldLocks && hasReadBacklog.getAsBoolean() ? BACKLOG_READ_WINDOW : MAX_READ_WINDOW;
+    int maxCount = isBacklogged() ? BACKLOG_READ_WINDOW : MAX_READ_WINDOW;
     return !isOutputFull.getAsBoolean()
         && (runningReadCount < MIN_READ_WINDOW
             || (runningReadCount < maxCount
                 && runningReadCount * expectedResultBytes < READ_WINDOW_BYTES));
+  }
+
+  private boolean isBacklogged() {
+    return doReadsHoldLocks && hasReadBacklog.getAsBoolean();
   }
 
   private static boolean canGrant(KeyLock lock, Operation operation) {

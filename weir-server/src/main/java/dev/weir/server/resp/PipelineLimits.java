@@ -63,7 +63,8 @@ final class PipelineLimits {
         head != null && session.deadlines.isBlocked(nowNanos - head.receipt.deadlineStartNanos());
     return replies.getCallCount() < getMaxCallCount(isBlocked)
         && session.sequencer.getOperationCount()
-            < Math.min(MAX_CALL_COUNT, (resources.admissionLimit().getAsInt() + 1) / 2)
+            < Math.min(MAX_CALL_COUNT, resources.writeWindows().getPipelineLimit())
+        && session.writeWindow.hasCapacity()
         && replies.getRequestBytes() < MAX_REQUEST_BYTES;
   }
 }

@@ -137,7 +137,7 @@ public final class RespServer {
             budget,
             dispatcher,
             deadlines,
-            backend::getAdmissionLimit,
+            new WriteWindows(backend::getAdmissionLimit, loop.getNanos()),
             backend::hasReadBacklog);
     loop.scheduleRepeating(TICK_MS, this::runTick);
   }

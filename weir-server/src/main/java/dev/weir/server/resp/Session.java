@@ -27,6 +27,7 @@ final class Session {
   final long connectedNanos;
   final ReplyQueue replies;
   final KeySequencer sequencer;
+  final WriteWindows.Window writeWindow;
   final DeadlinePolicy deadlines;
   final Progress progress;
   byte[] name = new byte[0];
@@ -74,6 +75,7 @@ final class Session {
       long id,
       ReplyQueue replies,
       KeySequencer sequencer,
+      WriteWindows.Window writeWindow,
       DeadlinePolicy deadlines,
       @Nullable SocketAddress remoteAddress,
       boolean isPasswordRequired,
@@ -83,6 +85,7 @@ final class Session {
     lastInputNanos = connectedNanos;
     this.replies = replies;
     this.sequencer = sequencer;
+    this.writeWindow = writeWindow;
     this.deadlines = deadlines;
     progress = new Progress(connectedNanos);
     this.remoteAddress = remoteAddress;

@@ -77,7 +77,7 @@ abstract class ConnectionTestBase {
             replyBudget,
             dispatcher,
             deadlines,
-            () -> 8,
+            new WriteWindows(() -> 8, nowNanos),
             () -> false);
     var connection = new ClientConnection(resources, channel, 1);
     connections.add(connection);

@@ -64,6 +64,8 @@ class KeySequencerTest {
     }
     for (int count = 0; count < 100; count++) {
       finishOperation(0, 10);
+      assertThat(running).as("until the next turn").hasSize(15);
+      runRequestedTurns();
     }
     assertThat(running).hasSize(16);
 
@@ -172,6 +174,25 @@ class KeySequencerTest {
     assertThat(sequencer.getOperationCount()).isEqualTo(15 + 1_000 - (256 - 16));
     runRequestedTurns();
     assertThat(sequencer.getOperationCount()).isEqualTo(15);
+  }
+
+  @Test
+  void createsTheReadsOfABatchOnlyToStartThemOrToOrderALaterWrite() {
+    sequencer.submitReads(1_000, keyHash -> new TestOperation(keyHash, false));
+    assertThat(sequencer.getOperationCount()).isEqualTo(1_000);
+    assertThat(unfinished).hasSize(running.size() + 1);
+
+    var write = new TestOperation(999, true);
+    unfinished.remove(write);
+    sequencer.submitOperation(write);
+    unfinished.add(write);
+    assertThat(unfinished).hasSize(1_001);
+    while (!running.isEmpty()) {
+      finishOperation(0, 0);
+      runRequestedTurns();
+    }
+    assertThat(unfinished).isEmpty();
+    assertThat(sequencer.getOperationCount()).isZero();
   }
 
   @Test

@@ -84,7 +84,7 @@ public final class SimulatedClientPort implements AutoCloseable {
                 null),
             new DeadlinePolicy(
                 MILLISECONDS.toNanos(node.getContext().settings().get(Coordinator.TIMEOUT_MS))),
-            service::getAdmissionLimit,
+            new WriteWindows(service::getAdmissionLimit, loop.getNanos()),
             service::hasReadBacklog);
     loop.scheduleRepeating(
         RespServer.TICK_MS, () -> resources.runTick(connections, loop.getNanos(), Long.MAX_VALUE));
