@@ -44,9 +44,6 @@ final class DataCommands {
    */
   private static final long MAX_BATCH_RESULT_BYTES = 1 << 20;
 
-  /** About the size of the objects of one result, without its values. */
-  private static final int MAX_EARLY_ENCODING_BYTES = 512;
-
   /** An upper estimate of the RESP framing and numbers of one sibling. */
   private static final int SIBLING_OVERHEAD_BYTES = 80;
 
@@ -315,10 +312,6 @@ final class DataCommands {
       return session.getDeadlineStartNanos(call);
     }
 
-    ReplyWriter createReply(ReadResult result, long replyBytes) {
-      return describeResult(result);
-    }
-
     @Override
     public void onStalled() {
       session.sequencer.recordStall(this);
@@ -335,7 +328,7 @@ final class DataCommands {
       } else if (command == Command.GET) {
         receiver.accept(describeSingleValue(result.siblings()));
       } else {
-        receiver.accept(createReply(result, replyBytes));
+        receiver.accept(describeResult(result));
       }
       session.sequencer.recordResult(replyBytes);
       session.sequencer.finishOperation(this);
@@ -387,15 +380,6 @@ final class DataCommands {
     @Override
     long getDeadlineStartNanos() {
       return DeadlinePolicy.getDeadlineStartNanos(call.receipt, session.progress, progress);
-    }
-
-    /** A small result takes several times its reserved bytes while it waits for the other keys. */
-    @Override
-    ReplyWriter createReply(ReadResult result, long replyBytes) {
-      ReplyWriter reply = describeResult(result);
-      return replyBytes > MAX_EARLY_ENCODING_BYTES
-          ? reply
-          : ReplyWriter.ofEncoded(output -> reply.writeTo(output, session.replies.getVersion()));
     }
 
     @Override

@@ -284,9 +284,6 @@ final class KeySequencer {
     if (operation.holdsLock) {
       releaseLock(operation.keyHash);
     }
-    if (!isStarting && !keyWindow.readyReads.isEmpty() && isBacklogged()) {
-      turnReadStartCount = MAX_READ_STARTS_PER_TURN; // All connections share the time of turns.
-    }
     startReadyOperations();
   }
 
@@ -372,15 +369,12 @@ final class KeySequencer {
   }
 
   private boolean hasCapacityForRead(int runningReadCount) {
-    int maxCount = isBacklogged() ? BACKLOG_READ_WINDOW : MAX_READ_WINDOW;
+    int maxCount =
+        doReadsHoldLocks && hasReadBacklog.getAsBoolean() ? BACKLOG_READ_WINDOW : MAX_READ_WINDOW;
     return !isOutputFull.getAsBoolean()
         && (runningReadCount < MIN_READ_WINDOW
             || (runningReadCount < maxCount
                 && runningReadCount * expectedResultBytes < READ_WINDOW_BYTES));
-  }
-
-  private boolean isBacklogged() {
-    return doReadsHoldLocks && hasReadBacklog.getAsBoolean();
   }
 
   private static boolean canGrant(KeyLock lock, Operation operation) {

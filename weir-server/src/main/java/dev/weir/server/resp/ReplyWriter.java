@@ -28,7 +28,7 @@ interface ReplyWriter {
     visitor.accept(this);
   }
 
-  /** Encodes now, and keeps only the bytes. They are sent whatever the version is then. */
+  /** Encodes now, for a reply that is sent many times and is the same in both versions. */
   static ReplyWriter ofEncoded(Consumer<ByteBuf> encoder) {
     ByteBuf buffer = Unpooled.buffer();
     encoder.accept(buffer);

@@ -16,13 +16,19 @@ import java.util.function.IntSupplier;
  * <p>Thread ownership: the event loop only.
  */
 final class WriteWindows {
-  private static final int BASE_WEIGHT = 64;
+  private static final int BASE_WEIGHT = 32;
   private static final int MAX_EARNED_WEIGHT = 2048;
+
+  /**
+   * A connection that uses less of its earned window loses none. So a gateway that sends at its own
+   * pace is not slowed by a delay that it does not cause.
+   */
+  private static final double MIN_USED_FRACTION = 0.125;
 
   /** The ratio of the default admission limits for bytes and for requests. */
   private static final int BYTES_PER_WEIGHT = 4096;
 
-  private static final double MIN_TARGET_DELAY_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(12);
+  private static final double MIN_TARGET_DELAY_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(8);
 
   /** A window changes by at most these fractions of the weight in flight per round trip. */
   private static final double MAX_GAIN = 1;
@@ -98,12 +104,13 @@ final class WriteWindows {
     }
 
     private void finishWrite(int weight, long latencyNanos, double maxGain) {
+      double minGain = runningWeight < MIN_USED_FRACTION * earnedWeight ? 0 : MIN_GAIN;
       runningWeight -= weight;
       totalWeight -= weight;
       activeWindowCount -= runningWeight == 0 ? 1 : 0;
       double targetDelayNanos = Math.max(MIN_TARGET_DELAY_NANOS, baseLatencyNanos / 2);
       double gain = 1 - (latencyNanos - baseLatencyNanos) / targetDelayNanos;
-      earnedWeight += weight * Math.max(MIN_GAIN, Math.min(maxGain, gain));
+      earnedWeight += weight * Math.max(minGain, Math.min(maxGain, gain));
       earnedWeight = Math.max(-BASE_WEIGHT, Math.min(MAX_EARNED_WEIGHT, earnedWeight));
     }
   }

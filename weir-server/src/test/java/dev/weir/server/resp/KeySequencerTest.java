@@ -64,8 +64,6 @@ class KeySequencerTest {
     }
     for (int count = 0; count < 100; count++) {
       finishOperation(0, 10);
-      assertThat(running).as("until the next turn").hasSize(15);
-      runRequestedTurns();
     }
     assertThat(running).hasSize(16);
 

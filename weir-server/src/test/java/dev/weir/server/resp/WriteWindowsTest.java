@@ -85,6 +85,22 @@ class WriteWindowsTest {
   }
 
   @Test
+  void gatewayThatUsesLittleOfItsWindowKeepsItThroughLateReplies() {
+    var gateway = new Pipeline();
+    for (int index = 0; index < 20_000; index++) {
+      gateway.window.startWrite(1, 0);
+      if (index < 10_000) {
+        gateway.window.recordSuccess(1, 0, delayNanos);
+      } else {
+        gateway.window.recordFailure(1, SECONDS.toNanos(1));
+      }
+    }
+
+    gateway.fillWindow();
+    assertThat(writes).hasSizeGreaterThan(1024);
+  }
+
+  @Test
   void latencyThatThePipelineDoesNotCauseLeavesItAFullWindow() {
     List<Pipeline> pipelines = startPipelines(1);
     runForOneSecond(pipelines);
