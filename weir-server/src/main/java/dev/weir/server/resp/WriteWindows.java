@@ -16,7 +16,7 @@ import java.util.function.IntSupplier;
  * <p>Thread ownership: the event loop only.
  */
 final class WriteWindows {
-  private static final int BASE_WEIGHT = 32;
+  private static final int BASE_WEIGHT = 128;
   private static final int MAX_EARNED_WEIGHT = 2048;
 
   /**
@@ -28,7 +28,7 @@ final class WriteWindows {
   /** The ratio of the default admission limits for bytes and for requests. */
   private static final int BYTES_PER_WEIGHT = 4096;
 
-  private static final double MIN_TARGET_DELAY_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(8);
+  private static final double MIN_TARGET_DELAY_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(16);
 
   /** A window changes by at most these fractions of the weight in flight per round trip. */
   private static final double MAX_GAIN = 1;
@@ -76,7 +76,8 @@ final class WriteWindows {
     }
 
     private boolean isWithinShare(int extraWeight) {
-      return runningWeight == 0 || runningWeight < BASE_WEIGHT / activeWindowCount + extraWeight;
+      int baseWeight = Math.min(BASE_WEIGHT, getPipelineLimit() / 4);
+      return runningWeight == 0 || runningWeight < baseWeight / activeWindowCount + extraWeight;
     }
 
     void startWrite(int weight, long nowNanos) {

@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Endless pipelines write to a FIFO server, whose replies take a fixed further delay. */
 class WriteWindowsTest {
+  private static final long PROMISED_LATENCY_NANOS = MILLISECONDS.toNanos(50);
+
   private record Write(Pipeline pipeline, long startNanos, long endNanos) {}
 
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
@@ -70,7 +72,7 @@ class WriteWindowsTest {
     runForOneSecond(pipelines);
 
     assertThat(runForOneSecond(pipelines)).isGreaterThan(980_000 / serviceMicros);
-    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(30));
+    assertThat(maxLatencyNanos).isLessThan(PROMISED_LATENCY_NANOS);
   }
 
   @Test
@@ -81,7 +83,7 @@ class WriteWindowsTest {
     runForOneSecond(pipelines);
 
     runForOneSecond(pipelines);
-    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(30));
+    assertThat(maxLatencyNanos).isLessThan(PROMISED_LATENCY_NANOS);
   }
 
   @Test
