@@ -311,3 +311,11 @@ Three rehearsals on 12 servers all missed promise 4 or came close. Their hosts s
 | The same with all background work fixed at 1 MB/s, for 50 s | 36, 34 | 48, 55 | |
 
 Routine repair raises every node to about 0.7 cores, because the controller does not see the tunnels' delay. The last row suggests that a lower cap under load would help there. One noisy run was too little to change the default.
+
+## Questions for the last runs of 0.4.0
+
+One machine has no tunnels, no packet costs of 120 destinations, and no nodes with only 2 cores of their own. These questions need separate machines:
+
+1. Which scheduling policy for background threads gives the gain of real-time priority without privileges? Two clusters of 12 nodes answer that, with the policies in turn.
+2. Which flush interval suits an unsharded client of 120 nodes? Fewer nodes have other packet counts, so this needs 120.
+3. Does the final build keep promises 3 to 5 there for default and stock clients, beside the floor and 0.3.0? And what does it accept of 2 million writes/s, on disks that do not fill?
