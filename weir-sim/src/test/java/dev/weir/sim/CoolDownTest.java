@@ -35,6 +35,20 @@ class CoolDownTest {
   }
 
   @Test
+  void idleNodeIsNotCooledWhenItBecomesAReplicationPeer() {
+    SimulatedHost added = cluster.addHost();
+    observer.getNode().getHealth().getPeer(added.getId());
+    cluster.runFor(Duration.ofSeconds(2));
+
+    cluster.callNode(
+        observer, node -> node.getOperations().addNodes(List.of(added.getId()), false));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getView().getPeers(observer.getId())).contains(added.getId());
+    assertThat(observer.getNode().getHealth().getStatus().coolDownCount()).isZero();
+  }
+
+  @Test
   void quorumsRequireOnlyThePeersOfACooledNode() {
     runLoad(1_000);
     assertThat(observer.getNode().getHealth().isRequiredByQuorum()).isFalse();

@@ -250,8 +250,15 @@ public final class PeerHealth {
   private void updateReplicationPeers() {
     ClusterView view = topology.getView();
     if (view != null) {
+      Set<NodeId> previousPeers = replicationPeers;
       replicationPeers = new LinkedHashSet<>(view.getPeers(context.selfId()));
-      replicationPeers.forEach(this::getPeer);
+      for (NodeId node : replicationPeers) {
+        Peer peer = getPeer(node);
+        // A new replication peer had no reason to send heartbeats so far.
+        if (!previousPeers.contains(node) && peer.isReachable()) {
+          peer.lastHeardNanos = context.loop().getNanos();
+        }
+      }
       if (view.isBanned(context.selfId())) {
         probedMembers = new LinkedHashSet<>(view.getMembers().stream().map(Member::id).toList());
         probedMembers.forEach(this::getPeer);
