@@ -34,6 +34,21 @@ class PurgeTest {
   private final List<SimulatedHost> survivors = fixture.getHosts(0, 1, 3, 4);
 
   @Test
+  void newNodeStampsAboveAnyPurgeFloorBeforeItsFirstRound() {
+    var driver =
+        new ClusterDriver(
+            SimulatedCluster.builder()
+                .partitionCount(4)
+                .setting("node.absence_timeout_ms", "5000"));
+    SimulatedHost added = driver.joinNewHost();
+
+    driver.cluster.runFor(Duration.ofSeconds(1));
+
+    var time = added.getNode().getContext().stamps().getWriteTime();
+    assertThat(time.stampMs() - time.horizonMs()).isLessThan(10_000);
+  }
+
+  @Test
   void keyCountStaysFlatAndHintsAreDeleted() {
     zone.forEach(SimulatedHost::cutPower);
     List<Long> keyCounts = new ArrayList<>();

@@ -53,23 +53,37 @@ final class Purger {
     context.partitions().addResetListener(index -> context.store().setPurgeTimeMs(index, 0));
   }
 
+  /** This needs no view, so that no floor refuses the writes of a node whose view is late. */
+  void raiseWriteHorizon() {
+    if (isEnabled()) {
+      context.node().stamps().raiseWriteHorizon(computeHorizonMs());
+    }
+  }
+
+  private boolean isEnabled() {
+    return timeoutMs.isPresent() && context.node().features().isOpen();
+  }
+
+  private long computeHorizonMs() {
+    StampClock stamps = context.node().stamps();
+    return stamps.getMillis()
+        - stamps.getLag().lagMs()
+        - StampClock.FLOOR_LAG_MS
+        - timeoutMs.orElseThrow();
+  }
+
   /** The store has merged every write that this node accepted below {@code savedFloorMs}. */
   void runRound(ClusterView view, long savedFloorMs) {
-    if (timeoutMs.isEmpty() || !context.node().features().isOpen()) {
+    raiseWriteHorizon();
+    if (!isEnabled()
+        || view.getOverdueNodes().isEmpty()
+        || view.getControl().absence().purgeHeld()) {
       return;
     }
-    StampClock stamps = context.node().stamps();
-    long horizonMs =
-        stamps.getMillis()
-            - stamps.getLag().lagMs()
-            - StampClock.FLOOR_LAG_MS
-            - timeoutMs.getAsLong();
-    // This needs no view, so that no floor refuses the writes of a node whose view is late.
-    stamps.raiseWriteHorizon(horizonMs);
-    if (view.getOverdueNodes().isEmpty() || view.getControl().absence().purgeHeld()) {
-      return;
-    }
-    stamps.raiseHorizonFloor((horizonMs - floorDelayMs) / stepMs * stepMs);
+    context
+        .node()
+        .stamps()
+        .raiseHorizonFloor((computeHorizonMs() - floorDelayMs) / stepMs * stepMs);
     long purgeTimeMs = savedFloorMs / stepMs * stepMs;
     for (int partitionIndex : context.getOwnedPartitions()) {
       if (purgeTimeMs > context.store().getPurgeTimeMs(partitionIndex)

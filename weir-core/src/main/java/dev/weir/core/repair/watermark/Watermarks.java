@@ -44,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 public final class Watermarks {
   private static final long MIN_ROUND_INTERVAL_MS = 500;
   private static final long MAX_ROUND_INTERVAL_MS = 10_000;
+  private static final long CLOCK_POLL_INTERVAL_MS = 20;
 
   /** A report moves one level of the tree, and needs no disk write. */
   private static final int REPORTS_PER_ROUND = 5;
@@ -95,6 +96,18 @@ public final class Watermarks {
             Math.max(MIN_ROUND_INTERVAL_MS, roundIntervalMs / REPORTS_PER_ROUND),
             aggregator::reportFloors);
     context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
+    raiseFirstWriteHorizon();
+  }
+
+  /**
+   * A peer may raise its floor before this node's first round, and would then refuse its writes.
+   */
+  private void raiseFirstWriteHorizon() {
+    if (context.node().stamps().hasHeardFromPeer()) {
+      purger.raiseWriteHorizon();
+    } else {
+      context.loop().scheduleMillis(CLOCK_POLL_INTERVAL_MS, this::raiseFirstWriteHorizon);
+    }
   }
 
   public CollectionHolds getHolds() {
