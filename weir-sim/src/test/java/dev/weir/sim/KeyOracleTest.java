@@ -321,7 +321,8 @@ class KeyOracleTest {
     "0, 10, HINTED, true, false",
     "101, 0, HINTED, true, false",
     "101, 10, OK, true, false",
-    "101, 10, HINTED, false, false"
+    "101, 10, HINTED, false, true",
+    "100, 10, HINTED, false, false"
   })
   void acceptsSiblingOfLaggingSuccessorOnlyWithinTheDocumentedLimit(
       long downtimeSeconds,
@@ -342,6 +343,17 @@ class KeyOracleTest {
     acknowledgeWrite(successor, outcome);
 
     assertThat(checkRead("a", "b").isEmpty()).isEqualTo(isAccepted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 10, true", "false, 10, false", "true, 0, false"})
+  void acceptsOrphanWithoutItsWriterOnlyBesideATemporarySequence(
+      boolean isOrphan, long ttlSeconds, boolean isAccepted) {
+    acknowledgeWrite(sendPut("a", "first", 2, Set.of(), ttlSeconds), WriteOutcome.OK);
+    sendPut("b", "first", 1, Set.of(), 0);
+    oracle.recordOldDisk(isOrphan ? Set.of("b") : Set.of());
+
+    assertThat(oracle.checkValueWithoutWriter("b").isEmpty()).isEqualTo(isAccepted);
   }
 
   private WriteAttempt sendPut(

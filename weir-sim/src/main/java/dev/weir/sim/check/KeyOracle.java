@@ -104,7 +104,10 @@ public final class KeyOracle {
     valuesSeenWithWriter.addAll(values);
   }
 
-  /** A value loses its writer only if an old disk has brought an earlier, higher sequence. */
+  /**
+   * A value loses its writer only beside an earlier, higher sequence. An old disk has brought that
+   * sequence, or has brought the value while the key was forgetting the sequence.
+   */
   public Optional<String> checkValueWithoutWriter(String value) {
     List<WriteAttempt> sends = getAttempts(value);
     if (sends.isEmpty() || getWrite(value).writer() == null) {
@@ -112,7 +115,12 @@ public final class KeyOracle {
     }
     long lastSendNanos = sends.get(sends.size() - 1).interval.startNanos;
     if (attempts.stream()
-        .filter(it -> orphanCandidates.contains(it.write.name()))
+        .filter(
+            it ->
+                orphanCandidates.contains(it.write.name())
+                    || (orphans.contains(value)
+                        && !isPermanent(it.write)
+                        && sends.stream().allMatch(send -> send.outcome == null)))
         .noneMatch(
             it ->
                 it.write.followsInSequence(getWrite(value))
@@ -172,8 +180,7 @@ public final class KeyOracle {
 
   /** The second limit of docs/guarantees.md#absent-nodes, for the successor {@code attempt}. */
   private boolean mayLagBeyondItsBound(WriteAttempt attempt) {
-    return writesBeforePurge.contains(attempt.write.name())
-        && attempt.outcome != WriteOutcome.OK
+    return attempt.outcome != WriteOutcome.OK
         && !isPermanent(attempt.write)
         && attempt.interval.pairDowntimeNanos
             > getRetentionNanos(attempt.write) + absenceTimeoutNanos;

@@ -14,9 +14,12 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Since when each process, disk and link has been free of injected faults. */
@@ -129,9 +132,17 @@ final class HealthHistory {
       return List.of();
     }
     Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
+    // A reply names the holders of its sender's view, which may lack a readmission.
+    ClusterView newestView =
+        Stream.concat(
+                Stream.of(view),
+                members.stream().map(SimulatedHost::getView).filter(Objects::nonNull))
+            .max(Comparator.comparingLong(ClusterView::getEpoch))
+            .orElseThrow();
     List<SimulatedHost> targets = new ArrayList<>();
     for (SimulatedHost host : members) {
       if (isHolder(host.getId(), placement.partitionIndex(), view)
+          && isHolder(host.getId(), placement.partitionIndex(), newestView)
           && isHolder(host.getId(), placement.partitionIndex(), cluster.getView())
           && hasRecovered(diskHealthySinceNanos[hosts.indexOf(host)])
           && isActiveMember(host, host.getView())
