@@ -26,6 +26,7 @@ public final class SimulatedHost {
   private Settings settings;
   private final SimulatedDisk disk;
   private @Nullable SimulatedLoop previousLoop;
+  private long stopNanos;
   private long clockSkewMs;
 
   private int clockLossCount;
@@ -44,8 +45,16 @@ public final class SimulatedHost {
 
   /** Starts a process on whatever the disk holds, unless one is running. */
   public void start() {
+    // The slowest possible start leaves the shortest wait for the previous process's writes.
+    start(cluster.getSimulator().getNanos() - stopNanos);
+  }
+
+  /** The process has already run for {@code startupNanos}, without opening a connection. */
+  public void start(long startupNanos) {
     if (!isRunning()) {
-      startProcess(new SimulatedLoop(cluster.getSimulator(), toString()));
+      var loop = new SimulatedLoop(cluster.getSimulator(), toString());
+      loop.setStartupNanos(startupNanos);
+      startProcess(loop);
     }
   }
 
@@ -131,6 +140,7 @@ public final class SimulatedHost {
   private void stop(boolean isPowerLoss) {
     if (process != null) {
       process.crash(isPowerLoss);
+      stopNanos = cluster.getSimulator().getNanos();
       previousLoop = isPowerLoss ? null : process.loop();
       clockLossCount += isPowerLoss ? 1 : 0;
       if (isPowerLoss) {

@@ -571,7 +571,8 @@ public final class CatchUp {
             .allMatch(
                 replica ->
                     diskCheck.hasClaimAt(replica)
-                        && startNanos - diskCheck.getClaimNanos(replica) >= IN_FLIGHT_NANOS);
+                        && startNanos - diskCheck.getExclusiveSinceNanos(replica)
+                            >= IN_FLIGHT_NANOS);
   }
 
   @SuppressWarnings("ReferenceEquality") // Each attempt is its own identity.

@@ -48,11 +48,13 @@ final class DiskCheck {
   private final Runnable newRollbackListener;
   private final SuspensionDetector suspensions = new SuspensionDetector();
   private final DiskLineage lineage;
+  private final long processStartNanos;
   private final boolean wasChecked;
   private final BlobWriter<Saved> blob;
   private final List<Runnable> rollbackListeners = new ArrayList<>();
   private final Map<NodeId, Reply> replies = new HashMap<>();
   private final Map<NodeId, Long> firstReplyTimesNanos = new HashMap<>();
+  private final Map<NodeId, Long> exclusiveSinceTimesNanos = new HashMap<>();
   private final Map<NodeId, Long> leaseStartTimesNanos = new HashMap<>();
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private RecoveredPositions positions;
@@ -75,6 +77,8 @@ final class DiskCheck {
     this.context = context;
     this.conflictListener = conflictListener;
     this.lineage = context.node().lineage();
+    long uptimeNanos = context.loop().readUptimeNanos();
+    this.processStartNanos = context.loop().getNanos() - uptimeNanos;
     this.blob =
         new BlobWriter<>(
             context.node(), "repair-recovered-positions", Saved.class, this::createSaved);
@@ -146,6 +150,14 @@ final class DiskCheck {
   /** Requires {@link #hasClaimAt}. */
   long getClaimNanos(NodeId peer) {
     return Objects.requireNonNull(firstReplyTimesNanos.get(peer));
+  }
+
+  /**
+   * Returns since when this process has run and {@code peer} has given no lease to another one with
+   * its name. A claim at that time would have had the same effect. Requires {@link #hasClaimAt}.
+   */
+  long getExclusiveSinceNanos(NodeId peer) {
+    return Objects.requireNonNull(exclusiveSinceTimesNanos.get(peer));
   }
 
   boolean hasLeaseFrom(NodeId peer) {
@@ -232,7 +244,10 @@ final class DiskCheck {
     if (previous == null) {
       maxFirstReplyViewEpoch = Math.max(maxFirstReplyViewEpoch, reply.viewEpoch());
     }
-    firstReplyTimesNanos.putIfAbsent(peer, context.loop().getNanos());
+    long nowNanos = context.loop().getNanos();
+    firstReplyTimesNanos.putIfAbsent(peer, nowNanos);
+    exclusiveSinceTimesNanos.putIfAbsent(
+        peer, nowNanos - Math.min(reply.exclusiveNanos(), nowNanos - processStartNanos));
     leaseStartTimesNanos.put(peer, sentNanos);
     // Any reply can have new ones, since the peer may have returned with another directory.
     List<LogPosition> history =

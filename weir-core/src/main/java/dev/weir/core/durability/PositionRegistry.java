@@ -34,6 +34,8 @@ final class PositionRegistry {
    * @param lineagePosition the highest one that this process has received from the lineage
    * @param viewEpoch 0 without a view
    * @param rollbacks those of the responder's own directory
+   * @param exclusiveNanos for how long no other process has reported in the sender's name; 0 from
+   *     release 0.3.0
    */
   record Reply(
       @Nullable LogPosition position,
@@ -42,7 +44,12 @@ final class PositionRegistry {
       LogPosition lineagePosition,
       SuspensionDetector.PeerTime time,
       long viewEpoch,
-      LateRollbackDetector.Status rollbacks) {}
+      LateRollbackDetector.Status rollbacks,
+      long exclusiveNanos) {}
+
+  /** The process that last reported in a name. No other has since {@code exclusiveSinceNanos}. */
+  private record Reporter(
+      long lineageId, long incarnation, long exclusiveSinceNanos, long lastReportNanos) {}
 
   static final RpcMethod<Report, Reply> REPORT =
       RpcMethod.ofJson(
@@ -87,6 +94,8 @@ final class PositionRegistry {
   private final BlobWriter<Saved> blob;
   private final LineageClaims claims;
   private final Map<NodeId, Report> highestReports = new TreeMap<>();
+  private final Map<NodeId, Reporter> reporters = new TreeMap<>();
+  private final long startNanos;
   private boolean hasUnsavedOffsets;
 
   PositionRegistry(
@@ -94,6 +103,7 @@ final class PositionRegistry {
     this.rollbacks = rollbacks;
     this.topology = topology;
     this.context = context;
+    this.startNanos = context.loop().getNanos();
     this.claims = new LineageClaims(context.blobs());
     this.blob =
         new BlobWriter<>(context, "repair-peer-positions", Saved.class, () -> new Saved(histories));
@@ -125,6 +135,7 @@ final class PositionRegistry {
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
     History history = recordPosition(sender, report.durablePosition());
     Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);
+    long exclusiveNanos = recordReporter(sender, report);
     var time =
         new SuspensionDetector.PeerTime(
             context.store().getDurablePosition().incarnation(), context.loop().getNanos());
@@ -140,7 +151,23 @@ final class PositionRegistry {
                     highest.durablePosition(),
                     time,
                     view == null ? 0 : view.getEpoch(),
-                    rollbacks.get()));
+                    rollbacks.get(),
+                    exclusiveNanos));
+  }
+
+  /** Returns {@link Reply#exclusiveNanos}. */
+  private long recordReporter(NodeId sender, Report report) {
+    long nowNanos = context.loop().getNanos();
+    long incarnation = report.durablePosition().incarnation();
+    Reporter last = reporters.get(sender);
+    long sinceNanos = startNanos;
+    if (last != null) {
+      boolean isSameProcess =
+          last.lineageId() == report.lineageId() && last.incarnation() == incarnation;
+      sinceNanos = isSameProcess ? last.exclusiveSinceNanos() : last.lastReportNanos();
+    }
+    reporters.put(sender, new Reporter(report.lineageId(), incarnation, sinceNanos, nowNanos));
+    return nowNanos - sinceNanos;
   }
 
   private static Report selectHigherReport(Report old, Report report) {

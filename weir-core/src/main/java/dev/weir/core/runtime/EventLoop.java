@@ -21,6 +21,11 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time. Only differences are meaningful. */
   long getNanos();
 
+  /** Returns at most the time since this process started. It is too slow for a request's path. */
+  default long readUptimeNanos() {
+    return 0;
+  }
+
   /** Within one boot, processes with the same id have the same {@link #getNanos}. It is not 0. */
   long getMonotonicClockId();
 

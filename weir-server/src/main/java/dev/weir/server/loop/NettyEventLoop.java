@@ -11,6 +11,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -205,6 +206,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long readSuspendedMillis() {
     return BootClock.readSuspendedMillis();
+  }
+
+  @Override
+  public long readUptimeNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(ManagementFactory.getRuntimeMXBean().getUptime());
   }
 
   @Override

@@ -60,6 +60,7 @@ public final class SimulatedLoop implements EventLoop {
   /** Monotonic clocks have an arbitrary origin, so comparing those of two boots is a bug. */
   private long originNanos;
 
+  private long startupNanos;
   private long monotonicClockId = 1;
   private long suspensionStartNanos;
   private boolean isSuspended;
@@ -87,6 +88,16 @@ public final class SimulatedLoop implements EventLoop {
   @Override
   public long readSuspendedMillis() {
     return kernelSuspendedNanos / 1_000_000;
+  }
+
+  @Override
+  public long readUptimeNanos() {
+    return startupNanos;
+  }
+
+  /** Sets how long the process ran before it created this loop. */
+  public void setStartupNanos(long nanos) {
+    startupNanos = nanos;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.durability.CatchUp;
 import dev.weir.core.ring.InSyncState;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.version.Key;
@@ -62,6 +63,31 @@ class InSyncReplicasTest extends SingleKeyScenario {
     assertThat(putSequence(first, 3, 0).getResult()).isEqualTo(WriteOutcome.OK);
     assertThat(writeDirectly(first, second)).isEqualTo(WriteOutcome.OK);
     assertThat(listLostPartitions(first)).isEmpty();
+  }
+
+  @Test
+  void slowStartCountsAsTheWaitForWritesInFlight() {
+    third.crash();
+    waitUntilExcluded(third);
+    second.cutPower();
+    cluster.runFor(Duration.ofNanos(CatchUp.IN_FLIGHT_NANOS));
+
+    second.start();
+
+    fixture.waitUntil(() -> hasVote(second), Duration.ofSeconds(2));
+  }
+
+  @Test
+  void slowlyStartedCloneWaitsForTheLeaseOfItsOriginal() {
+    cluster.runFor(Duration.ofNanos(CatchUp.IN_FLIGHT_NANOS));
+    second.cutPower();
+
+    second.start(/* startupNanos= */ 2 * CatchUp.IN_FLIGHT_NANOS);
+
+    // The last report of the original can be 1 s old.
+    cluster.runFor(Duration.ofNanos(CatchUp.IN_FLIGHT_NANOS).minusSeconds(1));
+    assertThat(hasVote(second)).isFalse();
+    fixture.waitUntil(() -> hasVote(second), RESUME_TIMEOUT);
   }
 
   @Test
