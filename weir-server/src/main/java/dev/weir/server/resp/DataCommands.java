@@ -73,7 +73,7 @@ final class DataCommands {
   /** {@code value} is null for a delete. */
   @Nullable ReplyWriter startWrite(
       Session session, Call call, byte[][] arguments, byte @Nullable [] value) {
-    if (!admitWrite(session, call)) {
+    if (!admitWrite(session, call) || session.writeWindow.isOverflowing()) {
       return QUEUE_FULL;
     }
     WriteRequest request = parseWrite(arguments, value);

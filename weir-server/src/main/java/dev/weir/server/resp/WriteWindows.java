@@ -25,6 +25,9 @@ final class WriteWindows {
    */
   private static final double MIN_USED_FRACTION = 0.125;
 
+  /** One connection may hold this multiple of the admission that is still free. */
+  private static final int MAX_HELD_TO_FREE_RATIO = 15;
+
   /** The ratio of the default admission limits for bytes and for requests. */
   private static final int BYTES_PER_WEIGHT = 4096;
 
@@ -73,6 +76,15 @@ final class WriteWindows {
 
     boolean hasCapacity() {
       return isWithinShare(totalWeight < getPipelineLimit() ? Math.max(0, (int) earnedWeight) : 0);
+    }
+
+    /**
+     * Returns whether a further write must be refused, to leave admission for lighter connections.
+     * Only a connection without backpressure gets that far: an unordered or a stalled one.
+     */
+    boolean isOverflowing() {
+      return runningWeight
+          > MAX_HELD_TO_FREE_RATIO * Math.max(0L, admissionLimit.getAsInt() - totalWeight);
     }
 
     private boolean isWithinShare(int extraWeight) {
