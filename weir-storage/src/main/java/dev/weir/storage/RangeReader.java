@@ -41,7 +41,7 @@ record RangeReader(KeyScanner scanner, ValueReader values, IoExecutor readers) {
             loadable.stream()
                 .map(entry -> limit.dropExpiredValues(values.markExpiredValues(entry.state())))
                 .toList(),
-            version -> true,
+            version -> limit.loadsValues(),
             ValueReader.Purpose.RANGE,
             reservation)
         .thenApply(loaded -> loaded.map(states -> replaceStates(page, states)));

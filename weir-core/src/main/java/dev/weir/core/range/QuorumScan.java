@@ -1,5 +1,6 @@
 package dev.weir.core.range;
 
+import java.util.ArrayList;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the start of a range from a quorum of replicas in parallel, and merges their pages. While
- * the quorum is late, it asks every replica that has no request pending, at growing intervals.
+ * the quorum is late, it asks every replica that has no request pending, at growing intervals. Only the first replica sends values, unless the quorum is late or has other values.
  *
  * <p>Invariant: all merged pages come from replicas that were caught up in one placement epoch, or
  * that pass {@code CopyGuard.checkMergeable}.
@@ -59,7 +60,11 @@ final class QuorumScan {
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private final Map<NodeId, Response> responses = new LinkedHashMap<>();
   private final Map<NodeId, String> failures = new LinkedHashMap<>();
+  private final ReceivedValues values = new ReceivedValues();
   private Placement placement;
+
+  /** The owners whose response has no values. */
+  private final List<NodeId> listingOwners = new ArrayList<>();
 
   // Masks of Placement.getOwnerBit. The owners in failedMask are not asked until the next hedge.
   private int pendingMask;
@@ -85,7 +90,8 @@ final class QuorumScan {
       loop.execute(this::failWithoutQuorum);
       return result;
     }
-    askOwners(false);
+    boolean canList = range.filter() == null && dependencies.context().features().isOpen();
+    askOwners(false, canList ? limit.withoutValues() : limit);
     scheduleHedge(HEDGE_DELAY_NANOS);
     return result;
   }
@@ -124,6 +130,7 @@ final class QuorumScan {
     if (latest.epoch() != placement.epoch()) {
       placement = latest;
       responses.clear();
+listingOwners.clear();
       pendingMask = 0;
       answeredMask = 0;
     }
@@ -157,6 +164,11 @@ final class QuorumScan {
   }
 
   private void askOwners(boolean asksAll) {
+    askOwners(asksAll, limit);
+  }
+
+  /** {@code laterLimit} applies to a request that follows a pending one. */
+  private void askOwners(boolean asksAll, PageLimit laterLimit) {
     NodeId selfId = dependencies.context().selfId();
     for (NodeId owner : getView().listOwners(placement, dependencies.isUsable(), selfId)) {
       boolean isNeeded = asksAll || !placement.isQuorum(pendingMask | answeredMask);
@@ -164,14 +176,14 @@ final class QuorumScan {
           (placement.getOwnerBit(owner) & (pendingMask | answeredMask | failedMask)) != 0
               || responses.containsKey(owner);
       if (isNeeded && !isAsked && (placement.isReplica(owner) || placement.isFenced())) {
-        askOwner(owner);
+        askOwner(owner, pendingMask == 0 ? limit : laterLimit);
       }
     }
   }
 
-  private void askOwner(NodeId owner) {
+  private void askOwner(NodeId owner, PageLimit ownerLimit) {
     pendingMask |= placement.getOwnerBit(owner);
-    var request = new Request(placement.partitionIndex(), placement.epoch(), range, limit);
+    var request = new Request(placement.partitionIndex(), placement.epoch(), range, ownerLimit);
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
     CompletableFuture<Response> call =
         dependencies
@@ -179,7 +191,7 @@ final class QuorumScan {
             .rpc()
             .call(
                 owner,
-                range.filter() == null ? RangeProtocol.READ : RangeProtocol.SCAN,
+                RangeProtocol.selectMethod(request),
                 request,
                 timeoutMs);
     // A call to a stalled replica would otherwise retain this scan's pages until its timeout.
@@ -189,7 +201,7 @@ final class QuorumScan {
               if (!result.isDone() && request.placementEpoch() == placement.epoch()) {
                 pendingMask &= ~placement.getOwnerBit(owner);
                 if (failure == null) {
-                  handleResponse(owner, response);
+                  handleResponse(owner, response, ownerLimit.loadsValues());
                 } else {
                   handleFailure(owner, failure);
                 }
@@ -199,15 +211,36 @@ final class QuorumScan {
         .exceptionally(result::completeExceptionally);
   }
 
-  private void handleResponse(NodeId owner, Response response) {
+  private void handleResponse(NodeId owner, Response response, boolean hasValues) {
+    if (hasValues) {
+      values.addPage(response.page());
+    } else {
+      listingOwners.add(owner);
+    }
     responses.put(owner, response);
     answeredMask |= response.needsAllReplicas() ? 0 : placement.getOwnerBit(owner);
     if (placement.isQuorum(answeredMask)
         || (!placement.isFenced() && responses.size() == placement.replicas().size())) {
-      result.complete(mergeResponses());
+      finishQuorum();
     } else if (response.needsAllReplicas()) {
       askOwners(true);
     }
+  }
+
+  /** If a value is missing, the pages without values are read again with them. */
+  private void finishQuorum() {
+    KeyPage page = values.attachValues(KeyPage.mergePages(
+            responses.values().stream().map(Response::page).toList(), range.getScanOrder()));
+    if (ReceivedValues.hasAllValues(page)) {
+      result.complete(createResult(page));
+      return;
+    }
+    for (NodeId owner : listingOwners) {
+      responses.remove(owner);
+      answeredMask &= ~placement.getOwnerBit(owner);
+      askOwner(owner, limit);
+    }
+    listingOwners.clear();
   }
 
   private void handleFailure(NodeId owner, Throwable failure) {
@@ -216,10 +249,7 @@ final class QuorumScan {
     askOwners(false);
   }
 
-  private Result mergeResponses() {
-    KeyPage page =
-        KeyPage.mergePages(
-            responses.values().stream().map(Response::page).toList(), range.getScanOrder());
+  private Result createResult(KeyPage page) {
     long watermarkMs =
         responses.values().stream().mapToLong(Response::watermarkMs).max().orElseThrow();
     Key omittedKey = findOmittedKey(page);

@@ -28,52 +28,47 @@ final class RangeProtocol {
    */
   record Response(long watermarkMs, KeyPage page, boolean omitsLastKey, boolean needsAllReplicas) {}
 
-  private static final Codec<Response> RESPONSE_CODEC =
-      Codec.of(
-          (response, output) -> {
-            output.writeLong(response.watermarkMs());
-            KeyPage.VALUES_CODEC.encode(response.page(), output);
-            output.writeByte(
-                PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
-          },
-          input -> {
-            long watermarkMs = input.readLong();
-            KeyPage page = KeyPage.VALUES_CODEC.decode(input);
-            int flags = input.readByte();
-            return new Response(
-                watermarkMs,
-                page,
-                PageFlags.omitsLastKey(flags),
-                PageFlags.needsAllReplicas(flags));
-          });
-
   static final RpcMethod<Request, Response> READ =
-      createMethod(
-          112,
-          "range.read",
-          (range, output) -> {
-            Key tagKey = range.tagKey();
-            if (tagKey != null) {
-              Key.CODEC.encode(tagKey, output);
-            }
-          },
-          (range, input) -> range.withTagKey(input.isReadable() ? Key.CODEC.decode(input) : null));
+      createMethod(112, "range.read", /* loadsValues= */ true, RangeProtocol::encodeTagKey, RangeProtocol::decodeTagKey);
+
+  /** As {@link #READ}, without values. It is sent only while the feature gate is open. */
+  static final RpcMethod<Request, Response> LIST =
+      createMethod(118, "range.list", /* loadsValues= */ false, RangeProtocol::encodeTagKey, RangeProtocol::decodeTagKey);
 
   /** For a range with a filter. It is sent only while the feature gate is open. */
   static final RpcMethod<Request, Response> SCAN =
       createMethod(
           119,
-          "range.scan",
+          "range.scan", /* loadsValues= */ true,
           (range, output) ->
               ScanFilter.CODEC.encode(Objects.requireNonNull(range.filter()), output),
           (range, input) -> range.withFilter(ScanFilter.CODEC.decode(input)));
 
   private RangeProtocol() {}
 
+  static RpcMethod<Request, Response> selectMethod(Request request) {
+    if (request.range().filter() != null) {
+      return SCAN;
+    }
+    return request.limit().loadsValues() ? READ : LIST;
+  }
+
+  private static void encodeTagKey(KeyRange range, ByteBuf output) {
+    Key tagKey = range.tagKey();
+    if (tagKey != null) {
+      Key.CODEC.encode(tagKey, output);
+    }
+  }
+
+  private static KeyRange decodeTagKey(KeyRange range, ByteBuf input) {
+    return range.withTagKey(input.isReadable() ? Key.CODEC.decode(input) : null);
+  }
+
   /** A request ends with a suffix, which holds a component that {@link KeyRange#CODEC} omits. */
   private static RpcMethod<Request, Response> createMethod(
       int id,
       String name,
+boolean loadsValues,
       BiConsumer<KeyRange, ByteBuf> suffixEncoder,
       BiFunction<KeyRange, ByteBuf, KeyRange> suffixDecoder) {
     Codec<Request> requestCodec =
@@ -90,7 +85,7 @@ final class RangeProtocol {
               KeyRange range = KeyRange.CODEC.decode(input);
               PageLimit limit = PageLimit.CODEC.decode(input);
               return new Request(
-                  partitionIndex, placementEpoch, suffixDecoder.apply(range, input), limit);
+                  partitionIndex, placementEpoch, suffixDecoder.apply(range, input), loadsValues ? limit : limit.withoutValues());
             });
     return new RpcMethod<>(
         id,
@@ -99,6 +94,25 @@ final class RangeProtocol {
         MessageSafety.CLIENT_REQUEST,
         MessageSafety.READ_QUORUM,
         requestCodec,
-        RESPONSE_CODEC);
+        createResponseCodec(loadsValues ? KeyPage.VALUES_CODEC : KeyPage.METADATA_CODEC));
   }
+
+  private static Codec<Response> createResponseCodec(Codec<KeyPage> pageCodec) { return
+      Codec.of(
+          (response, output) -> {
+            output.writeLong(response.watermarkMs());
+            pageCodec.encode(response.page(), output);
+            output.writeByte(
+                PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
+          },
+          input -> {
+            long watermarkMs = input.readLong();
+            KeyPage page = pageCodec.decode(input);
+            int flags = input.readByte();
+            return new Response(
+                watermarkMs,
+                page,
+                PageFlags.omitsLastKey(flags),
+                PageFlags.needsAllReplicas(flags));
+          });}
 }

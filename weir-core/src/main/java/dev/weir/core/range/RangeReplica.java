@@ -31,7 +31,7 @@ public final class RangeReplica {
   }
 
   public void start() {
-    for (var method : List.of(RangeProtocol.READ, RangeProtocol.SCAN)) {
+    for (var method : List.of(RangeProtocol.READ, RangeProtocol.LIST, RangeProtocol.SCAN)) {
       context
           .rpc()
           .registerQuery(

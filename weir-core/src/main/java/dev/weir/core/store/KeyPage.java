@@ -18,16 +18,20 @@ import org.jspecify.annotations.Nullable;
  * @param lastKey null if the page ends the range; otherwise it need not be among {@code entries}
  */
 public record KeyPage(List<KeyEntry> entries, @Nullable Key lastKey) {
-  private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(KeyEntry.VALUES_CODEC);
-
   /** Part of the backup format. */
-  public static final Codec<KeyPage> VALUES_CODEC =
-      Codec.of(
+  public static final Codec<KeyPage> VALUES_CODEC = createCodec(KeyEntry.VALUES_CODEC);
+
+  public static final Codec<KeyPage> METADATA_CODEC = createCodec(KeyEntry.METADATA_CODEC);
+
+  private static Codec<KeyPage> createCodec(Codec<KeyEntry> entryCodec) {
+    Codec<List<KeyEntry>> entriesCodec = Codec.listOf(entryCodec);
+    return Codec.of(
           (page, output) -> {
-            ENTRIES.encode(page.entries, output);
+            entriesCodec.encode(page.entries, output);
             writeOptionalKey(page.lastKey, output);
           },
-          input -> new KeyPage(ENTRIES.decode(input), readOptionalKey(input)));
+          input -> new KeyPage(entriesCodec.decode(input), readOptionalKey(input)));
+  }
 
   /**
    * Merges replicas' pages that start at one position. The result ends where the shortest does,

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param keyCount counts deleted and expired keys too
  * @param liveKeyCount counts the keys that have a live value at {@code time}
  * @param byteCount counts keys, live values and an estimate of the metadata
+ * @param loadsValues if false, the page ends at the same key but has no values. {@link #CODEC} omits it.
  */
-public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime time) {
+public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime time, boolean loadsValues) {
   public static final Codec<PageLimit> CODEC =
       Codec.of(
           (limit, output) ->
@@ -64,6 +65,14 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
               || byteCount >= limit.byteCount
               || metadata.isReached());
     }
+  }
+
+  public PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime time) {
+    this(keyCount, liveKeyCount, byteCount, time, /* loadsValues= */ true);
+  }
+
+  public PageLimit withoutValues() {
+    return new PageLimit(keyCount, liveKeyCount, byteCount, time, /* loadsValues= */ false);
   }
 
   /** Returns the limit of a page without values, which only large metadata ends early. */

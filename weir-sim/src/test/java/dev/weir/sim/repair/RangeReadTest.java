@@ -38,6 +38,7 @@ class RangeReadTest {
   private static final String TAG = "{17}";
   private static final int WRITE_MESSAGE_ID = 1;
   private static final int RANGE_MESSAGE_ID = 112;
+  private static final int LIST_MESSAGE_ID = 118;
 
   private RepairFixture fixture;
   private SimulatedCluster cluster;
@@ -220,7 +221,7 @@ class RangeReadTest {
             .filter(tag -> fixture.getPartitionIndex(tag) != fixture.getPartitionIndex(TAG))
             .findFirst()
             .orElseThrow();
-    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != RANGE_MESSAGE_ID);
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != RANGE_MESSAGE_ID && id != LIST_MESSAGE_ID);
     List<Response<RangeResult>> stalled =
         Stream.generate(() -> submitFirstPage(TAG)).limit(10_000).toList();
     fixture.runSeconds(0.6);
@@ -322,5 +323,17 @@ class RangeReadTest {
     cluster.runUntil(read::isDone, Duration.ofMillis(100));
 
     assertThat(read.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void replicaThatHoldsEveryValueAsksNoOtherForValues() {
+    startCluster(configureThreeNodes());
+    cluster.writeValue(fixture.first, getKey(1), "value");
+    fixture.runSeconds(1);
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != RANGE_MESSAGE_ID || sender.equals(receiver));
+
+    RangeResult page = cluster.waitForResponse(submitFirstPage(TAG)).getResult();
+
+    assertThat(describeEntries(page)).containsExactly(getKey(1) + "=[value]");
   }
 }
