@@ -15,7 +15,9 @@ import dev.weir.storage.index.Rows;
 import dev.weir.storage.index.StoredStates;
 import dev.weir.storage.index.TimeTags;
 import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.run.Run;
 import dev.weir.storage.run.StoredRun;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,12 +27,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a partition's keys in key order or by write time. Event loop only. */
@@ -92,39 +93,43 @@ final class KeyScanner {
       int partitionIndex,
       KeyRange range,
       PageLimit limit,
-      Set<StoredRun> skippedRuns,
+      ToLongFunction<Run> skippedShares,
       IoExecutor readers) {
     long generation = index.cache.getDurableGeneration();
     return readers
-        .call(() -> resources.storedStates.readPage(partitionIndex, range, limit, skippedRuns))
+        .call(() -> resources.storedStates.readPage(partitionIndex, range, limit, skippedShares))
         .thenCompose(
             stored ->
                 index.cache.getDurableGeneration() == generation
                     ? CompletableFuture.completedFuture(
                         addDirtyStates(partitionIndex, range, TimeTags.ALL, limit, stored))
-                    : readPage(partitionIndex, range, limit, skippedRuns, readers));
+                    : readPage(partitionIndex, range, limit, skippedShares, readers));
   }
 
   /** No run holds a value without a TTL. A backup, which has no tag or filter, needs every run. */
-  Set<StoredRun> listSkippedRuns(int partitionIndex, KeyRange range) {
+  ToLongFunction<Run> selectSkippedShares(int partitionIndex, KeyRange range) {
     ScanFilter filter = range.filter();
     if (filter != null && filter.isPersistentOnly()) {
-      return Set.copyOf(resources.runs.listActiveRuns(partitionIndex));
+      return run -> -1;
     }
-    return filter == null && range.tagKey() == null ? Set.of() : listExpiredRuns(partitionIndex);
+    return filter == null && range.tagKey() == null
+        ? run -> 0
+        : selectExpiredShares(partitionIndex);
   }
 
   /**
-   * Returns the runs that no range read needs. Their values are gone, and every replica holds their
-   * writes, so none holds a value that only their markers would hide.
+   * Returns the masks of the shares that no range read needs. Their values are gone, and every
+   * replica holds their writes, so none holds a value that only their markers would hide.
    */
-  private Set<StoredRun> listExpiredRuns(int partitionIndex) {
+  private ToLongFunction<Run> selectExpiredShares(int partitionIndex) {
     long watermarkMs = index.getWatermarkMs(partitionIndex);
-    return resources.runs.listActiveRuns(partitionIndex).stream()
-        .filter(
-            stored ->
-                stored.scope.maxStampMs() < watermarkMs && resources.runs.hasFreedAllValues(stored))
-        .collect(Collectors.toSet());
+    var masks = new Long2LongOpenHashMap();
+    for (StoredRun stored : resources.runs.listActiveRuns(partitionIndex)) {
+      if (stored.scope.maxStampMs() < watermarkMs) {
+        masks.put(stored.run.getId(), resources.runs.getFreedShareMask(stored));
+      }
+    }
+    return run -> masks.get(run.getId());
   }
 
   /** Reads a page of up to {@code keyLimit} keys as background work. */
@@ -133,7 +138,7 @@ final class KeyScanner {
         partitionIndex,
         range,
         PageLimit.ofKeyCount(keyLimit),
-        Set.of(),
+        run -> 0,
         resources.backgroundReaders);
   }
 

@@ -8,20 +8,22 @@ import dev.weir.core.store.ValueBudget.Reservation;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
-import dev.weir.storage.run.StoredRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a page of a key range with its values, on threads of its own. Event loop only. */
 record RangeReader(KeyScanner scanner, ValueReader values, IoExecutor readers) {
   CompletableFuture<KeyPage> readRange(
       int partitionIndex, KeyRange range, PageLimit limit, Reservation reservation) {
-    Set<StoredRun> skippedRuns = scanner.listSkippedRuns(partitionIndex, range);
     return scanner
-        .readPage(partitionIndex, range, limit, skippedRuns, readers)
+        .readPage(
+            partitionIndex,
+            range,
+            limit,
+            scanner.selectSkippedShares(partitionIndex, range),
+            readers)
         .thenCompose(page -> loadValues(partitionIndex, range.filterPage(page), limit, reservation))
         .thenCompose(
             loaded ->

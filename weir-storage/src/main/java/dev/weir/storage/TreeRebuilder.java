@@ -20,7 +20,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +107,7 @@ final class TreeRebuilder {
     var terms = new ArrayList<KeyTerms>();
     StoredStates.Page page =
         resources.storedStates.readPage(
-            partitionIndex, range, PageLimit.ofKeyCount(keyLimit), Set.of());
+            partitionIndex, range, PageLimit.ofKeyCount(keyLimit), run -> 0);
     page.states()
         .forEach(
             (key, state) -> {

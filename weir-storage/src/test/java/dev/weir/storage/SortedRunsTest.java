@@ -410,4 +410,27 @@ class SortedRunsTest extends RunTestBase {
     assertThat(fixture.getStatus().maintenanceBacklog()).isGreaterThan(0.5);
     assertThat(fixture.loop.get(fixture.store::getUrgentBacklog)).isZero();
   }
+
+  @Test
+  void rangeOmitsTheFreedPartOfAMergedRun() throws IOException {
+    fixture.settings.put("storage.segment_kib", "512");
+    fixture.restart();
+    flushReports(5, 20);
+    mergeAndFreeRuns();
+    assertThat(listRuns()).hasSize(1);
+    fixture.advanceExpiryTime(FIRST_MS + TTL_MS + 39_500);
+    fixture.writeCheckpoint();
+    fixture.setWatermarkMs(FIRST_MS + 100_000);
+    Key key = getReportKey(7, 40);
+
+    for (boolean isReversed : new boolean[] {false, true}) {
+      KeyRange range =
+          KeyRange.ofPrefix(key.getOrderHash(), new byte[0], isReversed).withTagKey(key);
+      KeyPage page =
+          fixture.loop.call(() -> fixture.store.readRange(0, range, PageLimit.ofKeyCount(999)));
+
+      assertThat(page.entries().stream().map(KeyEntry::key))
+          .containsExactlyInAnyOrderElementsOf(expected.subMap(key, getReportKey(7, 100)).keySet());
+    }
+  }
 }

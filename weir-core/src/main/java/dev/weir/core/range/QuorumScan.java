@@ -1,6 +1,5 @@
 package dev.weir.core.range;
 
-import java.util.ArrayList;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
@@ -18,6 +17,7 @@ import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the start of a range from a quorum of replicas in parallel, and merges their pages. While
- * the quorum is late, it asks every replica that has no request pending, at growing intervals. Only the first replica sends values, unless the quorum is late or has other values.
+ * the quorum is late, it asks every replica that has no request pending, at growing intervals. Only
+ * the first replica sends values, unless the quorum is late or has other values.
  *
  * <p>Invariant: all merged pages come from replicas that were caught up in one placement epoch, or
  * that pass {@code CopyGuard.checkMergeable}.
@@ -130,7 +131,7 @@ final class QuorumScan {
     if (latest.epoch() != placement.epoch()) {
       placement = latest;
       responses.clear();
-listingOwners.clear();
+      listingOwners.clear();
       pendingMask = 0;
       answeredMask = 0;
     }
@@ -189,11 +190,7 @@ listingOwners.clear();
         dependencies
             .context()
             .rpc()
-            .call(
-                owner,
-                RangeProtocol.selectMethod(request),
-                request,
-                timeoutMs);
+            .call(owner, RangeProtocol.selectMethod(request), request, timeoutMs);
     // A call to a stalled replica would otherwise retain this scan's pages until its timeout.
     result.whenComplete((page, failure) -> call.cancel(false));
     call.handle(
@@ -229,8 +226,10 @@ listingOwners.clear();
 
   /** If a value is missing, the pages without values are read again with them. */
   private void finishQuorum() {
-    KeyPage page = values.attachValues(KeyPage.mergePages(
-            responses.values().stream().map(Response::page).toList(), range.getScanOrder()));
+    KeyPage page =
+        values.attachValues(
+            KeyPage.mergePages(
+                responses.values().stream().map(Response::page).toList(), range.getScanOrder()));
     if (ReceivedValues.hasAllValues(page)) {
       result.complete(createResult(page));
       return;

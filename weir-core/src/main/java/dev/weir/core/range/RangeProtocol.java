@@ -29,17 +29,28 @@ final class RangeProtocol {
   record Response(long watermarkMs, KeyPage page, boolean omitsLastKey, boolean needsAllReplicas) {}
 
   static final RpcMethod<Request, Response> READ =
-      createMethod(112, "range.read", /* loadsValues= */ true, RangeProtocol::encodeTagKey, RangeProtocol::decodeTagKey);
+      createMethod(
+          112,
+          "range.read",
+          /* loadsValues= */ true,
+          RangeProtocol::encodeTagKey,
+          RangeProtocol::decodeTagKey);
 
   /** As {@link #READ}, without values. It is sent only while the feature gate is open. */
   static final RpcMethod<Request, Response> LIST =
-      createMethod(118, "range.list", /* loadsValues= */ false, RangeProtocol::encodeTagKey, RangeProtocol::decodeTagKey);
+      createMethod(
+          118,
+          "range.list",
+          /* loadsValues= */ false,
+          RangeProtocol::encodeTagKey,
+          RangeProtocol::decodeTagKey);
 
   /** For a range with a filter. It is sent only while the feature gate is open. */
   static final RpcMethod<Request, Response> SCAN =
       createMethod(
           119,
-          "range.scan", /* loadsValues= */ true,
+          "range.scan",
+          /* loadsValues= */ true,
           (range, output) ->
               ScanFilter.CODEC.encode(Objects.requireNonNull(range.filter()), output),
           (range, input) -> range.withFilter(ScanFilter.CODEC.decode(input)));
@@ -68,7 +79,7 @@ final class RangeProtocol {
   private static RpcMethod<Request, Response> createMethod(
       int id,
       String name,
-boolean loadsValues,
+      boolean loadsValues,
       BiConsumer<KeyRange, ByteBuf> suffixEncoder,
       BiFunction<KeyRange, ByteBuf, KeyRange> suffixDecoder) {
     Codec<Request> requestCodec =
@@ -85,7 +96,10 @@ boolean loadsValues,
               KeyRange range = KeyRange.CODEC.decode(input);
               PageLimit limit = PageLimit.CODEC.decode(input);
               return new Request(
-                  partitionIndex, placementEpoch, suffixDecoder.apply(range, input), loadsValues ? limit : limit.withoutValues());
+                  partitionIndex,
+                  placementEpoch,
+                  suffixDecoder.apply(range, input),
+                  loadsValues ? limit : limit.withoutValues());
             });
     return new RpcMethod<>(
         id,
@@ -97,22 +111,19 @@ boolean loadsValues,
         createResponseCodec(loadsValues ? KeyPage.VALUES_CODEC : KeyPage.METADATA_CODEC));
   }
 
-  private static Codec<Response> createResponseCodec(Codec<KeyPage> pageCodec) { return
-      Codec.of(
-          (response, output) -> {
-            output.writeLong(response.watermarkMs());
-            pageCodec.encode(response.page(), output);
-            output.writeByte(
-                PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
-          },
-          input -> {
-            long watermarkMs = input.readLong();
-            KeyPage page = pageCodec.decode(input);
-            int flags = input.readByte();
-            return new Response(
-                watermarkMs,
-                page,
-                PageFlags.omitsLastKey(flags),
-                PageFlags.needsAllReplicas(flags));
-          });}
+  private static Codec<Response> createResponseCodec(Codec<KeyPage> pageCodec) {
+    return Codec.of(
+        (response, output) -> {
+          output.writeLong(response.watermarkMs());
+          pageCodec.encode(response.page(), output);
+          output.writeByte(PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
+        },
+        input -> {
+          long watermarkMs = input.readLong();
+          KeyPage page = pageCodec.decode(input);
+          int flags = input.readByte();
+          return new Response(
+              watermarkMs, page, PageFlags.omitsLastKey(flags), PageFlags.needsAllReplicas(flags));
+        });
+  }
 }

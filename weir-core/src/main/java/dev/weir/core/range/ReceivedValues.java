@@ -32,11 +32,14 @@ final class ReceivedValues {
   }
 
   private KeyEntry attachValues(KeyEntry entry) {
-    return new KeyEntry(entry.key(), StateParts.attachValues(entry.state(), dot -> versions.get(new WriteId(entry.key(), dot))));
+    return new KeyEntry(
+        entry.key(),
+        StateParts.attachValues(entry.state(), dot -> versions.get(new WriteId(entry.key(), dot))));
   }
 
   static boolean hasAllValues(KeyPage page) {
-    return page.entries().stream().flatMap(entry -> entry.state().versions().stream())
+    return page.entries().stream()
+        .flatMap(entry -> entry.state().versions().stream())
         .allMatch(version -> version.kind() != Version.Kind.VALUE || version.value() != null);
   }
 }

@@ -26,11 +26,11 @@ public record KeyPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   private static Codec<KeyPage> createCodec(Codec<KeyEntry> entryCodec) {
     Codec<List<KeyEntry>> entriesCodec = Codec.listOf(entryCodec);
     return Codec.of(
-          (page, output) -> {
-            entriesCodec.encode(page.entries, output);
-            writeOptionalKey(page.lastKey, output);
-          },
-          input -> new KeyPage(entriesCodec.decode(input), readOptionalKey(input)));
+        (page, output) -> {
+          entriesCodec.encode(page.entries, output);
+          writeOptionalKey(page.lastKey, output);
+        },
+        input -> new KeyPage(entriesCodec.decode(input), readOptionalKey(input)));
   }
 
   /**

@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param keyCount counts deleted and expired keys too
  * @param liveKeyCount counts the keys that have a live value at {@code time}
  * @param byteCount counts keys, live values and an estimate of the metadata
- * @param loadsValues if false, the page ends at the same key but has no values. {@link #CODEC} omits it.
+ * @param loadsValues if false, the page ends at the same key but has no values. {@link #CODEC}
+ *     omits it.
  */
-public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime time, boolean loadsValues) {
+public record PageLimit(
+    int keyCount, int liveKeyCount, int byteCount, ReadTime time, boolean loadsValues) {
   public static final Codec<PageLimit> CODEC =
       Codec.of(
           (limit, output) ->

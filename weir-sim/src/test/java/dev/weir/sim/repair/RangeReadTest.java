@@ -221,7 +221,9 @@ class RangeReadTest {
             .filter(tag -> fixture.getPartitionIndex(tag) != fixture.getPartitionIndex(TAG))
             .findFirst()
             .orElseThrow();
-    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != RANGE_MESSAGE_ID && id != LIST_MESSAGE_ID);
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, id) -> id != RANGE_MESSAGE_ID && id != LIST_MESSAGE_ID);
     List<Response<RangeResult>> stalled =
         Stream.generate(() -> submitFirstPage(TAG)).limit(10_000).toList();
     fixture.runSeconds(0.6);
@@ -330,7 +332,10 @@ class RangeReadTest {
     startCluster(configureThreeNodes());
     cluster.writeValue(fixture.first, getKey(1), "value");
     fixture.runSeconds(1);
-    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != RANGE_MESSAGE_ID || sender.equals(receiver));
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> id != RANGE_MESSAGE_ID || sender.equals(receiver));
 
     RangeResult page = cluster.waitForResponse(submitFirstPage(TAG)).getResult();
 

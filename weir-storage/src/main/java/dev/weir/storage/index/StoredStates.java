@@ -4,6 +4,7 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.storage.run.Run;
 import dev.weir.storage.run.RunCursor;
 import dev.weir.storage.run.RunReader;
 import dev.weir.storage.run.RunScan;
@@ -12,8 +13,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,20 +55,16 @@ public record StoredStates(IndexDatabase database, RunReader runs) {
   }
 
   /**
-   * Returns up to {@code limit} from the runs other than {@code skippedRuns}, and as much from the
-   * index.
+   * Returns up to {@code limit} from the runs, without their {@code skippedShares}, and as much
+   * from the index.
    */
   public Page readPage(
-      int partitionIndex, KeyRange range, PageLimit limit, Set<StoredRun> skippedRuns)
+      int partitionIndex, KeyRange range, PageLimit limit, ToLongFunction<Run> skippedShares)
       throws IOException {
     Page page =
         runs.queryRuns(
             partitionIndex,
-            active ->
-                readRunPage(
-                    active.stream().filter(stored -> !skippedRuns.contains(stored)).toList(),
-                    range,
-                    limit));
+            active -> readRunPage(runs.openScan(active, range, skippedShares), range, limit));
     NavigableMap<Key, KeyState> states = page.states();
     Key cutKey =
         new StoredPageReader(database, partitionIndex)
@@ -79,11 +76,10 @@ public record StoredStates(IndexDatabase database, RunReader runs) {
     return new Page(states, cutKey);
   }
 
-  private Page readRunPage(List<StoredRun> active, KeyRange range, PageLimit limit)
+  private static Page readRunPage(RunScan scan, KeyRange range, PageLimit limit)
       throws IOException {
     var states = new TreeMap<Key, KeyState>(range.getScanOrder());
     var counter = new PageLimit.Counter(limit);
-    RunScan scan = runs.openScan(active, range);
     for (RunCursor entry; (entry = scan.nextEntry()) != null; ) {
       if (counter.isFull()) {
         return new Page(states, states.lastKey());

@@ -145,6 +145,10 @@ public final class KeyBlock {
       Wire.writeVarLong(valueColumn, value.length());
     }
 
+    boolean usesSegment(int segmentId) {
+      return valueBlocks.stream().anyMatch(block -> block.getSegmentId() == segmentId);
+    }
+
     void resolveOpenBlock(BlockAddress address) {
       valueBlocks.set(valueBlocks.lastIndexOf(OPEN_BLOCK), address);
     }

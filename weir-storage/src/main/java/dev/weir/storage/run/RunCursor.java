@@ -20,6 +20,7 @@ public final class RunCursor {
   private final KeyRange range;
   private final BlockSource blocks;
   private final int step;
+  private final long skippedShareMask;
   private @Nullable KeyBlock block;
   private int blockIndex = NOT_STARTED;
   private int firstEntryIndex;
@@ -30,6 +31,12 @@ public final class RunCursor {
   private KeyBound position;
 
   public RunCursor(Run run, KeyRange range, BlockSource blocks) {
+    this(run, range, blocks, /* skippedShareMask= */ 0);
+  }
+
+  /** Omits the entries whose values are in the shares of {@code skippedShareMask}. */
+  RunCursor(Run run, KeyRange range, BlockSource blocks, long skippedShareMask) {
+    this.skippedShareMask = skippedShareMask;
     this.run = run;
     this.range = range;
     this.blocks = blocks;
@@ -50,7 +57,8 @@ public final class RunCursor {
           return false;
         }
       }
-    } while (run.isDead(getEntryIndex()));
+    } while (run.isDead(getEntryIndex())
+        || (skippedShareMask != 0 && (skippedShareMask & 1L << getShareIndex()) != 0));
     key = block.getKey(indexInBlock);
     position = KeyBound.below(key);
     return range.isReversed() ? range.lower().isBelow(key) : !range.upper().isBelow(key);
@@ -68,7 +76,8 @@ public final class RunCursor {
     }
     firstEntryIndex = directory.getFirstEntryIndex(blockIndex);
     block = null;
-    if (run.hasLiveEntry(firstEntryIndex, directory.getFirstEntryIndex(blockIndex + 1))) {
+    if ((directory.getShareMask(blockIndex) & ~skippedShareMask) != 0
+        && run.hasLiveEntry(firstEntryIndex, directory.getFirstEntryIndex(blockIndex + 1))) {
       block = run.readKeyBlock(blockIndex, blocks);
       int boundaryIndex = range.isReversed() ? block.getEntryCount() : 0;
       indexInBlock =
@@ -123,12 +132,16 @@ public final class RunCursor {
 
   /** Returns the entry's state, whose version has this entry as its location. */
   public KeyState getState() {
+    long location = RunLocations.of(run.getId(), getShareIndex(), getEntryIndex());
+    return getMetadata().mapVersions(version -> version.withLocation(location));
+  }
+
+  private int getShareIndex() {
     int segmentId = getValue().block().getSegmentId();
     int shareIndex = 0;
     while (run.getLayout().valueShares().get(shareIndex).segmentId() != segmentId) {
       shareIndex++;
     }
-    long location = RunLocations.of(run.getId(), shareIndex, getEntryIndex());
-    return getMetadata().mapVersions(version -> version.withLocation(location));
+    return shareIndex;
   }
 }

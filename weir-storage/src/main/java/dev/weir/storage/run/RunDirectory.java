@@ -10,8 +10,10 @@ import java.util.Arrays;
  * Locates the key blocks of a run by key and by entry index. Immutable.
  *
  * <pre>
- * directory = blockCount (orderHash:i64 firstKey {@link BlockAddress} entryCount)...
+ * directory = blockCount (orderHash:i64 firstKey {@link BlockAddress} entryCount shareMask:i64)...
  * </pre>
+ *
+ * <p>Bit i of a share mask stands for index i of {@link RunLayout#valueShares}.
  */
 final class RunDirectory {
   private final byte[] content;
@@ -29,13 +31,16 @@ final class RunDirectory {
       recordOffsets[i] = input.readerIndex();
       readAddress(input);
       firstEntryIndexes[i + 1] = firstEntryIndexes[i] + Wire.readVarInt(input);
+      input.skipBytes(Long.BYTES);
     }
   }
 
-  static void writeRecord(ByteBuf output, Key firstKey, BlockAddress block, int entryCount) {
+  static void writeRecord(
+      ByteBuf output, Key firstKey, BlockAddress block, int entryCount, long shareMask) {
     Key.CODEC.encode(firstKey, output.writeLong(firstKey.getOrderHash()));
     BlockAddress.CODEC.encode(block, output);
     Wire.writeVarLong(output, entryCount);
+    output.writeLong(shareMask);
   }
 
   private static BlockAddress readAddress(ByteBuf record) {
@@ -53,6 +58,14 @@ final class RunDirectory {
 
   BlockAddress getAddress(int blockIndex) {
     return readAddress(openRecord(blockIndex));
+  }
+
+  /** Returns the shares that hold the values of a block. */
+  long getShareMask(int blockIndex) {
+    ByteBuf record = openRecord(blockIndex);
+    readAddress(record);
+    Wire.readVarInt(record);
+    return record.readLong();
   }
 
   /** Returns the position just below the first key of a block. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** Reads the live entries of a store's runs. Blocking and thread-safe. */
 public final class RunReader {
@@ -60,7 +61,13 @@ public final class RunReader {
   }
 
   public RunScan openScan(List<StoredRun> runs, KeyRange range) {
-    return new RunScan(runs.stream().map(stored -> stored.run).toList(), range, () -> blocks);
+    return openScan(runs, range, run -> 0);
+  }
+
+  /** {@code skippedShares} gives the mask of a run's value shares whose entries are omitted. */
+  public RunScan openScan(List<StoredRun> runs, KeyRange range, ToLongFunction<Run> skippedShares) {
+    return new RunScan(
+        runs.stream().map(stored -> stored.run).toList(), range, () -> blocks, skippedShares);
   }
 
   /** As {@link #openScan}, for a long scan, which bypasses the cache. */

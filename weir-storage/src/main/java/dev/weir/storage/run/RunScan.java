@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +21,24 @@ public final class RunScan {
 
   /** {@code blocks} gives the source of each run's key blocks. */
   public RunScan(List<Run> runs, KeyRange range, Supplier<BlockSource> blocks) {
+    this(runs, range, blocks, run -> 0);
+  }
+
+  /** {@code skippedShares} gives the mask of a run's value shares whose entries are omitted. */
+  RunScan(
+      List<Run> runs,
+      KeyRange range,
+      Supplier<BlockSource> blocks,
+      ToLongFunction<Run> skippedShares) {
     Comparator<RunCursor> ascending = Comparator.comparing(RunCursor::getPosition, KeyBound.ORDER);
     order = range.isReversed() ? ascending.reversed() : ascending;
     cursors = new PriorityQueue<>(order);
     for (Run run : runs) {
-      KeyRange narrowed = run.getLayout().narrowRange(range);
+      long skippedMask = skippedShares.applyAsLong(run);
+      boolean isSkipped = Long.bitCount(skippedMask) >= run.getLayout().valueShares().size();
+      KeyRange narrowed = isSkipped ? null : run.getLayout().narrowRange(range);
       if (narrowed != null) {
-        cursors.add(new RunCursor(run, narrowed, blocks.get()));
+        cursors.add(new RunCursor(run, narrowed, blocks.get(), skippedMask));
       }
     }
   }

@@ -183,12 +183,17 @@ public final class RunTable {
   }
 
   public boolean hasFreedAllValues(StoredRun stored) {
-    for (RunLayout.Share share : stored.getLayout().valueShares()) {
-      if (segments.hasSegment(share.segmentId())) {
-        return false;
-      }
+    return Long.bitCount(getFreedShareMask(stored)) == stored.getLayout().valueShares().size();
+  }
+
+  /** Bit i is set if the segment of the run's value share i has been freed. */
+  public long getFreedShareMask(StoredRun stored) {
+    List<RunLayout.Share> shares = stored.getLayout().valueShares();
+    long shareMask = 0;
+    for (int i = 0; i < shares.size(); i++) {
+      shareMask |= segments.hasSegment(shares.get(i).segmentId()) ? 0 : 1L << i;
     }
-    return true;
+    return shareMask;
   }
 
   public boolean isPinned(Version version) {

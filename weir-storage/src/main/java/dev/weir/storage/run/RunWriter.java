@@ -123,11 +123,25 @@ public final class RunWriter {
   private void finishKeyBlock() throws IOException {
     finishValueBlock();
     int entryCount = keyBlock.getEntryCount();
+    long shareMask = computeShareMask();
     BlockAddress block = appendKeyData(keyBlock.finishBlock(), true);
     RunDirectory.writeRecord(
-        run.directoryRecords, Objects.requireNonNull(run.firstKeyOfBlock), block, entryCount);
+        run.directoryRecords,
+        Objects.requireNonNull(run.firstKeyOfBlock),
+        block,
+        entryCount,
+        shareMask);
     run.firstKeyOfBlock = null;
     run.blockCount++;
+  }
+
+  private long computeShareMask() {
+    int[] segmentIds = run.bytesByValueSegment.keySet().toIntArray();
+    long shareMask = 0;
+    for (int i = 0; i < segmentIds.length; i++) {
+      shareMask |= keyBlock.usesSegment(segmentIds[i]) ? 1L << i : 0;
+    }
+    return shareMask;
   }
 
   private BlockAddress appendKeyData(ByteBuf content, boolean shouldCompress) throws IOException {

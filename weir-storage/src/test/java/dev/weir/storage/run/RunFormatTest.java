@@ -274,4 +274,27 @@ class RunFormatTest {
                 .count())
         .isLessThan(200);
   }
+
+  @Test
+  void readsNoKeyBlockWhoseValuesAreAllInSkippedShares() throws IOException {
+    Run expired = writeRun(IntStream.range(10_000, 15_000).mapToObj(i -> Key.of("{tag}" + i)));
+    Run live = writeRun(IntStream.range(15_000, 15_003).mapToObj(i -> Key.of("{tag}" + i)));
+    var writer = new RunWriter(createSegment(), createSegment());
+    new RunMerge(List.of(live, expired), segmentId -> false, files, FORMAT, writer)
+        .copyEntries(Long.MAX_VALUE);
+    var readBlocks = new ArrayList<BlockAddress>();
+    BlockSource recorder =
+        block -> {
+          readBlocks.add(block);
+          return blocks.readContent(block);
+        };
+
+    var scan = new RunScan(List.of(finishRun(writer)), KeyRange.ALL, () -> recorder, run -> 1);
+
+    for (int i = 15_000; i < 15_003; i++) {
+      assertThat(scan.nextEntry().getKey()).isEqualTo(Key.of("{tag}" + i));
+    }
+    assertThat(scan.nextEntry()).isNull();
+    assertThat(readBlocks).hasSizeBetween(2, 3);
+  }
 }
