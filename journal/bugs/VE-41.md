@@ -88,3 +88,9 @@ A write without a TTL has no arrival, and its copy equals one that repair brough
 An independent reviewer (a model) checked these proofs, and found two wrong answers in the first form. A forwarded arrival replaced a better one that had no proof yet (`valueExpiresAfterPausesOfUnequalLength`), so a version now keeps both.
 And arrivals did not date earlier writes, as the saved receipts had (`arrivalOfALaterWriteDatesAnEarlierOneOfTheSameCoordinator`).
 Its second check found that a node did not pass such a receipt on to its partner (`laterWriteThatOneOfThePairStoredDatesAnEarlierOne`). The two now ask each other every 2 s while a range lasts.
+
+### On real processes
+
+A tester (a model) wrote `hidden_pause_prolongs_history.py`. Two of five nodes pause for 75 s, and the third replica is killed as the pause starts. It returns at once, or with `--late-start` after the pair has rejoined and restarted.
+Half of the 400 keys are history, and the pair has written sorted runs. On b5a6ce17, each variant showed all 400 expired values. With arrivals, none was shown in two runs of each, also after the pair restarted without the third replica.
+The 400 values written after the pause were shown over 25 s into their TTL of 75 s, and hidden 5 s after it.
