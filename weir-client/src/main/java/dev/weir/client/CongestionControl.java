@@ -42,6 +42,9 @@ final class CongestionControl {
 
   private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final int REQUESTS_PER_EARLY_FLUSH = 128;
+  private static final int MAX_EARLY_FLUSH_TOKEN_COUNT = 16 * REQUESTS_PER_EARLY_FLUSH;
+
   /** The least of this many consecutive probes is the delay of all nodes, and not of one. */
   private static final int PROBE_SAMPLE_COUNT = 4;
 
@@ -63,6 +66,7 @@ final class CongestionControl {
   private final SlidingMinimum linkExcessNanos = new SlidingMinimum(STANDING_SAMPLE_COUNT);
   private final SlidingMinimum standingLatenessNanos = new SlidingMinimum(STANDING_SAMPLE_COUNT);
   private int requestCount;
+  private int earlyFlushTokenCount;
   private long lastTickNanos;
   private long smoothedDelayNanos;
   private long congestedIntervalNanos;
@@ -77,6 +81,14 @@ final class CongestionControl {
 
   void recordRequest() {
     requestCount++;
+    earlyFlushTokenCount = Math.min(MAX_EARLY_FLUSH_TOKEN_COUNT, earlyFlushTokenCount + 1);
+  }
+
+  /** Returns whether a {@link Urgency#PREFERRED} request may end its connection's interval. */
+  boolean tryReserveEarlyFlush() {
+    boolean isReserved = earlyFlushTokenCount >= REQUESTS_PER_EARLY_FLUSH;
+    earlyFlushTokenCount -= isReserved ? REQUESTS_PER_EARLY_FLUSH : 0;
+    return isReserved;
   }
 
   /**

@@ -233,7 +233,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     inFlightBatchKeyCount = batchKeyCount;
     operation.recordCoordinatorSend(nowNanos);
-    writeRequest(operation, mayDelayRequest() && operation.sentAttemptCount == 1, nowNanos);
+    writeRequest(
+        operation,
+        mayDelayRequest() && operation.sentAttemptCount == 1
+            ? Urgency.PREFERRED
+            : Urgency.IMMEDIATE,
+        nowNanos);
     return true;
   }
 
@@ -247,7 +252,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Asks for a clock sample if one is due, and returns whether the latest is current. */
   boolean refreshClock(long nowNanos) {
     if (!closed && isReady() && clockPoller.tryStartPoll(nowNanos)) {
-      writeRequest(clockPoller, false, nowNanos);
+      writeRequest(clockPoller, Urgency.IMMEDIATE, nowNanos);
     }
     return !closed && clockPoller.clock.isCurrent(nowNanos);
   }
@@ -256,9 +261,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   boolean trySendProbe(long nowNanos) {
     boolean isSent = !closed && clockPoller.tryStartProbe(nowNanos);
     if (isSent) {
-      writeRequest(clockPoller, false, nowNanos);
+      writeRequest(clockPoller, Urgency.IMMEDIATE, nowNanos);
     }
     return isSent;
+  }
+
+  long getFlushDelayNanos(long nowNanos) {
+    return mayDelayRequest() ? batcher.getDelayNanos(nowNanos) : 0;
   }
 
   boolean hasRoomForCopy() {
@@ -273,20 +282,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return window.getUnreadAgeNanos(nowNanos);
   }
 
-  void sendCopy(DirectAttempt.Copy copy, boolean mayDelay, long nowNanos) {
+  void sendCopy(DirectAttempt.Copy copy, Urgency urgency, long nowNanos) {
     if (closed) {
       copy.abandonReply(nowNanos);
     } else {
-      writeRequest(copy, mayDelay && mayDelayRequest(), nowNanos);
+      writeRequest(
+          copy,
+          mayDelayRequest() || urgency == Urgency.DEFERRED ? urgency : Urgency.IMMEDIATE,
+          nowNanos);
     }
   }
 
-  private void writeRequest(OutboundRequest request, boolean mayDelay, long nowNanos) {
+  private void writeRequest(OutboundRequest request, Urgency urgency, long nowNanos) {
     inFlight.add(request, nowNanos);
     window.recordSend(request);
     dispatcher.congestion.recordRequest();
     try {
-      batcher.append(request, mayDelay, nowNanos);
+      batcher.append(request, urgency, nowNanos);
     } catch (RuntimeException | OutOfMemoryError failure) {
       // After a missing or partial request, replies would be matched to the wrong operations.
       close(failure.toString());
@@ -296,7 +308,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void sendPing(long nowNanos) {
     if (isReady() && !pingPending) {
       pingPending = true;
-      writeRequest(ping, false, nowNanos);
+      writeRequest(ping, Urgency.IMMEDIATE, nowNanos);
     }
   }
 
@@ -311,7 +323,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     Operation<String> renewal = isReady() && !closed ? authentication.pollRenewal(nowNanos) : null;
     if (renewal != null) {
-      writeRequest(renewal, false, nowNanos);
+      writeRequest(renewal, Urgency.IMMEDIATE, nowNanos);
     }
     window.recordTick(node.health.getRoundTripNanos(), nowNanos);
     sendQueued(nowNanos);
@@ -438,7 +450,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       close("this node is not in a cluster yet; see weir cluster init");
     } else if (fingerprint == null) {
       handshakeReplyCount++;
-      writeRequest(fingerprintQuery, false, nowNanos);
+      writeRequest(fingerprintQuery, Urgency.IMMEDIATE, nowNanos);
     } else {
       checkFingerprint(fingerprint);
     }

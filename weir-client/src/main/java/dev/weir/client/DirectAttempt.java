@@ -190,7 +190,17 @@ final class DirectAttempt<T> {
     unfinishedCount++;
     possiblyStoredCount++;
     operation.possiblyStoredCount++;
-    connection.sendCopy(new Copy(this, role), role != DirectRole.FETCH && !isRetry, nowNanos);
+    connection.sendCopy(new Copy(this, role), getUrgency(role), nowNanos);
+  }
+
+  private Urgency getUrgency(DirectRole role) {
+    if (role == DirectRole.FETCH || isRetry) {
+      return Urgency.IMMEDIATE;
+    }
+    if (role == DirectRole.FALLBACK) {
+      return quorum.isLate() ? Urgency.PREFERRED : Urgency.DEFERRED;
+    }
+    return Urgency.BATCHED;
   }
 
   /** Returns whether the outcome of {@code copy} still matters. */

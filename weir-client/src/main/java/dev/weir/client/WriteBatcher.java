@@ -2,6 +2,7 @@ package dev.weir.client;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +14,25 @@ final class WriteBatcher {
   /** Beyond this size a larger batch saves little and delays the batch's first request. */
   private static final int MAX_BATCH_BYTES = 128 * 1024;
 
+  /** Half of the shortest time after which a quorum is late. */
+  private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  // With a long interval, the connections' timers share one wake-up per millisecond.
+  private static final long ALIGNMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_ALIGNED_INTERVAL_NANOS = 4 * ALIGNMENT_NANOS;
+
   private final Channel channel;
   private final CongestionControl congestion;
   private final Counters counters;
   private final Runnable flushTask = this::runFlushTask;
+  private final Runnable timerTask = this::runFlushTimer;
   private @Nullable ByteBuf batch;
   private int previousBatchBytes;
   private int unflushedCount;
   private long lastFlushNanos;
   private boolean immediateFlushQueued;
-  private boolean delayedFlushQueued;
+  private @Nullable Future<?> flushTimer;
+  private long flushDeadlineNanos;
 
   WriteBatcher(Channel channel, CongestionControl congestion, Counters counters, long nowNanos) {
     this.channel = channel;
@@ -35,7 +45,7 @@ final class WriteBatcher {
     return unflushedCount;
   }
 
-  void append(OutboundRequest request, boolean mayDelay, long nowNanos) {
+  void append(OutboundRequest request, Urgency urgency, long nowNanos) {
     if (batch == null) {
       // Growing a buffer copies it.
       batch =
@@ -48,19 +58,51 @@ final class WriteBatcher {
     request.encode(batch);
     if (batch.readableBytes() >= MAX_BATCH_BYTES) {
       flushBatch();
-    } else if (!immediateFlushQueued && !(mayDelay && delayedFlushQueued)) {
-      long intervalNanos = mayDelay ? congestion.getFlushIntervalNanos() : 0;
-      queueFlush(intervalNanos == 0 ? 0 : lastFlushNanos + intervalNanos - nowNanos);
+    } else if (!immediateFlushQueued) {
+      queueFlush(selectDelayNanos(urgency, nowNanos), nowNanos);
     }
   }
 
-  private void queueFlush(long delayNanos) {
-    if (delayNanos <= 0) {
+  /** Returns how long a {@link Urgency#BATCHED} request would wait. */
+  long getDelayNanos(long nowNanos) {
+    long intervalNanos = congestion.getFlushIntervalNanos();
+    return intervalNanos == 0 ? 0 : Math.max(0, lastFlushNanos + intervalNanos - nowNanos);
+  }
+
+  private long selectDelayNanos(Urgency urgency, long nowNanos) {
+    long delayNanos = getDelayNanos(nowNanos);
+    return switch (urgency) {
+      case IMMEDIATE -> 0;
+      case PREFERRED -> delayNanos > 0 && congestion.tryReserveEarlyFlush() ? 0 : delayNanos;
+      case BATCHED -> delayNanos;
+      case DEFERRED -> Math.max(delayNanos, MAX_DEFERRAL_NANOS);
+    };
+  }
+
+  private void queueFlush(long delayNanos, long nowNanos) {
+    if (delayNanos == 0) {
       immediateFlushQueued = true;
       channel.eventLoop().execute(flushTask);
-    } else {
-      delayedFlushQueued = true;
-      channel.eventLoop().schedule(this::runDelayedFlushTask, delayNanos, TimeUnit.NANOSECONDS);
+      return;
+    }
+    long deadlineNanos = nowNanos + delayNanos;
+    if (congestion.getFlushIntervalNanos() >= MIN_ALIGNED_INTERVAL_NANOS) {
+      deadlineNanos -= Math.floorMod(deadlineNanos, ALIGNMENT_NANOS);
+    }
+    if (flushTimer == null || flushDeadlineNanos - deadlineNanos >= ALIGNMENT_NANOS) {
+      cancelFlushTimer();
+      flushDeadlineNanos = deadlineNanos;
+      flushTimer =
+          channel
+              .eventLoop()
+              .schedule(timerTask, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void cancelFlushTimer() {
+    if (flushTimer != null) {
+      flushTimer.cancel(false);
+      flushTimer = null;
     }
   }
 
@@ -69,8 +111,8 @@ final class WriteBatcher {
     flushBatch();
   }
 
-  private void runDelayedFlushTask() {
-    delayedFlushQueued = false;
+  private void runFlushTimer() {
+    flushTimer = null;
     flushBatch();
   }
 
@@ -81,6 +123,7 @@ final class WriteBatcher {
       return;
     }
     batch = null;
+    cancelFlushTimer();
     previousBatchBytes = output.readableBytes();
     unflushedCount = 0;
     lastFlushNanos = System.nanoTime();

@@ -128,6 +128,10 @@ public final class DirectQuorum<N, T> {
     return isReplacedOnQuorum;
   }
 
+  public boolean isLate() {
+    return isLate;
+  }
+
   /** Returns the replica that has voted, if it is the only one and none has refused. */
   public @Nullable N findSoleVoter() {
     return counted.size() == 1 && refusalVotes.isEmpty() ? counted.get(0).node() : null;
