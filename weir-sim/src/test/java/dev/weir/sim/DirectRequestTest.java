@@ -39,6 +39,7 @@ class DirectRequestTest {
   private final SimulatedHost first = replicas.get(0);
   private final SimulatedHost second = replicas.get(1);
   private final SimulatedHost third = replicas.get(2);
+  private long queueWaitNanos;
 
   @BeforeEach
   void pollClocks() {
@@ -86,6 +87,17 @@ class DirectRequestTest {
 
     assertThat(vote.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(writeWithTimeErrors(0, 0, 0).getErrorMessage()).contains("disk is slow");
+  }
+
+  @Test
+  void requestThatWaitedToStartIsAnsweredWithinTheTimeout() {
+    first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    queueWaitNanos = Duration.ofMillis(990).toNanos();
+
+    Response<Long> vote = writeWithTimeErrors(0, 0, 0);
+    cluster.runFor(Duration.ofMillis(520));
+
+    assertThat(vote.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
@@ -297,7 +309,7 @@ class DirectRequestTest {
             createRequest(1),
             time,
             new Recipients(Recipients.NO_FALLBACK, new long[0]),
-            nowNanos,
+            nowNanos - queueWaitNanos,
             vote);
     return vote;
   }

@@ -42,6 +42,7 @@ public final class DirectService {
   final Admission readAdmission;
 
   private final NodeContext context;
+  private final long requestTimeoutNanos;
   private final long timeoutNanos;
   private final long selfHash;
 
@@ -55,8 +56,9 @@ public final class DirectService {
     long maxBytes = context.settings().get(Coordinator.MAX_WRITE_BYTES);
     writeAdmission = new Admission("direct writes", maxCount, maxBytes);
     readAdmission = new Admission("direct reads", maxCount, Long.MAX_VALUE);
+    requestTimeoutNanos = MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS));
     // Outlasts a pause under load, and leaves half of the client's time to a coordinator.
-    timeoutNanos = MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS)) * 2 / 3;
+    timeoutNanos = requestTimeoutNanos * 2 / 3;
   }
 
   /** A client sends direct requests only to the nodes that have recently given it a sample. */
@@ -148,8 +150,9 @@ public final class DirectService {
     if (nowNanos - receivedNanos >= timeoutNanos) {
       throw createRefusal("it waited too long to start");
     }
+    long remainingNanos = Math.min(timeoutNanos, receivedNanos + requestTimeoutNanos - nowNanos);
     return new Operation.Start<>(
-        key, view, nowNanos, nowNanos + timeoutNanos, /* needsMargin= */ false, callback);
+        key, view, nowNanos, nowNanos + remainingNanos, /* needsMargin= */ false, callback);
   }
 
   /** An old disk that has heard from no peer would both give and accept a stamp that is too low. */
