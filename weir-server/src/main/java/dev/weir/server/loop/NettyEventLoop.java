@@ -51,6 +51,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** The kernel's default timer slack; a shorter sleep would overshoot. */
   private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
+  /** Bounds the share of the socket polls between slices. */
+  private static final long MIN_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   /** {@code batchIntervalSeconds} is 0 while every event is handled at once. */
@@ -73,7 +76,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private final DeduplicatingLog requestFailureLog = new DeduplicatingLog(NettyEventLoop.class);
   private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
-  private final BackgroundSlice backgroundSlice = new BackgroundSlice(creationNanos);
 
   /** Another thread has queued a task since the loop last ran its tasks. */
   private volatile boolean hasCompletions;
@@ -140,13 +142,21 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
     runQueuedTasks();
     if (!backgroundTasks.isEmpty()) {
-      runBackgroundTasks(backgroundSlice.computeNanos(busySinceNanos, System.nanoTime()));
-    }
-    if (backgroundTasks.isEmpty()) {
-      backgroundSlice.recordEmptyQueue(System.nanoTime());
+      long nowNanos = System.nanoTime();
+      long idleNanos = deferredTasks.isEmpty() ? startNanos + intervalNanos - nowNanos : 0;
+      runBackgroundTasks(computeSliceNanos(nowNanos - busySinceNanos, idleNanos));
     }
     passCount++;
     return startNanos;
+  }
+
+  /**
+   * Background tasks get the time in which the loop would ignore its sockets anyway, and at least a
+   * third of a pass. With a larger share, each pass would collect more input than the one before
+   * long before the node is saturated (journal/write-tail.md).
+   */
+  static long computeSliceNanos(long foregroundNanos, long idleNanos) {
+    return Math.max(MIN_SLICE_NANOS, Math.max(idleNanos, foregroundNanos / 2));
   }
 
   private void sleepUntil(long deadlineNanos) {

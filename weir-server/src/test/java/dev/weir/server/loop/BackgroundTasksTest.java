@@ -63,6 +63,18 @@ class BackgroundTasksTest {
     assertThat(finished).succeedsWithin(TIMEOUT);
   }
 
+  @Test
+  void passesShrinkAfterAPauseWhileClientsNeedHalfOfTheLoop() {
+    long passNanos = Duration.ofMillis(40).toNanos();
+    for (int index = 0; index < 20; index++) {
+      long sliceNanos = NettyEventLoop.computeSliceNanos(passNanos / 2, 0);
+      passNanos = passNanos / 2 + sliceNanos;
+      assertThat(sliceNanos).isGreaterThanOrEqualTo(passNanos / 3);
+    }
+
+    assertThat(Duration.ofNanos(passNanos)).isLessThan(Duration.ofMillis(2));
+  }
+
   private static void repeatUntilDone(Executor executor, CompletableFuture<Void> done) {
     if (!done.isDone()) {
       executor.execute(() -> repeatUntilDone(executor, done));
