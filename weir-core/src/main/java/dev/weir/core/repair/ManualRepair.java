@@ -25,10 +25,12 @@ import org.slf4j.LoggerFactory;
 final class ManualRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ManualRepair.class);
 
-  /** About 4 ms of a low-priority reader thread, and at most 1 ms of the event loop. */
-  private static final int REBUILD_STEP_KEY_COUNT = 4096;
+  /** About 1 ms of a low-priority reader thread, and at most 0.25 ms of the event loop. */
+  private static final int REBUILD_STEP_KEY_COUNT = 1024;
 
-  private static final long REBUILD_KEY_COST_BYTES = 16;
+  /** At the fleet's rate, a rebuild then takes about 5% of a core (journal/write-tail.md). */
+  private static final long REBUILD_KEY_COST_BYTES = 64;
+
   private static final int MAX_SYNC_ATTEMPT_COUNT = 3;
   private static final long RETRY_DELAY_MS = 1_000;
 
