@@ -61,6 +61,19 @@ class LauncherIT {
   }
 
   @Test
+  void settingGivesOnlyTheWritePathRealtimePolicy() {
+    assumeTrue(
+        Programs.runProgram(Map.of(), List.of("bash", "-c", "chrt --fifo 1 true")).exitStatus()
+            == 0,
+        "needs the permission for real-time priority");
+
+    assertThat(listThreadPolicies("--set jvm.realtime=true", "a-loop"))
+        .filteredOn(line -> line.contains("FF "))
+        .map(line -> line.replaceAll(".*FF +|#.*", ""))
+        .containsOnly("a-loop", "weir-log", "weir-lookup", "VM Thread", "GC Thread");
+  }
+
+  @Test
   void givesOnlyForegroundThreadsShortTimeSlice() {
     // The warm-up would add the event loops of its synthetic nodes.
     List<String> threads = listThreadPolicies("--set jvm.warm_up=false", "a-loop");
@@ -69,7 +82,9 @@ class LauncherIT {
     assertThat(threads)
         .filteredOn(line -> line.endsWith("slice 300000"))
         .anyMatch(line -> line.startsWith("a-loop "))
-        .allMatch(line -> line.matches("(a-loop|weir-log|weir-lookup|weir-read) .*"));
+        .anyMatch(line -> line.startsWith("GC Thread#1 "))
+        .allMatch(line -> line.matches("(a-loop|weir-(log|lookup|read)|VM Thread|GC Thread#.) .*"));
+    assertThat(threads).anyMatch(line -> line.matches(" *B +C2 Compiler.*"));
   }
 
   /**

@@ -7,7 +7,7 @@ import dev.weir.server.config.Configuration;
 import dev.weir.server.http.HttpServer;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.peer.PeerNetwork;
-import dev.weir.server.process.CompilerPriority;
+import dev.weir.server.process.ThreadPolicies;
 import dev.weir.server.resp.RespServer;
 import dev.weir.storage.StorageSettings;
 import java.util.List;
@@ -35,7 +35,8 @@ public final class ServerSettings {
                   NettyEventLoop.BATCH_INTERVAL_US,
                   LOG_LEVEL,
                   WARM_UP,
-                  CompilerPriority.IDLE_POLICY))
+                  ThreadPolicies.IDLE_COMPILER,
+                  ThreadPolicies.REALTIME))
           .flatMap(List::stream)
           .toList();
 

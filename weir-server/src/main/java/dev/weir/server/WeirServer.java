@@ -23,7 +23,7 @@ import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.peer.PeerNetwork;
-import dev.weir.server.process.CompilerPriority;
+import dev.weir.server.process.ThreadPolicies;
 import dev.weir.storage.DataDirectory;
 import dev.weir.storage.DirectoryMonitor;
 import dev.weir.storage.DiskEvidence;
@@ -72,8 +72,8 @@ public final class WeirServer implements AutoCloseable {
     if (!options.isSynthetic) {
       LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
     }
-    if (settings.get(CompilerPriority.IDLE_POLICY)) {
-      CompilerPriority.setIdlePolicy();
+    if (settings.get(ThreadPolicies.IDLE_COMPILER)) {
+      ThreadPolicies.setCompilerIdle();
     }
     Executor worker = startThreadPool(self.id() + "-worker", 1);
     Executor serializer = startThreadPool(self.id() + "-serializer", 1);
@@ -126,6 +126,9 @@ public final class WeirServer implements AutoCloseable {
               started.node.start();
               return started;
             });
+    if (settings.get(ThreadPolicies.REALTIME)) {
+      ThreadPolicies.setWritePathRealtime(loop);
+    }
     NodeReport report = queryNode(node -> node.getAdmin().getNodeReport());
     worker.execute(() -> ClusterAdmin.warmUpCodec(report));
     ProcessRoutes.registerRoutes(services.router, options::checkRestart, worker);
@@ -185,6 +188,7 @@ public final class WeirServer implements AutoCloseable {
    */
   public static int run(ServerOptions options, Consumer<WeirServer> startListener) {
     ServerProcess.configureJvm();
+    ThreadPolicies.classifyJvmThreads();
     WeirServer server = start(options);
     String aotCache = System.getProperty("weir.aot_cache");
     if (aotCache != null && !Files.exists(Path.of(aotCache))) {

@@ -39,7 +39,8 @@ public final class IoExecutor implements AutoCloseable {
   }
 
   /**
-   * Creates an executor whose threads start on demand.
+   * Creates an executor whose threads start on demand. The first foreground thread starts at once,
+   * so that the server can set its scheduling policy.
    *
    * @param bugHandler receives unchecked exceptions of tasks, on the mailbox's owner
    */
@@ -64,6 +65,9 @@ public final class IoExecutor implements AutoCloseable {
               return thread;
             },
             new ThreadPoolExecutor.DiscardPolicy());
+    if (threadClass == ThreadClass.FOREGROUND) {
+      threads.prestartCoreThread();
+    }
   }
 
   /** Makes {@code queue} order all later calls, in place of the submission order. */

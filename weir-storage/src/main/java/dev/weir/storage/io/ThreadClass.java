@@ -7,11 +7,16 @@ public enum ThreadClass {
 
   NORMAL,
 
+  /** It must keep up with the writes, so it has the normal share, but it preempts no thread. */
+  BATCH,
+
   /** It gets a small share of a contended core. The launcher maps its priority to a nice value. */
   BACKGROUND;
 
   /** Shorter than the kernel's default, which is at least 700 µs. */
   private static final long FOREGROUND_SLICE_NANOS = 300_000;
+
+  private static final long CALLING_THREAD_ID = 0;
 
   /** Returns the body of a thread of this class that runs {@code task}. */
   @SuppressWarnings("ThreadPriorityCheck")
@@ -19,10 +24,17 @@ public enum ThreadClass {
     return () -> {
       Thread.currentThread()
           .setPriority(this == BACKGROUND ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY);
-      if (this == FOREGROUND) {
-        TimeSlice.requestSlice(FOREGROUND_SLICE_NANOS);
-      }
+      setPreemption(CALLING_THREAD_ID);
       task.run();
     };
+  }
+
+  /** Gives the thread with the kernel's {@code threadId} this class's time slice and policy. */
+  public void setPreemption(long threadId) {
+    if (this == FOREGROUND) {
+      SchedulingAttributes.requestSlice(threadId, FOREGROUND_SLICE_NANOS);
+    } else if (this == BATCH) {
+      SchedulingAttributes.requestBatchPolicy(threadId);
+    }
   }
 }

@@ -11,19 +11,20 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The calling thread's scheduler time slice. From Linux 6.12 on, a waking thread preempts one with
- * a longer slice, and needs no privilege for that. Its share of the CPU time stays the same.
+ * A thread's scheduling policy and time slice. From Linux 6.12 on, a waking thread preempts one
+ * with a longer slice, and needs no privilege for that. Its share of the CPU time stays the same.
  *
  * <p>The system calls need JDK 22's foreign function API, which this source level reaches only by
- * reflection. On other platforms and older JDKs, threads keep the default slice.
+ * reflection. On other platforms and older JDKs, threads keep the defaults.
  */
-final class TimeSlice {
-  private static final Logger LOG = LoggerFactory.getLogger(TimeSlice.class);
+final class SchedulingAttributes {
+  private static final Logger LOG = LoggerFactory.getLogger(SchedulingAttributes.class);
 
   private record CallNumbers(long setAttributes, long getAttributes) {}
 
@@ -37,31 +38,39 @@ final class TimeSlice {
   private static final int FLAGS_OFFSET = 8;
   private static final int RUNTIME_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
+  private static final int SCHED_BATCH = 3;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
-  private static final long CALLING_THREAD = 0;
 
   /** {@code long syscall(long number, long threadId, Buffer attributes, long, long)}. */
   private static final @Nullable MethodHandle SYSCALL = findSyscall();
 
-  private TimeSlice() {}
+  private SchedulingAttributes() {}
 
-  /** Keeps the thread's policy and nice value. Threads that it starts get the default slice. */
-  static void requestSlice(long sliceNanos) {
+  static void requestSlice(long threadId, long sliceNanos) {
+    updateAttributes(threadId, attributes -> attributes.putLong(RUNTIME_OFFSET, sliceNanos));
+  }
+
+  /** The thread then preempts no other when it wakes. */
+  static void requestBatchPolicy(long threadId) {
+    updateAttributes(threadId, attributes -> attributes.putInt(POLICY_OFFSET, SCHED_BATCH));
+  }
+
+  /** Keeps the nice value, and a policy that an operator has set. New threads inherit no change. */
+  private static void updateAttributes(long threadId, Consumer<ByteBuffer> update) {
     var attributes = ByteBuffer.allocateDirect(ATTRIBUTES_BYTES).order(ByteOrder.nativeOrder());
     if (CALL_NUMBERS != null
-        && tryCall(CALL_NUMBERS.getAttributes(), attributes, ATTRIBUTES_BYTES)
+        && tryCall(CALL_NUMBERS.getAttributes(), threadId, attributes, ATTRIBUTES_BYTES)
         && attributes.getInt(POLICY_OFFSET) == SCHED_OTHER) {
-      attributes
-          .putLong(FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK)
-          .putLong(RUNTIME_OFFSET, sliceNanos);
-      tryCall(CALL_NUMBERS.setAttributes(), attributes, 0);
+      update.accept(attributes.putLong(FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK));
+      tryCall(CALL_NUMBERS.setAttributes(), threadId, attributes, 0);
     }
   }
 
-  private static boolean tryCall(long number, Buffer attributes, long thirdArgument) {
+  private static boolean tryCall(
+      long number, long threadId, Buffer attributes, long thirdArgument) {
     try {
       return SYSCALL != null
-          && (long) SYSCALL.invokeExact(number, CALLING_THREAD, attributes, thirdArgument, 0L) == 0;
+          && (long) SYSCALL.invokeExact(number, threadId, attributes, thirdArgument, 0L) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException("cannot make system call number=" + number, e);
     }
