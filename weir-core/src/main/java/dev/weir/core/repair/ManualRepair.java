@@ -145,6 +145,7 @@ final class ManualRepair {
   private CompletableFuture<Void> rebuildTree(int partitionIndex) {
     long keyCount = context.store().getKeyCount(partitionIndex);
     long stepKeyCount = Math.min(keyCount, REBUILD_STEP_KEY_COUNT);
+    long lastStepKeyCount = (keyCount - 1) % REBUILD_STEP_KEY_COUNT + 1;
     return Futures.repeatUntilDone(
             context.loop(),
             () ->
@@ -156,7 +157,9 @@ final class ManualRepair {
                         () ->
                             context.store().rebuildTreeStep(partitionIndex, REBUILD_STEP_KEY_COUNT))
                     .whenComplete(
-                        (isDone, failure) -> context.counters().keysScanned += stepKeyCount))
+                        (isDone, failure) ->
+                            context.counters().keysScanned +=
+                                Boolean.TRUE.equals(isDone) ? lastStepKeyCount : stepKeyCount))
         .thenRun(() -> context.counters().treesRebuilt++);
   }
 
