@@ -136,7 +136,13 @@ final class LagTracker {
       long lagMs = unconfirmed.earlierLagMs() + jumpMs;
       long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
       long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;
-      WriteRange writes = unconfirmed.writes().limitStamps(maxUsedMs);
+      long originId = unconfirmed.getOldestTimelineId();
+      boolean returnsToOrigin =
+          unconfirmed.origin() != null
+              && (originId == peerTimelineId || originId == peerPreviousId);
+      WriteRange writes =
+          (returnsToOrigin ? unconfirmed.excludeOrigin() : unconfirmed.writes())
+              .limitStamps(maxUsedMs);
       List<LagSource> sources = new ArrayList<>();
       if (unconfirmed.earlierLagMs() != 0) {
         // The writes before the earlier jumps lag by this one too.
@@ -151,7 +157,10 @@ final class LagTracker {
       }
       lag = lag.merge(new StampLag(writes, lagMs, offsetMs, List.of(), sources));
       addMeasurements(listMeasurements(/* isFinal= */ false));
-      unconfirmed = new Unconfirmed(newTimelineId, WriteRange.EMPTY, lagMs);
+      // The origin may lag too, which a later jump shows.
+      unconfirmed =
+          new Unconfirmed(
+              newTimelineId, returnsToOrigin ? unconfirmed.writes() : WriteRange.EMPTY, lagMs);
     }
   }
 
@@ -162,9 +171,12 @@ final class LagTracker {
     Unconfirmed other = peer.unconfirmed();
     if (other == null) {
       confirmClock();
-    } else if (unconfirmed != null
-        && (unconfirmed.timelineId() == timelineId || other.timelineId() == peer.id())) {
-      unconfirmed = new Unconfirmed(newId, unconfirmed.writes(), unconfirmed.earlierLagMs());
+    } else if (unconfirmed != null && unconfirmed.timelineId() == timelineId) {
+      unconfirmed =
+          new Unconfirmed(
+              newId, unconfirmed.writes(), unconfirmed.earlierLagMs(), unconfirmed.origin());
+    } else if (unconfirmed != null && other.timelineId() == peer.id()) {
+      unconfirmed = unconfirmed.mergeWrites(unconfirmed, newId);
     }
     timelineId = newId;
   }
@@ -215,7 +227,7 @@ final class LagTracker {
   boolean recordWrite(Version version, long boundMs) {
     if (unconfirmed == null
         || unconfirmed.timelineId() != timelineId
-        || !coversWrite(unconfirmed.writes(), version, boundMs, RESERVED_MS / 2)) {
+        || !coversWrite(unconfirmed.excludeOrigin(), version, boundMs, RESERVED_MS / 2)) {
       WriteRange range =
           WriteRange.ofWrite(version, boundMs)
               .addMargins(StampClock.FLOOR_LAG_MS, RESERVED_MS, RESERVED_OFFSET_MS);
@@ -223,7 +235,7 @@ final class LagTracker {
     }
     return durable != null
         && durable.timelineId() == timelineId
-        && coversWrite(durable.writes(), version, boundMs, 0);
+        && coversWrite(durable.excludeOrigin(), version, boundMs, 0);
   }
 
   void recordDurable(Timeline timeline) {
@@ -244,13 +256,11 @@ final class LagTracker {
   /** Writes of two timelines get the current one, whose clock is ahead of neither. */
   private void addUnconfirmed(Unconfirmed other) {
     if (unconfirmed != null) {
-      boolean isOneTimeline =
-          !unconfirmed.hasWrites() || unconfirmed.timelineId() == other.timelineId();
+      boolean isOneTimeline = unconfirmed.timelineId() == other.timelineId();
       unconfirmed =
-          new Unconfirmed(
-              isOneTimeline ? other.timelineId() : timelineId,
-              unconfirmed.writes().merge(other.writes()),
-              Math.max(unconfirmed.earlierLagMs(), other.earlierLagMs()));
+          unconfirmed.hasWrites()
+              ? unconfirmed.mergeWrites(other, isOneTimeline ? other.timelineId() : timelineId)
+              : other;
     }
   }
 }

@@ -26,14 +26,58 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
    *
    * @param timelineId the timeline that stamped {@code writes}. A jump to it is no lag.
    * @param earlierLagMs the sum of the earlier jumps since the clock was last confirmed
+   * @param origin null unless an earlier timeline stamped some of {@code writes}
    */
-  public record Unconfirmed(long timelineId, WriteRange writes, long earlierLagMs) {
+  public record Unconfirmed(
+      long timelineId, WriteRange writes, long earlierLagMs, @Nullable Origin origin) {
     static final Unconfirmed EMPTY = new Unconfirmed(0, WriteRange.EMPTY, 0);
+
+    public Unconfirmed(long timelineId, WriteRange writes, long earlierLagMs) {
+      this(timelineId, writes, earlierLagMs, null);
+    }
+
+    /** Returns a superset of the writes that the timeline {@code id} did not stamp. */
+    WriteRange excludeTimeline(long id) {
+      if (origin != null && origin.timelineId == id) {
+        return writes.withTimelineTags(origin.laterTags);
+      }
+      return timelineId == id ? writes.withTimelineTags(Interval.EMPTY) : writes;
+    }
+
+    /** Returns a superset of the writes that {@link #origin} did not stamp. */
+    WriteRange excludeOrigin() {
+      return origin == null ? writes : excludeTimeline(origin.timelineId);
+    }
+
+    long getOldestTimelineId() {
+      return origin == null ? timelineId : origin.timelineId;
+    }
+
+    /**
+     * Attributes the writes of both to {@code newId}, and keeps the oldest timeline as the origin.
+     */
+    Unconfirmed mergeWrites(Unconfirmed other, long newId) {
+      long originId = Math.min(getOldestTimelineId(), other.getOldestTimelineId());
+      Interval laterTags =
+          excludeTimeline(originId).merge(other.excludeTimeline(originId)).timelineTags();
+      return new Unconfirmed(
+          newId,
+          writes.merge(other.writes),
+          Math.max(earlierLagMs, other.earlierLagMs),
+          originId == newId || originId == 0 ? null : new Origin(originId, laterTags));
+    }
 
     boolean hasWrites() {
       return writes.maxBoundMs() != 0 || earlierLagMs != 0;
     }
   }
+
+  /**
+   * The oldest timeline among unconfirmed writes. It may have kept running on other nodes.
+   *
+   * @param laterTags the tags of the values that other timelines stamped
+   */
+  public record Origin(long timelineId, Interval laterTags) {}
 
   static final Timeline INITIAL = new Timeline(0, Unconfirmed.EMPTY, StampLag.NONE);
   static final Codec<Timeline> CODEC = Codec.of(Timeline::encode, Timeline::decode);
@@ -68,7 +112,9 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
 
   Timeline decodeExtension(ByteBuf input) {
     var newLag = new StampLag(lag.writes().decodeExtension(input), lag.lagMs(), lag.offsetMs());
-    return mapWrites(newLag, writes -> writes.decodeExtension(input));
+    return mapWrites(
+        newLag,
+        it -> new Unconfirmed(it.timelineId, it.writes.decodeExtension(input), it.earlierLagMs));
   }
 
   /** Writes what peer protocol 5 omits. Without it, the ranges are supersets. */
@@ -79,6 +125,11 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
     ClockProof.LIST_CODEC.encode(lag.proofs(), output);
     if (unconfirmed != null) {
       Interval.CODEC.encode(unconfirmed.writes.timelineTags(), output);
+      Origin origin = unconfirmed.origin;
+      output.writeBoolean(origin != null);
+      if (origin != null) {
+        Interval.CODEC.encode(origin.laterTags, output.writeLong(origin.timelineId));
+      }
     }
   }
 
@@ -93,17 +144,18 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
             GAPS_CODEC.decode(input),
             LagSource.LIST_CODEC.decode(input),
             ClockProof.LIST_CODEC.decode(input)),
-        decoder);
+        it ->
+            new Unconfirmed(
+                it.timelineId,
+                decoder.apply(it.writes),
+                it.earlierLagMs,
+                input.readBoolean()
+                    ? new Origin(input.readLong(), Interval.CODEC.decode(input))
+                    : null));
   }
 
-  private Timeline mapWrites(StampLag newLag, UnaryOperator<WriteRange> mapper) {
-    return new Timeline(
-        id,
-        unconfirmed == null
-            ? null
-            : new Unconfirmed(
-                unconfirmed.timelineId, mapper.apply(unconfirmed.writes), unconfirmed.earlierLagMs),
-        newLag);
+  private Timeline mapWrites(StampLag newLag, UnaryOperator<Unconfirmed> mapper) {
+    return new Timeline(id, unconfirmed == null ? null : mapper.apply(unconfirmed), newLag);
   }
 
   private void encode(ByteBuf output) {

@@ -61,6 +61,30 @@ class LaggingStampTest extends SingleKeyScenario {
     waitUntilCollected(replicas);
   }
 
+  /** The other hosts have rebooted too, so the fallback that is cut off has the only true clock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lagOfAPairProlongsNoEarlierValueOfAnUnconfirmedCluster(boolean fallbackReturns) {
+    List<SimulatedHost> rebooted = List.of(first, second, third, fallbacks.get(0));
+    restartInIsolation(rebooted, 0);
+    writeKey(third, "earlier", 1, "earlier", null, OUTAGE_SECONDS + 20).getResult();
+    fixture.runSeconds(1);
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    separateHosts(rebooted);
+    fixture.runSeconds(5);
+
+    if (fallbackReturns) {
+      healFaults();
+      fixture.runSeconds(5);
+      assertThat(cluster.readValues(third, KEY)).containsExactlyInAnyOrder("earlier", "writer:1");
+    } else {
+      fixture.runSeconds(15);
+      assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+    }
+  }
+
   @Test
   void readSucceedsIfItsRepliesAreTheFirstMessagesOfTheLaggingNodes() {
     restartInIsolation(pair, -HOUR_MS);
