@@ -57,6 +57,7 @@ final class SequenceCheck {
   private boolean isContextRound;
   private boolean lacksMarker;
   private int roundIndex;
+  private long deadlineNanos;
 
   // Masks of Placement.getOwnerBit, for the current round.
   private int answeredMask;
@@ -80,6 +81,7 @@ final class SequenceCheck {
       context.loop().execute(this::failWithTimeout);
       return completion;
     }
+    deadlineNanos = context.loop().getNanos() + operation.getTimeoutNanos() / 2;
     Cancellable timer =
         context.loop().schedule(operation.getTimeoutNanos() / 2, this::failWithTimeout);
     if (!operation.isQuorumReachable(context.loop().getNanos())) {
@@ -181,12 +183,14 @@ final class SequenceCheck {
             : passedCaughtUpMask);
   }
 
+  /** The delays shrink again before the deadline, so that a late quorum or epoch still counts. */
   private void scheduleRetry(NodeId owner) {
+    long remainingNanos = deadlineNanos - context.loop().getNanos();
     int scheduledRoundIndex = roundIndex;
     context
         .loop()
         .schedule(
-            Math.max(MIN_RETRY_DELAY_NANOS, getElapsedNanos() / 2),
+            Math.max(MIN_RETRY_DELAY_NANOS, Math.min(getElapsedNanos(), remainingNanos) / 2),
             () -> {
               if (getElapsedNanos() >= dispatcher.getHedgeDelayNanos()) {
                 failIfQuorumIsUnreachable();

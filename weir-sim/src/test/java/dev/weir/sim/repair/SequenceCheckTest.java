@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Writes with both a writer and a context. */
 class SequenceCheckTest extends SingleKeyScenario {
+  private static final int POSITION_MESSAGE_ID = 60;
+
   SequenceCheckTest() {
     super(5);
   }
@@ -45,6 +47,24 @@ class SequenceCheckTest extends SingleKeyScenario {
     assertThat(writeKey(coordinator, "writer", 1, "late", context, 0).getErrorCode())
         .isEqualTo(ErrorCode.SUPERSEDED);
     assertReplicasHold("other:1");
+  }
+
+  @Test
+  void checkCountsAReplicaThatCatchesUpJustBeforeItsDeadline() {
+    byte[] context = readContextBeforeDelete();
+    third.crash();
+    // Without answers to its position reports, a replica loses its lease.
+    dropMessages(POSITION_MESSAGE_ID);
+    fixture.runSeconds(4);
+    dropMessages();
+    cluster
+        .getHosts()
+        .forEach(host -> cluster.getNetwork().delayFrames(host.getId(), POSITION_MESSAGE_ID, 700));
+    long reportCount = cluster.getNetwork().getFrameCount(POSITION_MESSAGE_ID);
+    cluster.runUntil(
+        () -> cluster.getNetwork().getFrameCount(POSITION_MESSAGE_ID) > reportCount, TIMEOUT);
+
+    assertThat(writeKey(first, "writer", 101, "merged", context, 0).isSuccess()).isTrue();
   }
 
   @Test
