@@ -60,6 +60,7 @@ final class WriteCopies {
   /** Returns whether a copy on {@code node} can be one of the two that acknowledge the write. */
   boolean isWitness(NodeId node) {
     return write.delta.isDotWitness(node)
+        && !dispatcher.topology.isUnrecorded(node)
         && write.getLatestView().getHolders().countsCopy(write.placement.partitionIndex(), node)
         && (newerHolders == null || newerHolders.nodes().contains(node));
   }
@@ -130,7 +131,6 @@ final class WriteCopies {
   /** Uses the latest view, so that a write can finish once that has arrived. */
   private boolean isCountedCopy(Attempt attempt) {
     return attempt.fenceEpoch <= write.getLatestView().getEpoch()
-        && isWitness(attempt.peer.getId())
-        && !dispatcher.topology.isUnrecorded(attempt.peer.getId());
+        && isWitness(attempt.peer.getId());
   }
 }
