@@ -320,7 +320,8 @@ class KeyOracleTest {
     "100, 10, HINTED, true, false",
     "0, 10, HINTED, true, false",
     "101, 0, HINTED, true, false",
-    "101, 10, OK, true, false",
+    "101, 10, OK, true, true",
+    "100, 10, OK, true, false",
     "101, 10, HINTED, false, true",
     "100, 10, HINTED, false, false"
   })

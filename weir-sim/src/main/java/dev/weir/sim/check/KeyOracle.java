@@ -180,8 +180,7 @@ public final class KeyOracle {
 
   /** The second limit of docs/guarantees.md#absent-nodes, for the successor {@code attempt}. */
   private boolean mayLagBeyondItsBound(WriteAttempt attempt) {
-    return attempt.outcome != WriteOutcome.OK
-        && !isPermanent(attempt.write)
+    return !isPermanent(attempt.write)
         && attempt.interval.pairDowntimeNanos
             > getRetentionNanos(attempt.write) + absenceTimeoutNanos;
   }
