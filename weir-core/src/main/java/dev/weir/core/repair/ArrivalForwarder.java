@@ -79,7 +79,7 @@ public final class ArrivalForwarder {
   /** Answered with false if the recipient still lacks one of the writes, or could not store it. */
   private static final RpcMethod<Page, Boolean> FORWARD_ARRIVALS =
       new RpcMethod<>(
-          126,
+          123,
           "forward arrivals",
           TrafficClass.BACKGROUND,
           MessageSafety.REPAIR,

@@ -26,7 +26,7 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
   private static final int PAUSE_SECONDS = 40;
   private static final int HEARTBEAT_MESSAGE_ID = 6;
   private static final int RECEIPTS_MESSAGE_ID = 124;
-  private static final int ARRIVALS_MESSAGE_ID = 126;
+  private static final int ARRIVALS_MESSAGE_ID = 123;
 
   private final List<SimulatedHost> pair = List.of(first, second);
 
