@@ -92,6 +92,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long lastResultNanos;
   private int handshakeReplyCount = 4;
   private int inFlightBatchKeyCount;
+  private int pendingReadCount;
   private long lastReadNanos;
   private long replyStartNanos;
   private int duplicateTickCount;
@@ -270,6 +271,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return mayDelayRequest() ? batcher.getDelayNanos(nowNanos) : 0;
   }
 
+  /** Returns the number of unanswered direct reads. */
+  int getPendingReadCount() {
+    return pendingReadCount;
+  }
+
   boolean hasRoomForCopy() {
     return window.hasRoomForCopy();
   }
@@ -286,6 +292,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (closed) {
       copy.abandonReply(nowNanos);
     } else {
+      pendingReadCount += copy.isRead() ? 1 : 0;
       writeRequest(
           copy,
           mayDelayRequest() || urgency == Urgency.DEFERRED ? urgency : Urgency.IMMEDIATE,
@@ -493,6 +500,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     if (request instanceof DirectAttempt.Copy copy) {
+      pendingReadCount -= copy.isRead() ? 1 : 0;
       copy.handleReply(this, reply, nowNanos);
     } else if (!(request instanceof Operation<?> operation)) {
       handleClockReply(reply, latencyNanos, nowNanos);

@@ -43,6 +43,10 @@ final class DirectAttempt<T> {
       return attempt.operation;
     }
 
+    boolean isRead() {
+      return attempt.command instanceof GetCommand;
+    }
+
     boolean isPrimary() {
       return role == DirectRole.PRIMARY;
     }

@@ -105,8 +105,13 @@ final class DirectRouter {
             recipients.stream().map(it -> it.clockPoller.clock).toList())) {
       return Result.NEEDS_COORDINATOR;
     }
-    movePrimaryFirst(
-        recipients, isWrite ? selected : findNextFlushed(recipients, selected, nowNanos), nowNanos);
+    if (isWrite) {
+      movePrimaryFirst(recipients, selected, nowNanos);
+    } else {
+      ReadRecipients.removeBacklogged(recipients);
+      movePrimaryFirst(
+          recipients, ReadRecipients.findFastest(recipients, selected, nowNanos), nowNanos);
+    }
     // While three replicas store copies, only the retry of a late write has a fallback.
     Connection fallback =
         isWrite && reliableCount > 0 && storingCount < REPLICA_COUNT
@@ -205,24 +210,6 @@ final class DirectRouter {
       roomCount += recipients.get(index).hasRoomForCopy() ? 1 : 0;
     }
     return roomCount;
-  }
-
-  /**
-   * A read whose primary is flushed last would fetch its values again. A tie goes to {@code
-   * selected}.
-   */
-  private static Node findNextFlushed(List<Connection> recipients, Node selected, long nowNanos) {
-    Node next = selected;
-    long minDelayNanos = Long.MAX_VALUE;
-    for (Connection connection : recipients) {
-      long delayNanos = connection.getFlushDelayNanos(nowNanos);
-      if (delayNanos < minDelayNanos
-          || (delayNanos == minDelayNanos && connection.node == selected)) {
-        next = connection.node;
-        minDelayNanos = delayNanos;
-      }
-    }
-    return next;
   }
 
   /** The primary is {@code selected} if that node is likely to give a result. */

@@ -63,6 +63,23 @@ class ClientDirectTest extends ClientTestBase {
   }
 
   @Test
+  void readsSkipAReplicaWithABacklogOfThem() {
+    cluster.nodes.forEach(node -> node.fixedReply = null);
+    firstNode.dropFilter = arguments -> true;
+
+    for (int index = 0; index < 3 * ReadRecipients.MAX_EXCESS_READ_COUNT; index++) {
+      assertThat(client.get(key).join().siblings()).hasSize(1);
+    }
+
+    assertThat(firstNode.commands)
+        .filteredOn(command -> command.startsWith("DIRECT.READ"))
+        .hasSizeLessThan(2 * ReadRecipients.MAX_EXCESS_READ_COUNT);
+    assertThat(getAllCommands())
+        .filteredOn(command -> command.endsWith("FETCH"))
+        .hasSizeLessThan(10);
+  }
+
+  @Test
   void readsThroughACoordinatorWhileTheStampClockOfAReplicaLags() {
     replicas.subList(1, 3).forEach(node -> node.stampMs = 60_000);
     cluster.nodes.forEach(node -> node.fixedReply = null);
