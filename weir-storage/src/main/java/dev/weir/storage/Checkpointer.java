@@ -67,6 +67,9 @@ final class Checkpointer {
   /** If merges are this far behind in a partition, more runs would make its reads too slow. */
   private static final int MAX_UNMERGED_RUN_COUNT = 256;
 
+  /** A replay takes about as long for an imported key as for this much of the log. */
+  private static final int LOG_BYTES_PER_IMPORTED_KEY = 1024;
+
   final MergePlanner mergePlanner;
   private final long maxFlushBytes;
   private final StoreResources resources;
@@ -137,9 +140,17 @@ final class Checkpointer {
     double repairedBytes = (double) index.cache.getRepairedBytes();
     return Math.max(
         Math.max(
-            (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes, getFlushFraction()),
+            (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes + getImportBacklog(),
+            getFlushFraction()),
         (index.cache.getActiveBytes() - repairedBytes) / maxCacheBytes
             + repairedBytes / maxRepairedBytes);
+  }
+
+  /** Returns the part of {@link #getBacklog} that is imported keys. */
+  double getImportBacklog() {
+    return (double) LOG_BYTES_PER_IMPORTED_KEY
+        * index.cache.getImportedKeys().getKeyCount()
+        / maxLogBytes;
   }
 
   /** Rises from 0 when a flush is due to 1 before its values exceed what it can borrow. */

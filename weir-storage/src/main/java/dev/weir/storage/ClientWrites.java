@@ -286,6 +286,10 @@ final class ClientWrites {
     return unmergedWrites.awaitEarlierOperations();
   }
 
+  boolean hasUnmergedWrite(PartitionKey key) {
+    return !firstWriteByKey.isEmpty() && firstWriteByKey.containsKey(key);
+  }
+
   List<Long> listUnmergedAddresses() {
     var addresses = new ArrayList<Long>();
     for (Write firstWrite : firstWriteByKey.values()) {

@@ -23,6 +23,7 @@ import dev.weir.storage.index.StateCache;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.log.ValueLog;
 import dev.weir.storage.run.RunLocations;
+import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -72,6 +73,7 @@ final class KeyIndex {
   final Int2ObjectMap<TreeRebuild> rebuilds = new Int2ObjectOpenHashMap<>();
   private final StoreResources resources;
   private long keyCount;
+  private long importCount;
 
   /** Keeps the JIT compiler from removing the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -160,6 +162,26 @@ final class KeyIndex {
   void subtractKeys(int partitionIndex, long removedCount) {
     getOrCreateSummary(partitionIndex).subtractKeys(removedCount);
     keyCount -= removedCount;
+    restartRebuild(partitionIndex);
+  }
+
+  /**
+   * Adds a run whose segments are in the table. The keys of its {@code liveEntries} must be absent.
+   */
+  void addImportedRun(StoredRun stored, List<KeyEntry> liveEntries) {
+    int partitionIndex = stored.scope.partitionIndex();
+    PartitionSummary summary = getOrCreateSummary(partitionIndex);
+    for (KeyEntry entry : liveEntries) {
+      summary.addRunKey(entry.key(), entry.state());
+      cache.getImportedKeys().addKey(partitionIndex, entry.key());
+    }
+    keyCount += liveEntries.size();
+    importCount++;
+    resources.runs.replaceRuns(List.of(), stored);
+    restartRebuild(partitionIndex);
+  }
+
+  private void restartRebuild(int partitionIndex) {
     TreeRebuild rebuild = rebuilds.get(partitionIndex);
     if (rebuild != null) {
       rebuild.tree = new HashTree();
@@ -242,7 +264,7 @@ final class KeyIndex {
 
   /** A false result proves nothing. */
   boolean isAbsentFromDatabase(PartitionKey key) {
-    return !resources.filters.mayContain(key);
+    return !resources.filters.mayContain(key) && !cache.mayBeImported(key);
   }
 
   /** Returns the cached state, or else {@code storedState}, which must be current for that case. */
@@ -310,6 +332,7 @@ final class KeyIndex {
       return CompletableFuture.completedFuture(states);
     }
     long generation = cache.getDurableGeneration();
+    long earlierImportCount = importCount;
     var lookups = new ArrayList<CompletableFuture<Void>>();
     int[] loadedCount = {states.size()};
     for (int first = 0; first < missingKeys.size(); first += KEYS_PER_TASK) {
@@ -342,7 +365,11 @@ final class KeyIndex {
                   cache.prefetchEntries(keys, i);
                 }
                 states.set(i, getCurrentState(keys.get(i), states.get(i)));
-                if (resources.runs.isStale(states.get(i))) {
+                boolean mayMissImport =
+                    importCount != earlierImportCount
+                        && states.get(i).isEmpty()
+                        && cache.mayBeImported(keys.get(i));
+                if (mayMissImport || resources.runs.isStale(states.get(i))) {
                   return loadStates(keys, readers);
                 }
               }

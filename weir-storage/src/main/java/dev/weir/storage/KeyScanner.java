@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -181,19 +182,32 @@ final class KeyScanner {
   }
 
   CompletableFuture<ScanPage> scanByHash(
-      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
+      int partitionIndex,
+      long firstHash,
+      long lastHash,
+      byte @Nullable [] cursor,
+      int limit,
+      Set<Long> skippedRunIds) {
     KeyRange range =
         KeyRange.ofHashes(firstHash, lastHash).startAfter(cursor == null ? null : new Key(cursor));
-    return scanInKeyOrder(partitionIndex, range, limit, state -> true, Key::getBytes);
+    return scanInKeyOrder(
+        partitionIndex, range, limit, skippedRunIds, state -> true, Key::getBytes);
   }
 
   private CompletableFuture<ScanPage> scanInKeyOrder(
       int partitionIndex,
       KeyRange range,
       int limit,
+      Set<Long> skippedRunIds,
       Predicate<KeyState> filter,
       Function<Key, byte[]> cursorEncoder) {
-    return readPage(partitionIndex, range, limit)
+
+    return readPage(
+            partitionIndex,
+            range,
+            PageLimit.ofKeyCount(limit),
+            run -> skippedRunIds.contains(run.getId()) ? -1 : 0,
+            resources.backgroundReaders)
         .thenApply(
             page ->
                 toScanPage(
@@ -207,7 +221,12 @@ final class KeyScanner {
    * rows. A key moves only in that direction, so none is missed.
    */
   CompletableFuture<ScanPage> scanByTime(
-      int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
+      int partitionIndex,
+      long fromMs,
+      long toMs,
+      byte @Nullable [] cursor,
+      int limit,
+      Set<Long> skippedRunIds) {
     PartitionSummary summary = index.summaries.get(partitionIndex);
     if (summary == null || fromMs >= toMs) {
       return CompletableFuture.completedFuture(new ScanPage(List.of(), null));
@@ -227,6 +246,7 @@ final class KeyScanner {
           partitionIndex,
           decodeRemainingRange(isFullScan ? cursor : null),
           limit,
+          skippedRunIds,
           filter,
           key -> encodeCursor(ALL_KEYS, key.getBytes()));
     }
@@ -266,7 +286,12 @@ final class KeyScanner {
       // No run holds the empty key.
       boolean isStarted = cursor != null && phase == RUN_KEYS && cursor.length > 1;
       return readRunPage(
-              partitionIndex, decodeRemainingRange(isStarted ? cursor : null), fromMs, toMs, limit)
+              partitionIndex,
+              decodeRemainingRange(isStarted ? cursor : null),
+              fromMs,
+              toMs,
+              limit,
+              skippedRunIds)
           .thenApply(
               page -> {
                 byte[] nextCursor = encodeCursor(LISTED_KEYS, firstRowKey);
@@ -294,13 +319,18 @@ final class KeyScanner {
   }
 
   private CompletableFuture<KeyPage> readRunPage(
-      int partitionIndex, KeyRange range, long fromMs, long toMs, int limit) {
+      int partitionIndex,
+      KeyRange range,
+      long fromMs,
+      long toMs,
+      int limit,
+      Set<Long> skippedRunIds) {
     return resources
         .backgroundReaders
         .call(
             () ->
                 resources.storedStates.readRunPageByTime(
-                    partitionIndex, range, fromMs, toMs, limit))
+                    partitionIndex, range, fromMs, toMs, limit, skippedRunIds))
         .thenCompose(
             page -> {
               var entries = new ArrayList<KeyEntry>(page.states().size());
@@ -310,7 +340,7 @@ final class KeyScanner {
                   KeyState current =
                       index.getCachedState(new PartitionKey(partitionIndex, entry.key()));
                   if (current == null) {
-                    return readRunPage(partitionIndex, range, fromMs, toMs, limit);
+                    return readRunPage(partitionIndex, range, fromMs, toMs, limit, skippedRunIds);
                   }
                   entry = new KeyEntry(entry.key(), current);
                 }

@@ -11,6 +11,7 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
+import dev.weir.core.store.RunStore;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
@@ -34,6 +35,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +75,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final OperationRunner runner;
   private final UnreadableValues unreadableValues;
   private final StoreReads reads;
+  private final RunShipping shipping;
   private final StoreTicker ticker;
   final StoreHealth health;
   private final LogPosition recoveredPosition;
@@ -147,6 +150,12 @@ public final class LogStore implements Store, AutoCloseable {
     reads =
         new StoreReads(
             resources, index, clientWrites, runner, reader, rangeReader, dataLoss, checkpointer);
+    shipping =
+        new RunShipping(
+            resources,
+            runner,
+            reader,
+            new RunImporter(resources, index, log, diskSpace, writer, checkpointer, runner));
     ticker =
         new StoreTicker(
             resources,
@@ -261,6 +270,11 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public RunStore getRuns() {
+    return shipping;
+  }
+
+  @Override
   public ChangeLog getChangeLog() {
     return index.changeLog;
   }
@@ -323,16 +337,30 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<ScanPage> scanByHash(
-      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
+      int partitionIndex,
+      long firstHash,
+      long lastHash,
+      byte @Nullable [] cursor,
+      int limit,
+      Set<Long> skippedRunIds) {
     return runner.runReadQuery(
-        () -> scanner.scanByHash(partitionIndex, firstHash, lastHash, cursor, Math.max(1, limit)));
+        () ->
+            scanner.scanByHash(
+                partitionIndex, firstHash, lastHash, cursor, Math.max(1, limit), skippedRunIds));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanByTime(
-      int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
+      int partitionIndex,
+      long fromMs,
+      long toMs,
+      byte @Nullable [] cursor,
+      int limit,
+      Set<Long> skippedRunIds) {
     return runner.runReadQuery(
-        () -> scanner.scanByTime(partitionIndex, fromMs, toMs, cursor, Math.max(1, limit)));
+        () ->
+            scanner.scanByTime(
+                partitionIndex, fromMs, toMs, cursor, Math.max(1, limit), skippedRunIds));
   }
 
   @Override

@@ -35,6 +35,7 @@ import java.util.Objects;
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
  * VALUE_SEGMENT  no key; body = the segmentId:i32 and durable fileBytes:i64 of a value segment
  *                that later deltas refer to
+ * IMPORTED_RUN   no key; body = an {@link ImportRecord}
  * </pre>
  */
 final class RecordFormat {
@@ -49,6 +50,7 @@ final class RecordFormat {
   static final byte FORMAT_1_DISCARD = 9;
   static final byte VALUE_SEGMENT = 11;
   static final byte HISTORY_VALUE = 12;
+  static final byte IMPORTED_RUN = 13;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -92,7 +94,7 @@ final class RecordFormat {
     }
     byte type = prefix.get();
     int keyBytes = prefix.getChar(prefix.position() + Character.BYTES);
-    return type >= VALUE && type <= HISTORY_VALUE && keyBytes <= Limits.MAX_KEY_BYTES;
+    return type >= VALUE && type <= IMPORTED_RUN && keyBytes <= Limits.MAX_KEY_BYTES;
   }
 
   static Frame decodeFrame(ByteBuffer payload) {
@@ -166,6 +168,11 @@ final class RecordFormat {
   void appendValueSegment(CommitLog log, int segmentId, long fileBytes) {
     appendRecord(
         log, encodeHead(VALUE_SEGMENT, 0, NO_BYTES).writeInt(segmentId).writeLong(fileBytes));
+  }
+
+  void appendImport(CommitLog log, ImportRecord imported) {
+    ImportRecord.CODEC.encode(imported, encodeHead(IMPORTED_RUN, 0, NO_BYTES));
+    appendRecord(log, head);
   }
 
   void appendSync(CommitLog log) {

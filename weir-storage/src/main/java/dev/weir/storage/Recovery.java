@@ -5,6 +5,7 @@ import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.migration.Format1Replay;
 import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.store.ExpiryRange;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -40,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -332,7 +334,9 @@ final class Recovery {
           return;
         }
         PartitionKey key = frame.owner();
-        boolean isNewKey = frame.type() == RecordFormat.FIRST_DELTA;
+        // An earlier process may have been unable to read a run that this replay has added.
+        boolean isNewKey =
+            frame.type() == RecordFormat.FIRST_DELTA && !index.cache.mayBeImported(key);
         KeyState current;
         try {
           current = isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key);
@@ -359,6 +363,8 @@ final class Recovery {
         long timeMs = frame.body().getLong();
         replayPruning(frame, state -> Format1Replay.discardWritesBefore(state, timeMs));
       }
+      case RecordFormat.IMPORTED_RUN ->
+          replayImport(ImportRecord.CODEC.fromBytes(frame.copyBody()));
       case RecordFormat.VALUE_SEGMENT ->
           extendValueSegment(frame.body().getInt(), frame.body().getLong());
       case RecordFormat.WATERMARK -> {
@@ -370,6 +376,41 @@ final class Recovery {
           throw new IOException(
               "unknown log record: type=%d, segmentId=%d"
                   .formatted(frame.type(), Addresses.getSegmentId(address)));
+    }
+  }
+
+  private void replayImport(ImportRecord imported) throws IOException {
+    long runId = imported.stored().run.getId();
+    resources.runs.skipRunId(runId);
+    imported.segments().forEach(segment -> resources.runs.skipSegmentId(segment.id()));
+    List<KeyEntry> entries = readImportedEntries(imported);
+    if (entries == null) {
+      LOG.error("dropped a damaged imported run for repair: runId={}", runId);
+      dataLoss.recordLoss();
+      return;
+    }
+    imported.addRun(resources.segments, index, entries, nextSequence);
+    if (nextSequence >= firstUnlistedSequence) {
+      imported.listChanges(index.changeLog, entries);
+    }
+  }
+
+  /** Returns null if the run is damaged, or if earlier damage has left it a key that is not new. */
+  private @Nullable List<KeyEntry> readImportedEntries(ImportRecord imported) throws IOException {
+    for (Segment segment : imported.segments()) {
+      if (!fileIds.contains(segment.id())
+          || resources.files.getFileBytes(segment.id()) < segment.fileBytes()) {
+        return null;
+      }
+    }
+    try {
+      List<KeyEntry> entries = imported.readLiveEntries(resources);
+      return KeyIndex.listPartitionKeys(imported.stored().scope.partitionIndex(), entries).stream()
+              .anyMatch(key -> index.getCachedState(key) != null || index.cache.mayBeImported(key))
+          ? null
+          : entries;
+    } catch (LostEntriesException e) {
+      return null;
     }
   }
 

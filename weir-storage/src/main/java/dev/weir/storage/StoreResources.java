@@ -98,6 +98,7 @@ final class StoreResources implements AutoCloseable {
   /** The scheduler limits its rate. At a low priority, a busy host would starve it. */
   final IoExecutor mergeThread;
 
+  final IoExecutor importThread;
   final IoExecutor fileThread;
   final IndexDatabase database;
   final RunTable runs;
@@ -164,6 +165,8 @@ final class StoreResources implements AutoCloseable {
     mergeThread =
         createExecutor("merge", 1, ThreadClass.NORMAL, backgroundMailbox, errors::recordReadError);
     BlockCodec.loadNativeLibrary();
+    importThread =
+        createExecutor("import", 1, ThreadClass.NORMAL, backgroundMailbox, errors::recordReadError);
     fileThread = createExecutor("files", 2);
     changeStore =
         new FileChangeStore(

@@ -62,6 +62,10 @@ final class WithheldMarkers {
         .forEach(this::removeState);
   }
 
+  boolean hasMarkers(PartitionKey key) {
+    return !encodedStates.isEmpty() && encodedStates.containsKey(key);
+  }
+
   Map<PartitionKey, byte[]> copyEncodedStates() {
     return Map.copyOf(encodedStates);
   }

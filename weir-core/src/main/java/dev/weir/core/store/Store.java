@@ -12,6 +12,7 @@ import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -193,16 +194,40 @@ public interface Store {
    * firstHash} to {@code lastHash}, inclusive. (0, -1) is the whole partition. A cursor is the
    * bytes of the key after which the scan continues.
    */
+  default CompletableFuture<ScanPage> scanByHash(
+      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
+    return scanByHash(partitionIndex, firstHash, lastHash, cursor, limit, Set.of());
+  }
+
+  /** May omit the live entries of {@code skippedRunIds}. */
   CompletableFuture<ScanPage> scanByHash(
-      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit);
+      int partitionIndex,
+      long firstHash,
+      long lastHash,
+      byte @Nullable [] cursor,
+      int limit,
+      Set<Long> skippedRunIds);
 
   /**
    * Lists about {@code limit} keys that have a version stamped from {@code fromMs} (inclusive) to
    * {@code toMs} (exclusive), at a cost that follows the writes in that range. A key that has such
    * a version throughout the scan appears at least once, unless the version is below the watermark.
    */
+  default CompletableFuture<ScanPage> scanByTime(
+      int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
+    return scanByTime(partitionIndex, fromMs, toMs, cursor, limit, Set.of());
+  }
+
+  /** May omit the live entries of {@code skippedRunIds}. */
   CompletableFuture<ScanPage> scanByTime(
-      int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit);
+      int partitionIndex,
+      long fromMs,
+      long toMs,
+      byte @Nullable [] cursor,
+      int limit,
+      Set<Long> skippedRunIds);
+
+  RunStore getRuns();
 
   /**
    * Calls {@code reader} with the partition's live tree, on the event loop. The tree is empty for

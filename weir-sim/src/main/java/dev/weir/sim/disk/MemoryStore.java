@@ -12,6 +12,7 @@ import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.PurgeRule;
+import dev.weir.core.store.RunStore;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -59,6 +61,7 @@ public final class MemoryStore implements Store {
   private final SimulatedDisk.Log log;
   private final LogPosition recoveredPosition;
   private final ChangeLog changeLog;
+  private final MemoryRuns runs;
   private final NavigableMap<Integer, MemoryPartition> partitions = new TreeMap<>();
   private final List<IntConsumer> dataLossListeners = new ArrayList<>();
 
@@ -78,6 +81,7 @@ public final class MemoryStore implements Store {
     this.disk = disk;
     image = disk.getImage();
     log = disk.openLog(loop);
+    runs = new MemoryRuns(this, loop.getRandom());
     recoveredPosition = image.isCorrupt ? LogPosition.EMPTY : image.position;
     if (image.isCorrupt) {
       image.watermarksMs.clear();
@@ -224,11 +228,16 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public RunStore getRuns() {
+    return runs;
+  }
+
+  @Override
   public ChangeLog getChangeLog() {
     return changeLog;
   }
 
-  private KeyState dropExpiredValues(int partitionIndex, Key key, KeyState state) {
+  KeyState dropExpiredValues(int partitionIndex, Key key, KeyState state) {
     return expiryTime.dropExpiredValues(state, getPartition(partitionIndex).getStoredUptimes(key));
   }
 
@@ -284,7 +293,12 @@ public final class MemoryStore implements Store {
 
   @Override
   public CompletableFuture<ScanPage> scanByHash(
-      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
+      int partitionIndex,
+      long firstHash,
+      long lastHash,
+      byte @Nullable [] cursor,
+      int limit,
+      Set<Long> skippedRunIds) {
     return readKeys(
         () ->
             getPartition(partitionIndex)
@@ -293,13 +307,19 @@ public final class MemoryStore implements Store {
                     limit,
                     disk.drawAnomaly(Anomaly.SHORT_SCAN_PAGE),
                     (key, state) ->
-                        Long.compareUnsigned(key.getOrderHash(), firstHash) >= 0
+                        !runs.hasLiveEntry(skippedRunIds, key, state)
+                            && Long.compareUnsigned(key.getOrderHash(), firstHash) >= 0
                             && Long.compareUnsigned(key.getOrderHash(), lastHash) <= 0));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanByTime(
-      int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
+      int partitionIndex,
+      long fromMs,
+      long toMs,
+      byte @Nullable [] cursor,
+      int limit,
+      Set<Long> skippedRunIds) {
     MemoryPartition partition = getPartition(partitionIndex);
     return readKeys(
         () -> {
@@ -309,9 +329,10 @@ public final class MemoryStore implements Store {
               limit,
               disk.drawAnomaly(Anomaly.SHORT_SCAN_PAGE),
               (key, state) ->
-                  state.versions().stream()
-                      .mapToLong(Version::timestampMs)
-                      .anyMatch(timestampMs -> timestampMs >= firstMs && timestampMs < toMs));
+                  !runs.hasLiveEntry(skippedRunIds, key, state)
+                      && state.versions().stream()
+                          .mapToLong(Version::timestampMs)
+                          .anyMatch(timestampMs -> timestampMs >= firstMs && timestampMs < toMs));
         });
   }
 
@@ -534,7 +555,7 @@ public final class MemoryStore implements Store {
     return disk.read(loop, false, reader);
   }
 
-  private <T> CompletableFuture<T> readKeys(Supplier<T> reader) {
+  <T> CompletableFuture<T> readKeys(Supplier<T> reader) {
     return disk.read(loop, disk.drawAnomaly(Anomaly.READ_ERROR), reader);
   }
 }

@@ -81,6 +81,7 @@ class FrameFuzzTest {
     runOutage(fixture);
     sendUnsignedContext(first);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
+    runHistoryPull(new RepairFixture(RepairFixture.configureThreeNodes()));
     runLaggingPair(new RepairFixture(RepairFixture.configureThreeNodes()));
     runHiddenPause(RepairFixture.configureThreeNodes().build());
     runCoolDownGossip(SimulatedCluster.builder().nodeCount(12).partitionCount(16).build());
@@ -135,6 +136,12 @@ class FrameFuzzTest {
                 .rpc()
                 .call(previous.getHost(1).getId(), SyncSource.ORPHAN_CHECK, 0, 1_000));
     previous.finishUpgrade();
+  }
+
+  private void runHistoryPull(RepairFixture fixture) {
+    fixture.cluster.getNetwork().setFrameListener(this::recordFrame);
+    RunPullTest.storeHistory(fixture, fixture.first, fixture.second);
+    fixture.runSeconds(10);
   }
 
   private void runCoolDownGossip(SimulatedCluster largeCluster) {

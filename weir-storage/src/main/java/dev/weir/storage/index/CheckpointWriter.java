@@ -139,6 +139,7 @@ public final class CheckpointWriter {
     int partitionIndex = partition.partitionIndex();
     var writeTimes = new KeyLists(partitionIndex);
     var hashes = new LongArrayList(checkpoint.flushed().getKeyHashes(partitionIndex));
+    hashes.addAll(checkpoint.generation().importedKeys.getHashes(partitionIndex));
     checkpoint
         .generation()
         .visitSorted(

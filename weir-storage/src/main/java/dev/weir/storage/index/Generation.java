@@ -66,6 +66,7 @@ public final class Generation {
 
   public final long number;
   public final RunCandidates runCandidates = new RunCandidates();
+  final ImportedKeys importedKeys = new ImportedKeys();
 
   /** The candidates that have changed since this generation was frozen. Event loop only. */
   public final IntSet replacedReferences = new IntOpenHashSet();

@@ -114,9 +114,18 @@ public final class PartitionSummary {
 
   /** Accounts for a key's change of state, and returns whether it gained a version. */
   public boolean updateKey(Key key, KeyState oldState, KeyState newState) {
+    dueCounts.updateKey(oldState, newState);
+    return updateVersions(key, oldState, newState);
+  }
+
+  /** Accounts for a new key in a run, which is collected with that run. */
+  public void addRunKey(Key key, KeyState state) {
+    updateVersions(key, KeyState.EMPTY, state);
+  }
+
+  private boolean updateVersions(Key key, KeyState oldState, KeyState newState) {
     isDirty = true;
     tree.updateKey(key, oldState, newState);
-    dueCounts.updateKey(oldState, newState);
     keyCount += (newState.isEmpty() ? 0 : 1) - (oldState.isEmpty() ? 0 : 1);
     for (int i = 0; i < oldState.versions().size(); i++) {
       Version version = oldState.versions().get(i);

@@ -280,7 +280,7 @@ public final class StateCache {
     Generation generation = Objects.requireNonNull(frozen);
     frozen = null;
     durableGeneration = generation.number;
-    if (generation.runCandidates.getByteCount() > 0) {
+    if (generation.runCandidates.getByteCount() > 0 || generation.importedKeys.getKeyCount() > 0) {
       evictedGeneration = generation.number;
     }
     for (Chunk chunk : generation.chunks) {
@@ -311,6 +311,16 @@ public final class StateCache {
 
   public RunCandidates getRunCandidates() {
     return active.runCandidates;
+  }
+
+  public ImportedKeys getImportedKeys() {
+    return active.importedKeys;
+  }
+
+  /** Returns false unless {@code key} may have been imported since the durable checkpoint. */
+  public boolean mayBeImported(PartitionKey key) {
+    return active.importedKeys.mayContain(key)
+        || (frozen != null && frozen.importedKeys.mayContain(key));
   }
 
   public boolean hasDirtyKeyFromRun(int partitionIndex) {

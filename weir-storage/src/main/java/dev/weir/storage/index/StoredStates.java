@@ -96,7 +96,13 @@ public record StoredStates(IndexDatabase database, RunReader runs) {
    * exclusive.
    */
   public Page readRunPageByTime(
-      int partitionIndex, KeyRange range, long fromMs, long toMs, int keyLimit) throws IOException {
+      int partitionIndex,
+      KeyRange range,
+      long fromMs,
+      long toMs,
+      int keyLimit,
+      Set<Long> skippedRunIds)
+      throws IOException {
     return runs.queryRuns(
         partitionIndex,
         active -> {
@@ -105,6 +111,7 @@ public record StoredStates(IndexDatabase database, RunReader runs) {
               runs.openScan(
                   active.stream()
                       .filter(stored -> stored.scope.overlapsStamps(fromMs, toMs))
+                      .filter(stored -> !skippedRunIds.contains(stored.run.getId()))
                       .toList(),
                   range);
           int examinedCount = 0;

@@ -67,6 +67,13 @@ public final class SegmentTable {
     setFileBytes(segment.id(), segment.fileBytes());
   }
 
+  /** Adds a closed segment, or raises its length and widens its expiry. */
+  public void extendSegment(Segment segment) {
+    Usage usage = usages.computeIfAbsent(segment.id(), unused -> new Usage());
+    usage.expiry = usage.expiry.merge(segment.expiry());
+    setFileBytes(segment.id(), Math.max(usage.fileBytes, segment.fileBytes()));
+  }
+
   void openSegment(int segmentId) {
     addSegment(new Segment(segmentId, 0, 0, ExpiryRange.EMPTY));
     Usage usage = usages.get(segmentId);

@@ -28,6 +28,19 @@ public final class BlockReader implements BlockSource {
 
   @Override
   public byte[] readContent(BlockAddress block) throws IOException {
+    int frameIndex = loadFrame(block);
+    return BlockCodec.decodeContent(block, window, frameIndex);
+  }
+
+  /** Returns the block as it is stored, without the frame's header. Valid until the next read. */
+  ByteBuffer readPayload(BlockAddress block) throws IOException {
+    int payloadIndex = loadFrame(block) + FrameFormat.FRAME_HEADER_BYTES;
+    return ByteBuffer.wrap(
+        window, payloadIndex, block.frameBytes() - FrameFormat.FRAME_HEADER_BYTES);
+  }
+
+  /** Verifies the block's frame, and returns its index in the window. */
+  private int loadFrame(BlockAddress block) throws IOException {
     int frameBytes = block.frameBytes();
     if (frameBytes < BlockCodec.HEADER_BYTES || frameBytes > BlockCodec.MAX_FRAME_BYTES) {
       throw new CorruptBlockException(block, "frameBytes=" + frameBytes);
@@ -40,7 +53,7 @@ public final class BlockReader implements BlockSource {
     if (!format.isValid(block.address(), ByteBuffer.wrap(window, frameIndex, frameBytes))) {
       throw new CorruptBlockException(block, "checksum mismatch");
     }
-    return BlockCodec.decodeContent(block, window, frameIndex);
+    return frameIndex;
   }
 
   private void fillWindow(BlockAddress block) throws IOException {

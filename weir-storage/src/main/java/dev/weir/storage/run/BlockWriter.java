@@ -4,6 +4,7 @@ import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentWriter;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** Appends blocks to one segment. Blocking; one thread at a time. */
 final class BlockWriter {
@@ -39,5 +40,18 @@ final class BlockWriter {
     remainingSkipCount = isPlain ? skipCount : 0;
     skipCount = isPlain ? Math.min(MAX_SKIP_COUNT, 2 * skipCount + 1) : 0;
     return block;
+  }
+
+  /** Appends a block that another store has encoded. */
+  BlockAddress appendPayload(ByteBuffer payload, int contentBytes) throws IOException {
+    long address =
+        segment.appendFrame(
+            output ->
+                output.writeBytes(
+                    payload.array(),
+                    payload.arrayOffset() + payload.position(),
+                    payload.remaining()));
+    return new BlockAddress(
+        address, segment.getFileBytes() - Addresses.getOffset(address), contentBytes);
   }
 }

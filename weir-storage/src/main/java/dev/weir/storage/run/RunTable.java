@@ -60,6 +60,10 @@ public final class RunTable {
     return lastSegmentId.updateAndGet(id -> Math.addExact(id, Addresses.ID_STEP));
   }
 
+  public void skipRunId(long runId) {
+    lastRunId.accumulateAndGet(runId, Math::max);
+  }
+
   public void skipSegmentId(int segmentId) {
     if (Addresses.isRunSegment(segmentId)) {
       lastSegmentId.accumulateAndGet(segmentId, Math::max);
@@ -96,7 +100,7 @@ public final class RunTable {
   /** Adds a run that is durable, and that its segments count already. */
   public void addDurableRun(StoredRun stored) {
     runsById.put(stored.run.getId(), stored);
-    lastRunId.accumulateAndGet(stored.run.getId(), Math::max);
+    skipRunId(stored.run.getId());
     stored.getLayout().listShares().forEach(share -> skipSegmentId(share.segmentId()));
     liveCount += stored.getLiveCount();
     if (!stored.pinnedEntries.isEmpty()) {

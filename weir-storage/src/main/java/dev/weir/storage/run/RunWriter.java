@@ -48,7 +48,7 @@ public final class RunWriter {
   }
 
   private final BlockWriter keyWriter;
-  private final BlockWriter valueWriter;
+  final BlockWriter valueWriter;
   private final KeyBlock.Builder keyBlock = new KeyBlock.Builder();
   private final ByteBuf valueBlock = Wire.createBuffer(4096);
   private boolean isValueBlockOpen;

@@ -15,6 +15,7 @@ import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PurgeRule;
+import dev.weir.core.store.RunPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
@@ -22,8 +23,10 @@ import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyTransfer;
+import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.PartRequest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -310,29 +313,70 @@ final class EntryFetcher {
     if (deltas.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    // The watermark does not wait for a banned node's data, which may lie below another replica's.
-    ClusterView view = context.topology().getView();
-    NodeId sourceId = target.source().getSourceId();
-    if (view != null && view.isBanned(sourceId)) {
-      throw new OperationException("node " + sourceId + " was removed from the cluster");
-    }
+    checkSourceIsMember(target);
     for (KeyEntry delta : deltas) {
       context.counters().bytesReceived += delta.state().getValueBytes();
     }
     long oldestMs = findOldestTimeMs(deltas);
     long costBytes = computeCost(deltas);
     int keyCount = deltas.size(); // A step that waits for the scheduler must not retain the values.
-    unstoredBytes += costBytes;
-    // The values have arrived, so the rate limit delays the next request and not their storage.
     CompletableFuture<Void> durable =
         lateMarkers
             .addPreservedValues(target.partitionIndex(), deltas)
             .thenCompose(complete -> storeDeltas(target, complete, origin));
+    return chargeStorage(target, costBytes, durable)
+        .thenRun(() -> recordRepair(target.partitionIndex(), keyCount, oldestMs));
+  }
+
+  /**
+   * Stores those entries at {@code indexes} that need no merge and no flag, with the page's blocks.
+   *
+   * @return the indexes of the stored entries, once they are durable
+   */
+  CompletableFuture<BitSet> importEntries(Target target, RunPage page, BitSet indexes) {
+    checkSourceIsMember(target);
+    int partitionIndex = target.partitionIndex();
+    long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
+    long dueTimeMs =
+        Math.max(store.getWatermarkMs(partitionIndex), store.getPurgeTimeMs(partitionIndex));
+    var selectedIndexes = new BitSet();
+    for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
+      KeyState state = page.entries().get(i).state();
+      if (state.getCollectionTimeMs() > dueTimeMs
+          && LateMarkers.flagLateValues(KeyState.EMPTY, purgeTimeMs, state).isEmpty()) {
+        selectedIndexes.set(i);
+      }
+    }
+    context.counters().bytesReceived += page.values().length;
+    CompletableFuture<BitSet> durable =
+        store.getRuns().importPage(partitionIndex, page, selectedIndexes);
+    return chargeStorage(target, page.getCostBytes(), durable)
+        .thenApply(
+            importedIndexes -> {
+              List<KeyEntry> imported =
+                  importedIndexes.stream().mapToObj(page.entries()::get).toList();
+              recordRepair(partitionIndex, imported.size(), findOldestTimeMs(imported));
+              return importedIndexes;
+            });
+  }
+
+  /** The values have arrived, so the rate limit delays the next request and not their storage. */
+  private <T> CompletableFuture<T> chargeStorage(
+      Target target, long costBytes, CompletableFuture<T> durable) {
+    unstoredBytes += costBytes;
     return context
         .scheduler()
         .submit(target.workClass(), costBytes, () -> durable)
-        .whenComplete((result, failure) -> unstoredBytes -= costBytes)
-        .thenRun(() -> recordRepair(target.partitionIndex(), keyCount, oldestMs));
+        .whenComplete((result, failure) -> unstoredBytes -= costBytes);
+  }
+
+  private void checkSourceIsMember(Target target) {
+    // The watermark does not wait for a banned node's data, which may lie below another replica's.
+    ClusterView view = context.topology().getView();
+    NodeId sourceId = target.source().getSourceId();
+    if (view != null && view.isBanned(sourceId)) {
+      throw new OperationException("node " + sourceId + " was removed from the cluster");
+    }
   }
 
   /** The source may fail before the third replica has fetched a write from below the watermark. */

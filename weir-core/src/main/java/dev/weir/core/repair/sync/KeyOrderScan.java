@@ -8,6 +8,7 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.Key;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * its hash tag, possibly faster than a throttled scan reads it. So once a page lies within one tag,
  * the scan looks up the tag's last key, and leaves the tag there.
  */
-record KeyOrderScan(Store store, int partitionIndex, long firstHash, long lastHash) {
+record KeyOrderScan(
+    Store store, int partitionIndex, long firstHash, long lastHash, Set<Long> skippedRunIds) {
   /** {@code tagEndKey} has the order hash of {@code lastKey}. */
   private record Position(Key lastKey, @Nullable Key tagEndKey) {
     static final Codec<Position> CODEC =
@@ -59,12 +61,13 @@ record KeyOrderScan(Store store, int partitionIndex, long firstHash, long lastHa
   private CompletableFuture<ScanPage> readKeys(@Nullable Position position, int keyLimit) {
     if (position == null || !position.isAtTagEnd()) {
       byte[] lastKey = position == null ? null : position.lastKey().getBytes();
-      return store.scanByHash(partitionIndex, firstHash, lastHash, lastKey, keyLimit);
+      return store.scanByHash(
+          partitionIndex, firstHash, lastHash, lastKey, keyLimit, skippedRunIds);
     }
     long tagHash = position.lastKey().getOrderHash();
     return tagHash == lastHash
         ? CompletableFuture.completedFuture(new ScanPage(List.of(), null))
-        : store.scanByHash(partitionIndex, tagHash + 1, lastHash, null, keyLimit);
+        : store.scanByHash(partitionIndex, tagHash + 1, lastHash, null, keyLimit, skippedRunIds);
   }
 
   private CompletableFuture<Position> advancePosition(@Nullable Position previous, Key lastKey) {

@@ -7,6 +7,7 @@ import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ final class PagePuller {
   }
 
   /** Completes as {@link EntryFetcher#fetchMissing} does. */
-  CompletableFuture<ScanPage> pullPage(ScanRange range, byte @Nullable [] cursor) {
+  CompletableFuture<ScanPage> pullPage(
+      ScanRange range, byte @Nullable [] cursor, Set<Long> skippedRunIds) {
     long valueCostBytes = 0;
     if (valuesBeforeMs > 0) {
       fetcher.checkStoreAccepts();
@@ -52,7 +54,8 @@ final class PagePuller {
             range,
             cursor,
             valuesBeforeMs,
-            valueCostBytes);
+            valueCostBytes,
+            skippedRunIds);
     List<KeyEntry> unloaded = new ArrayList<>();
     return target
         .source()

@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.tree.BucketDifference;
@@ -7,6 +8,7 @@ import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -114,9 +116,34 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
         : PAGE_COST_BYTES;
   }
 
-  CompletableFuture<ScanPage> scanPage(Store store, int partitionIndex, byte @Nullable [] cursor) {
+  CompletableFuture<ScanPage> scanPage(
+      Store store, int partitionIndex, byte @Nullable [] cursor, Set<Long> skippedRunIds) {
     return dimension == Dimension.KEY_HASH
-        ? new KeyOrderScan(store, partitionIndex, first, last).readPage(cursor, MAX_PAGE_KEY_COUNT)
-        : store.scanByTime(partitionIndex, first, last + 1, cursor, MAX_PAGE_KEY_COUNT);
+        ? new KeyOrderScan(store, partitionIndex, first, last, skippedRunIds)
+            .readPage(cursor, MAX_PAGE_KEY_COUNT)
+        : store.scanByTime(
+            partitionIndex, first, last + 1, cursor, MAX_PAGE_KEY_COUNT, skippedRunIds);
+  }
+
+  /**
+   * Returns whether a scan of the sorted {@code ranges} lists {@code entry}, which has one version.
+   */
+  static boolean containsEntry(List<ScanRange> ranges, KeyEntry entry) {
+    for (int low = 0, high = ranges.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      ScanRange range = ranges.get(middle);
+      long position =
+          range.dimension == Dimension.KEY_HASH
+              ? entry.key().getOrderHash()
+              : SyncProtocol.getLatestTimestampMs(entry.state());
+      if (Long.compareUnsigned(position, range.first) < 0) {
+        high = middle;
+      } else if (Long.compareUnsigned(position, range.last) > 0) {
+        low = middle + 1;
+      } else {
+        return true;
+      }
+    }
+    return false;
   }
 }

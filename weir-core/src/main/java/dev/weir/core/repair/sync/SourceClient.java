@@ -34,6 +34,10 @@ final class SourceClient {
     return sourceId;
   }
 
+  long getRunPageBytes() {
+    return Math.min(SyncProtocol.MAX_RUN_PAGE_BYTES, window.getLimitBytes());
+  }
+
   long getBatchBytes() {
     return window.getBatchBytes();
   }

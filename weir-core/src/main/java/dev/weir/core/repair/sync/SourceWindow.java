@@ -58,6 +58,10 @@ final class SourceWindow {
     return SyncProtocol.TIMEOUT_MS + costBytes / MIN_BYTES_PER_MS;
   }
 
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
   long getBatchBytes() {
     return Math.min(MAX_BATCH_BYTES, limitBytes);
   }

@@ -9,6 +9,8 @@ import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.RunPage;
+import dev.weir.core.store.RunSummary;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
@@ -20,6 +22,9 @@ import dev.weir.core.version.Version;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The requests with which one node pulls a partition's data from another. */
@@ -75,7 +80,18 @@ final class SyncProtocol {
       ScanRange range,
       byte @Nullable [] cursor,
       long valuesBeforeMs,
-      long valueCostBytes) {}
+      long valueCostBytes,
+      Set<Long> skippedRunIds) {}
+
+  /** {@code buckets} are all those of the source's tree, also below its watermark. */
+  record RunListing(List<RunSummary> runs, List<BucketDigest> buckets) {}
+
+  record RunPageRequest(
+      int partitionIndex,
+      WorkClass workClass,
+      long runId,
+      byte @Nullable [] cursor,
+      long maxBytes) {}
 
   /** Ends a pass. With a {@code mark} it asks for the keys overwritten since then. */
   record FinishRequest(int partitionIndex, @Nullable OverwriteMark mark) {}
@@ -89,6 +105,16 @@ final class SyncProtocol {
   record FetchPartRequest(int partitionIndex, WorkClass workClass, PartRequest part) {}
 
   record LookupResponse(SourceState state, List<KeyState> keyStates) {}
+
+  static final long MAX_RUN_PAGE_BYTES = 1 << 20;
+
+  /** Added to a scan's dimension. Runs are pulled only once every member is upgraded. */
+  private static final int SKIPPED_RUNS_FLAG = 2;
+
+  private static final Codec<List<Long>> RUN_IDS =
+      Codec.listOf(Codec.of((id, output) -> Wire.writeVarLong(output, id), Wire::readVarLong));
+  private static final Codec<List<RunSummary>> RUNS = Codec.listOf(RunSummary.CODEC);
+  private static final Codec<List<KeyEntry>> RUN_ENTRIES = Codec.listOf(KeyEntry.METADATA_CODEC);
 
   private static final int LEAVES_FLAG = 1;
 
@@ -259,6 +285,50 @@ final class SyncProtocol {
                       PartRequest.CODEC.decode(input))),
           KeyStateCodec.WITH_LOADED_VALUES);
 
+  /** Takes the partition index. */
+  static final RpcMethod<Integer, RunListing> LIST_RUNS =
+      createMethod(
+          58,
+          "repair.list_runs",
+          MessageSafety.REPAIR,
+          Codec.of(
+              (partitionIndex, output) -> Wire.writeVarLong(output, partitionIndex),
+              Wire::readVarInt),
+          Codec.of(
+              (listing, output) -> {
+                RUNS.encode(listing.runs(), output);
+                BUCKETS.encode(listing.buckets(), output);
+              },
+              input -> new RunListing(RUNS.decode(input), BUCKETS.decode(input))));
+
+  /** Answers with no page if the source no longer has the run, or cannot read it. */
+  static final RpcMethod<RunPageRequest, Optional<RunPage>> FETCH_RUN_PAGE =
+      createMethod(
+          59,
+          "repair.fetch_run_page",
+          FETCH_SAFETY,
+          Codec.of(
+              (request, output) -> {
+                Wire.writeVarLong(output, request.partitionIndex());
+                Wire.writeVarLong(output, request.workClass().ordinal());
+                Wire.writeVarLong(output, request.runId());
+                writeCursor(request.cursor(), output);
+                Wire.writeVarLong(output, request.maxBytes());
+              },
+              input ->
+                  new RunPageRequest(
+                      Wire.readVarInt(input),
+                      Wire.readEnum(input, WORK_CLASSES),
+                      Wire.readVarLong(input),
+                      readCursor(input),
+                      Wire.readVarLong(input))),
+          Codec.of(
+              (response, output) -> {
+                output.writeBoolean(response.isPresent());
+                response.ifPresent(page -> writeRunPage(page, output));
+              },
+              input -> input.readBoolean() ? Optional.of(readRunPage(input)) : Optional.empty()));
+
   private SyncProtocol() {}
 
   /** Returns the scheduler's and the window's cost of moving one key's state. */
@@ -298,26 +368,45 @@ final class SyncProtocol {
   private static void writeScanRequest(ScanRequest request, ByteBuf output) {
     Wire.writeVarLong(output, request.partitionIndex());
     Wire.writeVarLong(output, request.workClass().ordinal());
-    Wire.writeVarLong(output, request.range().dimension().ordinal());
+    boolean skipsRuns = !request.skippedRunIds().isEmpty();
+    Wire.writeVarLong(
+        output, request.range().dimension().ordinal() | (skipsRuns ? SKIPPED_RUNS_FLAG : 0));
     output.writeLong(request.range().first()).writeLong(request.range().last());
     Wire.writeVarLong(output, request.range().expectedKeyCount());
     writeCursor(request.cursor(), output);
     Wire.writeVarLong(output, request.valuesBeforeMs());
     Wire.writeVarLong(output, request.valueCostBytes());
+    if (skipsRuns) {
+      RUN_IDS.encode(request.skippedRunIds().stream().sorted().toList(), output);
+    }
   }
 
   private static ScanRequest readScanRequest(ByteBuf input) {
+    int partitionIndex = Wire.readVarInt(input);
+    WorkClass workClass = Wire.readEnum(input, WORK_CLASSES);
+    int flags = Wire.readVarInt(input);
     return new ScanRequest(
-        Wire.readVarInt(input),
-        Wire.readEnum(input, WORK_CLASSES),
+        partitionIndex,
+        workClass,
         new ScanRange(
-            Wire.readEnum(input, DIMENSIONS),
+            DIMENSIONS[Objects.checkIndex(flags & ~SKIPPED_RUNS_FLAG, DIMENSIONS.length)],
             input.readLong(),
             input.readLong(),
             Wire.readVarLong(input)),
         readCursor(input),
         Wire.readVarLong(input),
-        Wire.readVarLong(input));
+        Wire.readVarLong(input),
+        (flags & SKIPPED_RUNS_FLAG) == 0 ? Set.of() : Set.copyOf(RUN_IDS.decode(input)));
+  }
+
+  private static void writeRunPage(RunPage page, ByteBuf output) {
+    RUN_ENTRIES.encode(page.entries(), output);
+    Wire.writeBytes(output, page.values());
+    writeCursor(page.nextCursor(), output);
+  }
+
+  private static RunPage readRunPage(ByteBuf input) {
+    return new RunPage(RUN_ENTRIES.decode(input), Wire.readBytes(input), readCursor(input));
   }
 
   private static void writeCursor(byte @Nullable [] cursor, ByteBuf output) {

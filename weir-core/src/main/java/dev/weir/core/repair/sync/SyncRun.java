@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * The pull for one {@link SyncGoal}.
@@ -101,9 +102,7 @@ final class SyncRun {
                   .readLocalTree(tree -> tree.findDifferences(current))
                   .thenCompose(
                       differences ->
-                          session.pullRanges(
-                              ScanRange.coverBuckets(differences, session.getLocalWatermarkMs()),
-                              new PagePuller(session, fetcher, observer)))
+                          pullDifferences(differences, session.getLocalWatermarkMs(), observer))
                   .thenCompose(
                       result ->
                           session.finishPass(
@@ -153,7 +152,7 @@ final class SyncRun {
     if (session.options.scope() == SyncGoal.Scope.ALL_KEYS) {
       var range = new ScanRange(Dimension.KEY_HASH, 0, -1, description.keyCount());
       return session
-          .pullRanges(List.of(range), createPuller())
+          .pullRanges(List.of(range), createPuller(), Set.of())
           .thenCompose(result -> session.finishPass(null))
           .thenApply(response -> null);
     }
@@ -194,8 +193,7 @@ final class SyncRun {
 
   private CompletableFuture<Void> pullBuckets(
       Description description, List<BucketDifference> differences, long fromMs, int passNumber) {
-    return session
-        .pullRanges(ScanRange.coverBuckets(differences, fromMs), createPuller())
+    return pullDifferences(differences, fromMs, this::recordCorrection)
         .thenCompose(result -> session.finishPass(description.mark()))
         .thenApply(
             response ->
@@ -261,10 +259,57 @@ final class SyncRun {
   private CompletableFuture<Void> runHashPass() {
     return session
         .describeSource(Dimension.KEY_HASH)
-        .thenCompose(session::findSourceRanges)
-        .thenCompose(ranges -> session.pullRanges(ranges, createPuller()))
+        .thenCompose(this::pullLeaves)
         .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
+  }
+
+  private CompletableFuture<Void> pullLeaves(Description description) {
+    long missingKeyCount = description.keyCount() - context.store().getKeyCount(partitionIndex);
+    return session
+        .findSourceRanges(description)
+        .thenCompose(
+            ranges ->
+                pullRanges(
+                    ranges,
+                    missingKeyCount,
+                    () -> session.findSourceRanges(description),
+                    this::recordCorrection));
+  }
+
+  private CompletableFuture<Void> pullDifferences(
+      List<BucketDifference> differences, long fromMs, BiConsumer<KeyEntry, KeyState> observer) {
+    List<BucketDigest> buckets = differences.stream().map(BucketDifference::remote).toList();
+    return pullRanges(
+        ScanRange.coverBuckets(differences, fromMs),
+        differences.stream().mapToLong(RunPuller::countMissingVersions).sum(),
+        () ->
+            session.readLocalTree(
+                tree -> ScanRange.coverBuckets(tree.findDifferences(buckets), fromMs)),
+        observer);
+  }
+
+  /**
+   * Pulls whole runs if that pays, and then lists what {@code comparison} finds still different.
+   */
+  private CompletableFuture<Void> pullRanges(
+      List<ScanRange> ranges,
+      long missingKeyCount,
+      Supplier<CompletableFuture<List<ScanRange>>> comparison,
+      BiConsumer<KeyEntry, KeyState> observer) {
+    var puller = new PagePuller(session, fetcher, observer);
+    if (missingKeyCount < RunPuller.MIN_MISSING_KEY_COUNT || !context.node().features().isOpen()) {
+      return session.pullRanges(ranges, puller, Set.of());
+    }
+    return new RunPuller(session, fetcher, ranges, observer)
+        .pullRuns()
+        .thenCompose(
+            runIds ->
+                runIds.isEmpty()
+                    ? session.pullRanges(ranges, puller, runIds)
+                    : comparison
+                        .get()
+                        .thenCompose(remaining -> session.pullRanges(remaining, puller, runIds)));
   }
 
   /** A state that compared equal may not have been durable yet. */

@@ -15,6 +15,7 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.tree.HashTree;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -175,8 +176,12 @@ final class SyncSession {
             leaves -> ScanRange.coverLeaves(description.leaves(), leaves, description.keyCount()));
   }
 
-  CompletableFuture<Void> pullRanges(List<ScanRange> ranges, PagePuller puller) {
-    return scanRanges(ranges, puller::pullPage, entries -> CompletableFuture.completedFuture(null));
+  CompletableFuture<Void> pullRanges(
+      List<ScanRange> ranges, PagePuller puller, Set<Long> skippedRunIds) {
+    return scanRanges(
+        ranges,
+        (range, cursor) -> puller.pullPage(range, cursor, skippedRunIds),
+        entries -> CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
@@ -186,7 +191,8 @@ final class SyncSession {
             target
                 .source()
                 .scanPage(
-                    new ScanRequest(partitionIndex, options.workClass(), range, cursor, 0, 0)),
+                    new ScanRequest(
+                        partitionIndex, options.workClass(), range, cursor, 0, 0, Set.of())),
         handler);
   }
 
@@ -201,7 +207,7 @@ final class SyncSession {
   private CompletableFuture<ScanPage> readLocalPage(ScanRange range, byte @Nullable [] cursor) {
     return submitStep(
         range.computePageCostBytes(cursor),
-        () -> range.scanPage(context.store(), partitionIndex, cursor));
+        () -> range.scanPage(context.store(), partitionIndex, cursor, Set.of()));
   }
 
   /** Completes when the source durably holds, or has replaced, {@code entries}. */
@@ -278,7 +284,14 @@ final class SyncSession {
                         .thenApply(result -> position.cursor == null)));
   }
 
-  private void recordProgress(int keyCount) {
+  /** Counts the keys of {@code ranges} as remaining while {@code pull} runs. */
+  <T> CompletableFuture<T> trackProgress(
+      List<ScanRange> ranges, Supplier<CompletableFuture<T>> pull) {
+    expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
+    return pull.get().whenComplete((result, failure) -> expectedKeyCount = scannedKeyCount);
+  }
+
+  void recordProgress(int keyCount) {
     scannedKeyCount += keyCount;
     context.counters().keysScanned += keyCount;
     options.progressListener().accept(new SyncProgress(scannedKeyCount, expectedKeyCount));

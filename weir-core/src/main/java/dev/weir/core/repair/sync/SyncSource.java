@@ -17,9 +17,11 @@ import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.RunPage;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.ValueBudget;
@@ -29,6 +31,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -92,6 +95,8 @@ public final class SyncSource {
         ORPHAN_CHECK, (sender, partitionIndex) -> CompletableFuture.completedFuture(KEEP_ORPHANS));
     rpc.registerQuery(SyncProtocol.SCAN, (sender, request) -> scanRange(request));
     rpc.register(SyncProtocol.FINISH, (sender, request) -> finishPass(request));
+    rpc.registerQuery(SyncProtocol.LIST_RUNS, (sender, partitionIndex) -> listRuns(partitionIndex));
+    rpc.registerQuery(SyncProtocol.FETCH_RUN_PAGE, (sender, request) -> fetchRunPage(request));
     rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
     rpc.registerQuery(SyncProtocol.FETCH, (sender, request) -> fetchKeys(request));
     rpc.registerQuery(SyncProtocol.FETCH_PART, (sender, request) -> fetchPart(request));
@@ -150,7 +155,11 @@ public final class SyncSource {
     return submitStep(
             request.workClass(),
             request.range().computePageCostBytes(request.cursor()),
-            () -> request.range().scanPage(store, request.partitionIndex(), request.cursor()))
+            () ->
+                request
+                    .range()
+                    .scanPage(
+                        store, request.partitionIndex(), request.cursor(), request.skippedRunIds()))
         .thenCompose(page -> loadValues(request, page));
   }
 
@@ -253,6 +262,33 @@ public final class SyncSource {
       }
     }
     return states;
+  }
+
+  private CompletableFuture<SyncProtocol.RunListing> listRuns(int partitionIndex) {
+    return store.readTree(
+        partitionIndex,
+        tree ->
+            new SyncProtocol.RunListing(
+                store.getRuns().listRuns(partitionIndex), tree.listBuckets(0, 0)));
+  }
+
+  private CompletableFuture<Optional<RunPage>> fetchRunPage(SyncProtocol.RunPageRequest request) {
+    long maxBytes = Math.min(request.maxBytes(), SyncProtocol.MAX_RUN_PAGE_BYTES);
+    return submitStep(
+            request.workClass(),
+            maxBytes,
+            () ->
+                Futures.toOptional(
+                    context.loop(),
+                    store
+                        .getRuns()
+                        .readPage(
+                            request.partitionIndex(), request.runId(), request.cursor(), maxBytes)))
+        .thenApply(
+            response -> {
+              response.ifPresent(page -> context.counters().bytesSent += page.values().length);
+              return response;
+            });
   }
 
   private CompletableFuture<KeyState> fetchPart(FetchPartRequest request) {
