@@ -1,11 +1,13 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.run.Run;
 import dev.weir.storage.run.RunCursor;
+import dev.weir.storage.run.RunLookup;
 import dev.weir.storage.run.RunReader;
 import dev.weir.storage.run.RunScan;
 import dev.weir.storage.run.StoredRun;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +48,18 @@ public record StoredStates(IndexDatabase database, RunReader runs) {
 
   /** As {@link IndexDatabase#readStates}. */
   public List<KeyState> readStates(List<PartitionKey> keys) throws IOException {
-    var states = new ArrayList<>(database.readStates(keys));
-    for (int i = 0; i < states.size(); i++) {
-      if (states.get(i).isEmpty()) {
-        states.set(i, runs.findState(keys.get(i).partitionIndex(), keys.get(i).key()));
+    var states = new ArrayList<KeyState>(keys.size());
+    var limit = new MetadataLimit();
+    var lookup = new RunLookup(runs);
+    for (int i = 0; i < keys.size() && !limit.isReached(); i++) {
+      PartitionKey key = keys.get(i);
+      KeyState state = lookup.findFollowingState(key);
+      if (state == null) {
+        KeyState rowState = database.readStates(List.of(key)).get(0);
+        state = rowState.isEmpty() ? lookup.findState(key) : rowState;
       }
+      states.add(state);
+      limit.addState(state);
     }
     return states;
   }

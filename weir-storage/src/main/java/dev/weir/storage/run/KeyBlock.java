@@ -66,6 +66,11 @@ public final class KeyBlock {
     return new Key(Arrays.copyOfRange(keys, keyOffsets[index], keyOffsets[index + 1]));
   }
 
+  boolean hasKey(int index, Key key) {
+    return Arrays.equals(
+        keys, keyOffsets[index], keyOffsets[index + 1], key.getBytes(), 0, key.getBytes().length);
+  }
+
   KeyState getState(int index) {
     return states.getState(index);
   }

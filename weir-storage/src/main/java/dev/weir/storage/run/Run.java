@@ -89,9 +89,11 @@ public final class Run {
 
   /** Returns whether an entry from {@code firstIndex} to {@code endIndex}, exclusive, is live. */
   boolean hasLiveEntry(int firstIndex, int endIndex) {
-    for (int i = firstIndex; i < endIndex; i++) {
-      if (!isDead(i)) {
-        return true;
+    AtomicLongArray words = deadWords;
+    for (int i = firstIndex; i < endIndex; i += Long.SIZE - i % Long.SIZE) {
+      long liveBits = words == null ? 1 : ~words.get(i / Long.SIZE) >>> i;
+      if (liveBits != 0) {
+        return i + Long.numberOfTrailingZeros(liveBits) < endIndex;
       }
     }
     return false;

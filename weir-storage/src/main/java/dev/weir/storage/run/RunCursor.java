@@ -64,6 +64,21 @@ public final class RunCursor {
     return range.isReversed() ? range.lower().isBelow(key) : !range.upper().isBelow(key);
   }
 
+  /**
+   * Moves to the following entry of the current key block, if it is live and has {@code nextKey}.
+   */
+  boolean tryAdvanceTo(Key nextKey) {
+    if (block == null
+        || indexInBlock + 1 == block.getEntryCount()
+        || !block.hasKey(indexInBlock + 1, nextKey)
+        || run.isDead(getEntryIndex() + 1)) {
+      return false;
+    }
+    indexInBlock++;
+    key = nextKey;
+    return true;
+  }
+
   private boolean nextBlock() throws IOException {
     boolean isFirst = blockIndex == NOT_STARTED;
     if (isFirst && !run.hasLiveEntry(0, run.getLayout().entryCount())) {

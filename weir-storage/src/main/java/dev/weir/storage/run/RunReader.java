@@ -8,9 +8,11 @@ import dev.weir.protocol.Slots;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the live entries of a store's runs. Blocking and thread-safe. */
 public final class RunReader {
@@ -78,12 +80,18 @@ public final class RunReader {
 
   /** Returns the state of the key's live entry, or the empty state. */
   public KeyState findState(int partitionIndex, Key key) throws IOException {
-    return Slots.findTagEnd(key.getBytes()) < 0 || table.listActiveRuns(partitionIndex).isEmpty()
-        ? KeyState.EMPTY
-        : queryRuns(partitionIndex, runs -> findState(runs, key));
+    RunCursor entry = findEntry(partitionIndex, key);
+    return entry == null ? KeyState.EMPTY : entry.getState();
   }
 
-  private KeyState findState(List<StoredRun> runs, Key key) throws IOException {
+  /** Returns a cursor at the key's live entry, if it has one. */
+  @Nullable RunCursor findEntry(int partitionIndex, Key key) throws IOException {
+    return Slots.findTagEnd(key.getBytes()) < 0 || table.listActiveRuns(partitionIndex).isEmpty()
+        ? null
+        : queryRuns(partitionIndex, runs -> findEntry(runs, key)).orElse(null);
+  }
+
+  private Optional<RunCursor> findEntry(List<StoredRun> runs, Key key) throws IOException {
     String pattern = KeyZone.toPattern(key);
     var candidates = new ArrayList<Run>();
     for (int i = runs.size() - 1; i >= 0; i--) {
@@ -97,7 +105,7 @@ public final class RunReader {
     for (Run run : candidates) {
       var cursor = new RunCursor(run, range, blocks);
       if (cursor.nextEntry()) {
-        return cursor.getState();
+        return Optional.of(cursor);
       }
       if (shouldLoadFilter && run.getFilterBytes() == 0) {
         shouldLoadFilter = false; // One for each lookup, so that none takes long.
@@ -108,6 +116,6 @@ public final class RunReader {
         }
       }
     }
-    return KeyState.EMPTY;
+    return Optional.empty();
   }
 }
