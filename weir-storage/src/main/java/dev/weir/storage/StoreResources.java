@@ -160,13 +160,13 @@ final class StoreResources implements AutoCloseable {
     rangeReaders = createReadExecutor("range", 8, ThreadClass.NORMAL);
     backgroundReaders = createBackgroundExecutor("scan", 4);
     repairReaders = createBackgroundExecutor("repair", 12);
-    checkpointThread = createExecutor("checkpoint", 1);
-    compactionThread = createExecutor("compaction", 1);
+    checkpointThread = createBatchExecutor("checkpoint");
+    compactionThread = createBatchExecutor("compaction");
     mergeThread =
-        createExecutor("merge", 1, ThreadClass.NORMAL, backgroundMailbox, errors::recordReadError);
+        createExecutor("merge", 1, ThreadClass.BATCH, backgroundMailbox, errors::recordReadError);
     BlockCodec.loadNativeLibrary();
     importThread =
-        createExecutor("import", 1, ThreadClass.NORMAL, backgroundMailbox, errors::recordReadError);
+        createExecutor("import", 1, ThreadClass.BATCH, backgroundMailbox, errors::recordReadError);
     fileThread = createExecutor("files", 2);
     changeStore =
         new FileChangeStore(
@@ -193,6 +193,10 @@ final class StoreResources implements AutoCloseable {
 
   private IoExecutor createExecutor(String name, int threadCount) {
     return createExecutor(name, threadCount, ThreadClass.NORMAL, mailbox, loop::fail);
+  }
+
+  private IoExecutor createBatchExecutor(String name) {
+    return createExecutor(name, 1, ThreadClass.BATCH, mailbox, loop::fail);
   }
 
   private IoExecutor createWriteExecutor(String name) {
