@@ -37,8 +37,8 @@ final class CongestionControl {
   private static final long COORDINATING_LATENESS_NANOS = MILLISECONDS.toNanos(7);
   private static final long MAX_LATENESS_NANOS = MILLISECONDS.toNanos(13);
 
-  /** The longest flush interval leaves 8,000 socket writes/s. */
-  private static final long MAX_INTERVAL_NANOS_PER_CONNECTION = MICROSECONDS.toNanos(125);
+  /** The longest flush interval leaves 6,000 socket writes/s (journal/flush-policy.md). */
+  private static final long MAX_INTERVAL_NANOS_PER_CONNECTION = MICROSECONDS.toNanos(167);
 
   private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
@@ -165,6 +165,11 @@ final class CongestionControl {
     }
     directCredit--;
     return true;
+  }
+
+  /** Returns the flush interval without the configured delay. */
+  long getCongestedIntervalNanos() {
+    return congestedIntervalNanos;
   }
 
   long getFlushIntervalNanos() {

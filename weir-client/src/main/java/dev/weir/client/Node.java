@@ -95,7 +95,10 @@ final class Node {
   void runTick(boolean isPathStalled, long nowNanos) {
     boolean needsPing =
         !isPathStalled
-            && health.recordTick(connection != null && connection.isAwaitingReply(), nowNanos);
+            && health.recordTick(
+                connection != null && connection.isAwaitingReply(),
+                dispatcher.congestion.getCongestedIntervalNanos(),
+                nowNanos);
     if (needsPing && (canAccept(nowNanos) || isFull(nowNanos))) {
       ensureConnection(nowNanos).sendPing(nowNanos);
     }

@@ -53,6 +53,7 @@ final class NodeHealth {
   private final Runnable coolDownListener;
   private State state = State.HEALTHY;
   private int silentTickCount;
+  private long congestionTickCount;
   private long unresponsiveTickCount;
   private int lossScore;
 
@@ -97,19 +98,25 @@ final class NodeHealth {
     return roundTripNanos;
   }
 
-  /** Advances one tick and returns whether the node should be sent a PING. */
-  boolean recordTick(boolean awaitingReply, long nowNanos) {
+  /**
+   * Advances one tick and returns whether the node should be sent a PING.
+   *
+   * @param congestionNanos extends both limits, so that a congested path gets no further packets
+   */
+  boolean recordTick(boolean awaitingReply, long congestionNanos, long nowNanos) {
+    congestionTickCount = silentTickCount == 0 ? congestionNanos / TICK_NANOS : congestionTickCount;
     silentTickCount = awaitingReply ? silentTickCount + 1 : 0;
+    long excessTickCount = silentTickCount - congestionTickCount;
     unresponsiveTickCount += state == State.UNRESPONSIVE ? 1 : 0;
     long roundTripTickCount = roundTripNanos / TICK_NANOS;
-    if (silentTickCount >= UNRESPONSIVE_TICK_COUNT + 2 * roundTripTickCount) {
+    if (excessTickCount >= UNRESPONSIVE_TICK_COUNT + 2 * roundTripTickCount) {
       recordUnresponsive(nowNanos);
     }
     if (state != State.HEALTHY && nowNanos - nextProbeNanos >= 0) {
       nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
       return true;
     }
-    return silentTickCount == PING_TICK_COUNT + roundTripTickCount;
+    return excessTickCount == PING_TICK_COUNT + roundTripTickCount;
   }
 
   void recordUnresponsive(long nowNanos) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class NodeHealthTest {
   private long nowNanos;
+  private long congestionNanos;
   private final NodeHealth health = new NodeHealth(nowNanos, () -> {});
 
   /** Returns the number of PING requests during {@code tickCount} ticks. */
@@ -17,7 +18,7 @@ class NodeHealthTest {
     int pingCount = 0;
     for (int tick = 0; tick < tickCount; tick++) {
       nowNanos += NodeHealth.TICK_NANOS;
-      pingCount += health.recordTick(awaitingReply, nowNanos) ? 1 : 0;
+      pingCount += health.recordTick(awaitingReply, congestionNanos, nowNanos) ? 1 : 0;
     }
     return pingCount;
   }
@@ -25,6 +26,17 @@ class NodeHealthTest {
   @Test
   void detectsSilenceAfterOnePingAnd45Ms() {
     assertThat(advanceTicks(8, true)).isEqualTo(1);
+    assertThat(health.getState()).isEqualTo(NodeHealth.State.HEALTHY);
+    advanceTicks(1, true);
+    assertThat(health.getState()).isEqualTo(NodeHealth.State.UNRESPONSIVE);
+  }
+
+  @Test
+  void extendsBothLimitsByTheCongestionAtTheStartOfTheSilence() {
+    congestionNanos = 4 * NodeHealth.TICK_NANOS;
+    assertThat(advanceTicks(6, true)).isZero();
+    congestionNanos = 0;
+    assertThat(advanceTicks(6, true)).isEqualTo(1);
     assertThat(health.getState()).isEqualTo(NodeHealth.State.HEALTHY);
     advanceTicks(1, true);
     assertThat(health.getState()).isEqualTo(NodeHealth.State.UNRESPONSIVE);
