@@ -61,7 +61,10 @@ final class Checkpointer {
 
   private static final long MIN_FLUSH_BYTES = 8 << 20;
 
-  /** A flush loads the values that are not cached into at most this fraction of the heap. */
+  /**
+   * Each pass of a flush loads the values that are not cached into at most this fraction of the
+   * heap.
+   */
   private static final int FLUSH_HEAP_DIVISOR = 16;
 
   /** If merges are this far behind in a partition, more runs would make its reads too slow. */
@@ -95,6 +98,12 @@ final class Checkpointer {
   private @Nullable String error;
   private boolean isRebuildingFilters;
   private volatile boolean isUrgent;
+
+  /**
+   * A full state cache refuses writes, so a flush ends early once the next generation has a quarter
+   * of it.
+   */
+  private volatile boolean isCacheFilling;
 
   Checkpointer(
       StoreResources resources,
@@ -168,6 +177,7 @@ final class Checkpointer {
   void startIfLarge() {
     double backlog = getBacklog();
     if (running != null) {
+      isCacheFilling = index.cache.getActiveBytes() > maxRepairedBytes;
       isUrgent = backlog > URGENT_BACKLOG || !diskSpace.hasQuota(SpaceUse.CLIENT_VALUE);
     } else if (backlog >= 1
         || isWorthReclaiming(
@@ -258,6 +268,7 @@ final class Checkpointer {
     snapshotLogBytes = log.getAppendedBytes();
     snapshotNanos = System.nanoTime();
     isUrgent = false;
+    isCacheFilling = false;
     isRequested = false;
 
     var partitions = new ArrayList<PartitionSummary.Snapshot>();
@@ -338,11 +349,17 @@ final class Checkpointer {
             resources.files,
             resources.format,
             resources.pages.getPageBytes(),
+            candidates.getPageAddresses(),
             resources.pages.borrowPages(candidates.getPageAddresses()),
-            Runtime.getRuntime().maxMemory() / FLUSH_HEAP_DIVISOR);
+            Math.min(maxLogBytes / 4, Runtime.getRuntime().maxMemory() / FLUSH_HEAP_DIVISOR));
     var flush =
         new RunFlush(
-            resources, checkpoint, pages, createPacer(ROWS_PER_SLICE), expiryTime.wallMs());
+            resources,
+            checkpoint,
+            pages,
+            createPacer(ROWS_PER_SLICE),
+            () -> isCacheFilling || resources.checkpointThread.isClosed(),
+            expiryTime.wallMs());
     return CompletableFuture.allOf(
             awaitCommits(resources.logWriter), awaitCommits(resources.valueWriter))
         .thenCompose(unused -> resources.checkpointThread.call(flush::flushRuns))

@@ -1,6 +1,8 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.ExpiryRange;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.CheckpointWriter.Checkpoint;
@@ -14,6 +16,9 @@ import dev.weir.storage.log.SegmentTable.Segment;
 import dev.weir.storage.run.RunOutput;
 import dev.weir.storage.run.RunScope;
 import dev.weir.storage.run.RunWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -22,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,23 +57,31 @@ final class RunFlush {
   private final Checkpoint checkpoint;
   private final PageReader pages;
   private final Runnable pacer;
+  private final BooleanSupplier mustFinish;
   private final long nowMs;
   private final LongSet selectedWindows;
   private final IntSet sourceIds = new IntOpenHashSet();
   private final Long2ObjectMap<Window> windows = new Long2ObjectOpenHashMap<>();
+
+  /** The references of the deferred entries by pass and partition, in key order. */
+  private final Int2ObjectMap<Int2ObjectMap<IntList>> laterPasses = new Int2ObjectAVLTreeMap<>();
+
   private final FlushedRuns result = new FlushedRuns();
   private final byte[] frame = new byte[2 * RunWriter.MAX_KEY_BYTES + RunWriter.MAX_VALUE_BYTES];
 
+  /** No further pass of {@code pages} starts while {@code mustFinish} holds. */
   RunFlush(
       StoreResources resources,
       Checkpoint checkpoint,
       PageReader pages,
       Runnable pacer,
+      BooleanSupplier mustFinish,
       long nowMs) {
     this.resources = resources;
     this.checkpoint = checkpoint;
     this.pages = pages;
     this.pacer = pacer;
+    this.mustFinish = mustFinish;
     this.nowMs = nowMs;
     selectedWindows = checkpoint.generation().runCandidates.selectWindows();
     checkpoint.manifest().segments().forEach(segment -> sourceIds.add(segment.id()));
@@ -75,15 +89,11 @@ final class RunFlush {
 
   /** Returns the checkpoint with durable runs, or unchanged after an I/O error. */
   Checkpoint flushRuns() throws IOException {
-    Generation generation = checkpoint.generation();
     try {
-      for (int partitionIndex : generation.runCandidates.listPartitionIndexes()) {
-        generation.visitSorted(
-            partitionIndex,
-            flags -> (flags & Generation.RUN_CANDIDATE) != 0,
-            entry -> addEntry(partitionIndex, entry));
-        for (Window window : windows.values()) {
-          finishRun(window);
+      runFirstPass();
+      for (Int2ObjectMap<IntList> pass : laterPasses.values()) {
+        if (!mustFinish.getAsBoolean()) {
+          runLaterPass(pass);
         }
       }
       for (Window window : windows.values()) {
@@ -99,30 +109,70 @@ final class RunFlush {
     return result.applyToCheckpoint(checkpoint);
   }
 
-  private void addEntry(int partitionIndex, Generation.Entry entry) throws IOException {
+  private void runFirstPass() throws IOException {
+    Generation generation = checkpoint.generation();
+    for (int partitionIndex : generation.runCandidates.listPartitionIndexes()) {
+      generation.visitSorted(
+          partitionIndex,
+          flags -> (flags & Generation.RUN_CANDIDATE) != 0,
+          entry -> addOrDeferEntry(partitionIndex, entry));
+      finishRuns();
+    }
+    pages.finishPass();
+    resources.mailbox.post(resources.pages::returnPages); // The next flush's values need them.
+  }
+
+  private void runLaterPass(Int2ObjectMap<IntList> referencesByPartition) throws IOException {
+    for (int partitionIndex : referencesByPartition.keySet()) {
+      for (int reference : referencesByPartition.get(partitionIndex)) {
+        KeyEntry entry = checkpoint.generation().readEntry(reference);
+        addEntry(partitionIndex, entry.key(), entry.state(), reference);
+      }
+      finishRuns();
+    }
+    pages.finishPass();
+  }
+
+  private void addOrDeferEntry(int partitionIndex, Generation.Entry entry) throws IOException {
     KeyState state = Rows.decodeState(entry.state());
     if (!RunCandidates.isEligible(entry.key(), state)) {
       return;
     }
     Version version = state.versions().get(0);
-    RunScope scope = RunScope.of(partitionIndex, state);
-    int frameBytes = RecordFormat.getValueFrameBytes(entry.key(), version);
-    if (!selectedWindows.contains(scope.window())
+    if (!selectedWindows.contains(RunScope.getWindow(version))
         || version.expiresAtMs() <= nowMs
-        || !sourceIds.contains(Addresses.getSegmentId(version.location()))
-        || !pages.tryReadFrame(version.location(), frameBytes, frame)) {
+        || !sourceIds.contains(Addresses.getSegmentId(version.location()))) {
       return;
     }
+    int passIndex = pages.assignPass(version.location());
+    if (passIndex == 0) {
+      addEntry(partitionIndex, entry.key(), state, entry.reference());
+    } else {
+      laterPasses
+          .computeIfAbsent(passIndex, unused -> new Int2ObjectLinkedOpenHashMap<>())
+          .computeIfAbsent(partitionIndex, unused -> new IntArrayList())
+          .add(entry.reference());
+    }
+  }
+
+  private void addEntry(int partitionIndex, Key key, KeyState state, int reference)
+      throws IOException {
+    Version version = state.versions().get(0);
+    int frameBytes = RecordFormat.getValueFrameBytes(key, version);
+    if (!pages.tryReadFrame(version.location(), frameBytes, frame)) {
+      return;
+    }
+    RunScope scope = RunScope.of(partitionIndex, state);
     Window window =
         windows.computeIfAbsent(
             scope.window(),
             unused -> new Window(new RunOutput(resources.files, resources.format, resources.runs)));
     window.output.writer.addEntry(
-        entry.key(), state, frame, frameBytes - version.valueLength(), version.valueLength());
+        key, state, frame, frameBytes - version.valueLength(), version.valueLength());
     window.output.addExpiry(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
-    window.references.add(entry.reference());
+    window.references.add(reference);
     window.scope = window.scope == null ? scope : window.scope.merge(scope);
-    result.addKey(partitionIndex, entry.key(), state, frameBytes);
+    result.addKey(partitionIndex, key, state, frameBytes);
     if (window.output.getFileBytes() >= resources.segments.getSegmentBytes()
         || window.references.size() == RunWriter.MAX_ENTRY_COUNT) {
       finishRun(window);
@@ -131,6 +181,12 @@ final class RunFlush {
     }
     for (int pacedBytes = 0; pacedBytes < frameBytes; pacedBytes += BYTES_PER_PACER_UNIT) {
       pacer.run();
+    }
+  }
+
+  private void finishRuns() throws IOException {
+    for (Window window : windows.values()) {
+      finishRun(window);
     }
   }
 

@@ -289,4 +289,22 @@ class RunFaultTest extends RunTestBase {
     assertThat(fixture.volume.minFreeBytes.get()).isNotNegative();
     verifyAcrossPowerLoss();
   }
+
+  /** A pass loads a quarter of {@code storage.checkpoint_kib}, and the fixture caches no page. */
+  @Test
+  void flushThatHasFallenBehindTakesAllHistoryInPasses() throws IOException {
+    fixture.settings.put("storage.checkpoint_kib", "1024");
+    fixture.restart();
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.checkpointThread, 1);
+    for (int i = 0; i < 60; i++) {
+      applyDeltas(createReports());
+    }
+    release.complete(null);
+
+    fixture.writeCheckpoint();
+
+    assertThat(countRows()).isZero();
+    assertThat(listRuns()).hasSizeGreaterThan(6);
+    verifyAcrossPowerLoss();
+  }
 }

@@ -1,6 +1,10 @@
 package dev.weir.storage.log;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,7 +13,8 @@ import java.nio.file.NoSuchFileException;
 
 /**
  * Reads frames in any order from whole pages: those borrowed from the {@link PageCache}, and others
- * that it loads up to a memory limit. Blocking; one thread.
+ * that it loads. To bound the memory, the pages are divided into <em>passes</em>, which the caller
+ * reads one after another. The borrowed pages are in the first. Blocking; one thread.
  */
 public final class PageReader {
   private static final ByteBuffer UNAVAILABLE = ByteBuffer.allocate(0);
@@ -18,19 +23,39 @@ public final class PageReader {
   private final FrameFormat format;
   private final int pageBytes;
   private final Long2ObjectMap<ByteBuffer> pages;
-  private long remainingLoadBytes;
+  private final Long2IntMap loadOrder = new Long2IntOpenHashMap();
+  private final LongSet borrowedAddresses;
+  private final long pagesPerPass;
 
   public PageReader(
       SegmentFiles files,
       FrameFormat format,
       int pageBytes,
+      LongSet pageAddresses,
       Long2ObjectMap<ByteBuffer> borrowedPages,
-      long maxLoadBytes) {
+      long loadBytesPerPass) {
     this.files = files;
     this.format = format;
     this.pageBytes = pageBytes;
     this.pages = borrowedPages;
-    this.remainingLoadBytes = maxLoadBytes;
+    borrowedAddresses = new LongOpenHashSet(borrowedPages.keySet());
+    pagesPerPass = Math.max(1, loadBytesPerPass / pageBytes);
+    pageAddresses.forEach(this::assignPass);
+  }
+
+  /** Returns the index of the pass for the frame at {@code address}. Only during the first pass. */
+  public int assignPass(long address) {
+    long pageAddress = address & -pageBytes;
+    if (borrowedAddresses.contains(pageAddress)) {
+      return 0;
+    }
+    loadOrder.putIfAbsent(pageAddress, loadOrder.size());
+    return (int) (loadOrder.get(pageAddress) / pagesPerPass);
+  }
+
+  /** Releases all pages, also the borrowed ones. */
+  public void finishPass() {
+    pages.clear();
   }
 
   /**
@@ -53,7 +78,7 @@ public final class PageReader {
   private ByteBuffer getPage(long address) throws IOException {
     ByteBuffer page = pages.get(address);
     if (page == null) {
-      page = remainingLoadBytes < pageBytes ? UNAVAILABLE : loadPage(address);
+      page = loadPage(address);
       pages.put(address, page);
     }
     return page;
@@ -64,7 +89,6 @@ public final class PageReader {
       long storedBytes =
           files.getFileBytes(Addresses.getSegmentId(address)) - Addresses.getOffset(address);
       byte[] bytes = new byte[(int) Math.max(0, Math.min(pageBytes, storedBytes))];
-      remainingLoadBytes -= bytes.length;
       files.readBytes(address, bytes, bytes.length);
       return ByteBuffer.wrap(bytes);
     } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
