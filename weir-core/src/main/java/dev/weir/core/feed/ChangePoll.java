@@ -23,7 +23,6 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,8 +44,19 @@ final class ChangePoll {
 
   private static final int MIN_LISTED_COUNT = 16;
 
-  /** A backup needs no {@code result}. */
-  private record KeyRead(Merged merged, @Nullable ReadResult result) {
+  private static final class KeyRead {
+    final Merged merged;
+
+    /** A backup needs none. */
+    final @Nullable ReadResult result;
+
+    boolean isDelivered;
+
+    KeyRead(Merged merged, @Nullable ReadResult result) {
+      this.merged = merged;
+      this.result = result;
+    }
+
     boolean isLoaded() {
       return result == null ? merged.state().isLoaded() : result.isLoaded();
     }
@@ -247,35 +257,35 @@ final class ChangePoll {
       throw new RangeException(
           ErrorCode.UNAVAILABLE, "node " + context.selfId() + " was suspended; retry the request");
     }
-    Set<Key> deliveredKeys = new HashSet<>(2 * keys.size());
-    ChangeCursor next =
-        rule.advanceCursor(
-            cursor, listings, (node, listing) -> deliverPrefix(node, listing, deliveredKeys));
-    if (deliveredKeys.isEmpty() && readFailure != null) {
-      throw readFailure;
-    }
+    ChangeCursor next = rule.advanceCursor(cursor, listings, this::deliverPrefix);
     List<RangeResult.Entry> entries = new ArrayList<>();
     List<KeyEntry> states = new ArrayList<>();
     for (Key key : keys) {
-      KeyRead read = deliveredKeys.contains(key) ? loadedReads.get(key) : null;
-      if (read != null && query.isBackup()) {
+      KeyRead read = loadedReads.get(key);
+      if (read == null || !read.isDelivered) {
+        continue;
+      }
+      if (query.isBackup()) {
         states.add(new KeyEntry(key, read.merged.state()));
-      } else if (read != null) {
+      } else {
         entries.add(new RangeResult.Entry(key, read.requireResult()));
       }
+    }
+    if (entries.isEmpty() && states.isEmpty() && readFailure != null) {
+      throw readFailure;
     }
     return new ChangeResult(next, entries, states);
   }
 
-  /** Returns how many changes of {@code listing} it has added to {@code deliveredKeys}. */
-  private int deliverPrefix(NodeId node, Listing listing, Set<Key> deliveredKeys) {
+  /** Returns how many changes of {@code listing} it has marked as delivered. */
+  private int deliverPrefix(NodeId node, Listing listing) {
     int count = 0;
     for (Change change : listing.changes()) {
       KeyRead read = loadedReads.get(change.key());
       if (read == null || !read.merged.includesNode(node)) {
         break;
       }
-      deliveredKeys.add(change.key());
+      read.isDelivered = true;
       count++;
     }
     return count;

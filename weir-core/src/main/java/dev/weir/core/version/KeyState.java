@@ -79,10 +79,23 @@ public record KeyState(VersionVector vector, List<Version> versions) {
       return other;
     }
     if (vector.floors.isEmpty() && other.vector.floors.isEmpty()) {
-      return mergeAboveFloors(other);
+      return isSameSingleWrite(other) ? this : mergeAboveFloors(other);
     }
     Floors floors = vector.floors.merge(other.vector.floors);
     return applyFloors(floors).mergeAboveFloors(other.applyFloors(floors));
+  }
+
+  /** Detects the usual case of a read: two replicas' copies differ at most in their payloads. */
+  private boolean isSameSingleWrite(KeyState other) {
+    if (versions.size() != 1 || other.versions.size() != 1) {
+      return false;
+    }
+    Version copy = versions.get(0);
+    Version otherCopy = other.versions.get(0);
+    return copy.kind() == otherCopy.kind()
+        && copy.forwardedArrival() == otherCopy.forwardedArrival()
+        && copy.equals(otherCopy)
+        && vector.equals(other.vector);
   }
 
   /**

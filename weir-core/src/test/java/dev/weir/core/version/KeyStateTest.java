@@ -65,6 +65,16 @@ class KeyStateTest {
   }
 
   @Test
+  void equalCopiesKeepAForwardedArrivalInEitherOrder() {
+    long arrival = Arrival.assignRank(Arrival.encodeArrival(1, 0), 0);
+    KeyState plain = createWriterWrite("truck", 5, "a", 100);
+    KeyState forwarded = plain.mapVersions(version -> version.withArrivals(Arrival.NONE, arrival));
+
+    assertThat(plain.merge(forwarded).versions().get(0).forwardedArrival()).isEqualTo(arrival);
+    assertThat(forwarded.merge(plain)).isSameAs(forwarded);
+  }
+
+  @Test
   void sameSequenceWithOtherBytesKeepsBothValues() {
     KeyState merged =
         createWriterWrite("truck", 5, "a", 100).merge(createWriterWrite("truck", 5, "b", 100));
