@@ -1,5 +1,7 @@
 package dev.weir.server;
 
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.TransferState;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystem;
@@ -33,12 +35,20 @@ final class ClassPreloader {
           new PackageTree(io.netty.util.concurrent.Future.class, false),
           new PackageTree(ch.qos.logback.classic.spi.ThrowableProxy.class, false));
 
+  /**
+   * Compiled code of the write path is discarded when it first reaches a class that was not
+   * initialized at its compilation (journal/cold-caches.md).
+   */
+  private static final List<Class<?>> INITIALIZED_CLASSES =
+      List.of(Transfer.class, TransferState.class);
+
   private record PackageTree(Class<?> member, boolean includesSubpackages) {}
 
   private ClassPreloader() {}
 
   /** Loads in the background, beside the store's recovery. */
   static CompletableFuture<Void> startLoading() {
+    INITIALIZED_CLASSES.forEach(type -> loadClass(type.getName(), /* initializes= */ true));
     return CompletableFuture.runAsync(() -> PACKAGES.forEach(ClassPreloader::loadPackage));
   }
 
@@ -65,13 +75,17 @@ final class ClassPreloader {
       files
           .map(file -> root.relativize(file).toString())
           .filter(name -> name.endsWith(".class"))
-          .forEach(name -> loadClass(name.replaceFirst("\\.class$", "").replace('/', '.')));
+          .forEach(
+              name ->
+                  loadClass(
+                      name.replaceFirst("\\.class$", "").replace('/', '.'),
+                      /* initializes= */ false));
     }
   }
 
-  private static void loadClass(String name) {
+  private static void loadClass(String name, boolean initializes) {
     try {
-      Class.forName(name, false, ClassPreloader.class.getClassLoader());
+      Class.forName(name, initializes, ClassPreloader.class.getClassLoader());
     } catch (ClassNotFoundException | LinkageError e) {
       LOG.debug("class {} needs an absent optional dependency", name, e);
     }
