@@ -99,7 +99,11 @@ public final class ReadContext {
 
   static VersionVector removeVersions(KeyState state, Predicate<Version> filter) {
     VersionVector vector = state.vector();
-    if (state.versions().stream().noneMatch(filter)) {
+    boolean hasMatch = false;
+    for (int i = 0; i < state.versions().size() && !hasMatch; i++) {
+      hasMatch = filter.test(state.versions().get(i));
+    }
+    if (!hasMatch) {
       return vector;
     }
     Map<Actor, List<Dot>> dotsByActor =

@@ -206,8 +206,10 @@ public final class SegmentFiles implements AutoCloseable {
       createSegment(segmentId);
     }
     FileChannel channel = getChannel(segmentId);
-    ByteBuffer[] slices =
-        commit.slices().stream().map(ByteBuffer::duplicate).toArray(ByteBuffer[]::new);
+    ByteBuffer[] slices = new ByteBuffer[commit.slices().size()];
+    for (int i = 0; i < slices.length; i++) {
+      slices[i] = commit.slices().get(i).duplicate();
+    }
     if (slices.length == 1) {
       writeFully(channel, slices[0], position);
     } else {
