@@ -316,45 +316,31 @@ class KeyOracleTest {
   /** A TTL of 10 s, the grace period and the absence timeout add up to 100 s. */
   @ParameterizedTest
   @CsvSource({
-    "101, 10, HINTED, true, true",
-    "100, 10, HINTED, true, false",
-    "0, 10, HINTED, true, false",
-    "101, 0, HINTED, true, false",
-    "101, 10, OK, true, true",
-    "100, 10, OK, true, false",
-    "101, 10, HINTED, false, true",
-    "100, 10, HINTED, false, false"
+    "101, 10, HINTED, 0, true",
+    "100, 10, HINTED, 0, false",
+    "0, 10, HINTED, 0, false",
+    "101, 0, HINTED, 0, false",
+    "101, 10, OK, 0, true",
+    "100, 10, OK, 0, false",
+    "101, 10, HINTED, 1, false"
   })
   void acceptsSiblingOfLaggingSuccessorOnlyWithinTheDocumentedLimit(
       long downtimeSeconds,
       long ttlSeconds,
       WriteOutcome outcome,
-      boolean hasOverdueMember,
+      long gapSeconds,
       boolean isAccepted) {
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    nowNanos += gapSeconds * SECOND_NANOS;
     RequestInterval interval = RequestInterval.ofInstant(++nowNanos);
     interval.recordLag(1_000 * SECOND_NANOS, Long.MAX_VALUE);
     interval.recordPairDowntime(downtimeSeconds * SECOND_NANOS);
     WriteAttempt successor =
         oracle.addAttempt(
             new WriteRecord("b", false, "first", 0, 2, false, Set.of(), ttlSeconds), interval);
-    if (hasOverdueMember) {
-      oracle.recordOverdueMember(nowNanos);
-    }
     acknowledgeWrite(successor, outcome);
 
     assertThat(checkRead("a", "b").isEmpty()).isEqualTo(isAccepted);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, 10, true", "false, 10, false", "true, 0, false"})
-  void acceptsOrphanWithoutItsWriterOnlyBesideATemporarySequence(
-      boolean isOrphan, long ttlSeconds, boolean isAccepted) {
-    acknowledgeWrite(sendPut("a", "first", 2, Set.of(), ttlSeconds), WriteOutcome.OK);
-    sendPut("b", "first", 1, Set.of(), 0);
-    oracle.recordOldDisk(isOrphan ? Set.of("b") : Set.of());
-
-    assertThat(oracle.checkValueWithoutWriter("b").isEmpty()).isEqualTo(isAccepted);
   }
 
   private WriteAttempt sendPut(

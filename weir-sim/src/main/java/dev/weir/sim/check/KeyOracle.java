@@ -104,10 +104,7 @@ public final class KeyOracle {
     valuesSeenWithWriter.addAll(values);
   }
 
-  /**
-   * A value loses its writer only beside an earlier, higher sequence. An old disk has brought that
-   * sequence, or has brought the value while the key was forgetting the sequence.
-   */
+  /** A value loses its writer only if an old disk has brought an earlier, higher sequence. */
   public Optional<String> checkValueWithoutWriter(String value) {
     List<WriteAttempt> sends = getAttempts(value);
     if (sends.isEmpty() || getWrite(value).writer() == null) {
@@ -115,12 +112,7 @@ public final class KeyOracle {
     }
     long lastSendNanos = sends.get(sends.size() - 1).interval.startNanos;
     if (attempts.stream()
-        .filter(
-            it ->
-                orphanCandidates.contains(it.write.name())
-                    || (orphans.contains(value)
-                        && !isPermanent(it.write)
-                        && sends.stream().allMatch(send -> send.outcome == null)))
+        .filter(it -> orphanCandidates.contains(it.write.name()))
         .noneMatch(
             it ->
                 it.write.followsInSequence(getWrite(value))
@@ -178,11 +170,12 @@ public final class KeyOracle {
         || writesBeforePurge.contains(attempt.write.name());
   }
 
-  /** The second limit of docs/guarantees.md#absent-nodes, for the successor {@code attempt}. */
-  private boolean mayLagBeyondItsBound(WriteAttempt attempt) {
-    return !isPermanent(attempt.write)
-        && attempt.interval.pairDowntimeNanos
-            > getRetentionNanos(attempt.write) + absenceTimeoutNanos;
+  /** The second limit of docs/guarantees.md#absent-nodes. */
+  private boolean mayLagBeyondItsBound(WriteAttempt successor, WriteAttempt attempt) {
+    long gapNanos = Math.max(0, successor.interval.startNanos - attempt.interval.endNanos);
+    return !isPermanent(successor.write)
+        && successor.interval.pairDowntimeNanos - gapNanos
+            > getRetentionNanos(successor.write) + absenceTimeoutNanos;
   }
 
   /** Any read returns only values that were written, and none beside one that replaces it. */
@@ -427,7 +420,7 @@ public final class KeyOracle {
     }
     if (replacer.write.followsInSequence(write)
         && !mayOutlast(attempt, replacer.write, read)
-        && !mayLagBeyondItsBound(replacer)
+        && !mayLagBeyondItsBound(replacer, attempt)
         && (attempt.interval.endNanos < replacer.interval.startNanos
             || mustBeRemembered(replacer.write, attempt, read))) {
       return true;
