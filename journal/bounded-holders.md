@@ -164,7 +164,7 @@ The second run had that fix and a disk reserve of 256 MiB. The median host lost 
 
 All 9.9 million keys were read back, the sampled copies had converged after 33 s, and the slowest result took 1.1 s. Promise 4 failed. No node was down, and there was no 120-node run at this density to compare the CPU time with.
 
-## An open seed
+## A failed seed
 
 Seed 6013963 of `56bd8c21`, profile `BOUNDED_HOLDERS`: a write through n6 times out with one copy, although the oracle counts n2 and n6 as healthy holders.
-Both had restarted in the last 10 s, and the metadata log had no leader. Nothing was lost. It is undiagnosed, and has no test.
+Both had restarted in the last 10 s, and the metadata log had no leader. Nothing was lost. It is [fixed](simulation.md#the-seeds-before-040).

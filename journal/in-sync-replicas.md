@@ -35,7 +35,7 @@ The first design kept the claims in `ControlState`, where every view update woul
 | | A report is accepted only in its epoch. | `InSyncChange` | `REPORT_OUTLIVES_EPOCH` |
 | Claim | A rebooted B commits a random token to the placement, at the epoch of a complete exclusion, and waits for a view with it. | `CatchUpClaims` | `NO_LOG_CLAIM` |
 | Catch up | With a claim, B omits A. It still syncs from C, and from the target of a fenced transfer, at the same epoch. | `CatchUp` | `CATCH_UP_BY_CLAIM_ALONE` |
-| | The sync starts `IN_FLIGHT_NANOS` after C has saved B's lineage. | | `NO_WAIT_FOR_WRITES` |
+| | The sync starts `IN_FLIGHT_NANOS` after B's start and C's last lease to another B. | | `NO_WAIT_FOR_WRITES` |
 | | C need not be caught up, so both may reboot. | | `SOURCE_MUST_COUNT` |
 | | With a claim, a rebooted A omits B if that is silent. | | `SOLE_SOURCE_NO_CLAIM` |
 | Clones | A lease, and the confirmation of an inherited flag, come only from a replica that is not excluded. | `CatchUp` | `LEASE_FROM_EXCLUDED` |
@@ -100,6 +100,28 @@ Two kinds of writes still fail while a partition has one replica. One with a wri
 The generator's busiest vehicle sends hundreds of concurrent reports a second, so skewed keys have many of those.
 
 A run with `--small` on an overloaded host accepted only 58% of the writes before its first reboot. It ended with unreadable keys, most likely because their exclusions were incomplete at that reboot.
+
+## Counting the start as the wait
+
+Reads waited for three steps in turn: the start of the process, 5 s for an earlier process's lease and writes, and a second sync. The 5 s ran from the first answer of C, although the earlier process had been silent since before the start.
+
+C now reports how long no other process has reported in B's name, and the wait runs from then or from B's start, whichever is later. That equals a history of the old rule in which B started and reached C at once,
+so the model is unchanged. C counts no time before its own start, and a node of 0.3.0 reports 0. The simulator treats a host's whole downtime as its start, which gives the shortest wait.
+
+| Option | Assessment |
+|---|---|
+| Count only C's time since the last report. | Reasoned. A process without a lease still stores `HINTED` writes, whose second copy may be in flight. |
+| Count only B's uptime. | Reasoned. The original of a clone still has its lease; `InSyncReplicasTest.slowlyStartedCloneWaitsForTheLeaseOfItsOriginal` covers that. |
+
+Each row is one run on 6 nodes at 20,000 plain writes/s, on 16 cores at a high priority. The fifth node's reboot failed no read.
+
+| Build | Steal, % | Start to listening, s | Start to last failed read, s | Reads accepted, % |
+|---|---|---|---|---|
+| Before | 1.7 | 4.0, 3.4, 4.2, 3.2 | 8, 7, 9, 8 | 93.6 |
+| After | 0.1 | 2.7, 4.1, 3.4, 2.8 | 4, 6, 6, 7 | 95.5 |
+
+The change gains about 2 s after the process listens. The build before it met the target too, so the earlier 13 to 19 s probably came from the busy host. A read counts by its send time, and can wait 1.9 s.
+1,000 seeds each of `EXCLUSIONS` and `PARTITIONED_ROLLBACKS` passed.
 
 ## Wrong guesses
 

@@ -606,7 +606,8 @@ Apart from "All 10" and "Triple", the runs used the `external` scenario on the r
 | 82215d92, 86e8d3ae | An isolated pair takes a higher sequence, and lower ones are written while the partition heals. | No read hid a value that got `OK` and stayed. 101 lower sequences got `OK` while links were down or up to 3 s later, and were replaced, as the [data model](../docs/data-model.md#deletes-and-expiry) allows. In 31, the pair included a replica. |
 
 **A restarted sequence raises `WRITES_FAILING` without a fault.** In the seconds before a key forgets the higher sequence, the Java client answered 54 of 360 lower ones with `UNAVAILABLE`.
-Release 0.3.0 did so for 44 of 340, but stayed healthy. RESP clients got no such answer. This is open.
+Release 0.3.0 did so for 44 of 340, but stayed healthy. RESP clients got no such answer.
+The answer is true, because a direct attempt may have left a copy, but it shows no fault. `RequestMetrics` now counts it as `REPLACED`. `RestartSafetyTest.retriesOfARestartedSequenceAreNoFailingWrites` failed before; no real client repeated the run.
 
 **The scan of the full nodes took about 195 s for 62,000 keys,** at a load average over 100. A healthy cluster with smaller values scanned 20,000 keys in 0.9 s. The cause was not found.
 

@@ -105,3 +105,37 @@ None of the other failures was traced.
 | The oracle found nothing that replaces a write which was refused as its key forgot a sequence | 7029681 | 8060617, 8105486 |
 | A node did not catch up within 60 s | 7068640 | |
 | A false `DATA_LOSS` | 6035286, 7062526, 7077941 | |
+
+## The seeds before 0.4.0
+
+Of 48,000 seeds from 7,000,600 on, 15 failed: 9 of 28,000 on `afd9cc06`, 6 of 16,000 with the fixes for those, and none of 4,000 on `a3e4944e`. None lost an acknowledged write.
+The six of the second build had five causes, so more remain. That build is not in the history. Seed 6013963 belongs to `56bd8c21`.
+
+| Seeds | Failure | Cause | Fix, and the test that failed without it |
+|---|---|---|---|
+| 7004803, 7009710, 7023337 | `HEALTHY` 5 ms after a forced removal | The status waited for the leader's view, and then evaluated its first one. | It uses the later view: `RestartSafetyTest`. |
+| 7010246 | A false `DATA_LOSS` | A rolled-back disk reused an incarnation, and its next reboot counted as that rollback. | Such a start is not reordered: `FalseDataLossTest`. |
+| 7037041 | A value expired 7 s late. | The cluster's clocks were unconfirmed. Isolated nodes rebooted, merged its writes with their own, and gave their lag to all. | `Timeline.Origin` exempts the oldest timeline's values on a jump to it: `LaggingStampTest`. A list of all timelines would also cover deletes and the timelines in between, and was not built. |
+| 6013963 | A failed write | A restarted fallback's own copy waited for a clock source, and the only reachable holder was none. | It asks the holders: `ReachablePairTest`. |
+| 7009939 | The same | A new replica cooled three nodes for the heartbeats that they had had no reason to send. | Silence counts from the ring change: `CoolDownTest`. |
+| 7022363 | The same | A new node stamped below the purge floor until its first round. | It raises its horizon at once: `PurgeTest`. |
+| 7031637, 7037872 | The same | A sequence check sent nothing in the last third of its time, after a change of the epoch. | Its delays shrink again: `SequenceCheckTest`. A change in its last milliseconds can still fail a seed. |
+| 7040074 | The same | A copy stopped counting when a clone connected, but was still expected. | Another holder gets the write. The seed passes; two directed tests did not reproduce it. |
+| 7031847 | The same | The coordinator subtracted a lag from its horizon, which fell below a new purge floor. One node had stored the generated dot, so it could get no other horizon. | **Open**: `WriteHorizonTest`. Trying the other holders did not help, since they had the floor too. |
+| 7009069 | An orphan lost its writer. | One replica had collected a higher sequence, and took it for a late marker when a slower replica offered it. | **Open**: `WriteHorizonTest`. The purge's flag would be collected at once below the watermark. The oracle first excused this, but a lasting flag could tell the cases apart, so the check was restored. |
+| 7000989 | None | A node had saved its withdrawal, and was cut off before it learned of its readmission. | The oracle also applies the newest view of the connected nodes. |
+| 7010351, 7044536 | None | The [second limit of the purge](purge.md#limits-that-any-purge-has), without an overdue member, and with `OK` | See below. |
+
+**The limit needs neither an overdue member nor `HINTED`.** Two replicas are cut off, and paused with both clocks for longer than the TTL, the grace period and the timeout. Near the end, the others acknowledge sequence 1.
+
+| History | Sequence 1 |
+|---|---|
+| The pair acknowledges sequence 2 just after its pause. The metadata log is down, so no member is overdue. | Should be replaced |
+| The pair acknowledges sequence 2 just before its pause. The log runs, but the nodes that take sequence 1 get no view. The third replica can have purged the key, and a read can have shown sequence 1. | Is a restart, and must stay |
+
+The pair sees the same in both, and so do the nodes that take sequence 1. Both writes therefore have the same stamps and horizons, on which alone the merge depends. A paused pair keeps its leases, so it answers `OK`.
+`WriteHorizonTest.lowerSequenceStaysBesideThatOfAPausedPairWithoutAnOverdueMember` runs both orders: both values stay, and the next write replaces them.
+A reviewer (a model) noted that this excuses no write from before the pause, and the oracle now rejects that.
+
+**Cost of a seed.** An estimate of 1.1 CPU-seconds suggested overhead in the harness. Three rounds of the same 40 seeds in one JVM took 2.6, 0.6 and 0.35 s per seed on JDK 17 and 25 alike, with equal trace hashes, so short runs mostly measure the compilers.
+600 seeds took 0.96 s each on JDK 17 and 0.85 s on JDK 25. Runs of 4,000 on JDK 25 with huge pages took 0.39 to 0.57 s on a busy host. The options' own gain was not measured, and the harness is unchanged.
