@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
 class LaggingStampTest extends SingleKeyScenario {
   private static final int OUTAGE_SECONDS = 100;
-  private static final int RANGE_MESSAGE_ID = 112;
+  private static final List<Integer> RANGE_MESSAGE_IDS = List.of(112, 118);
   private static final Set<Integer> READ_AND_STAMP_MESSAGE_IDS = Set.of(3, 4, 18);
   private static final int TTL_SECONDS = 60;
 
@@ -206,7 +206,7 @@ class LaggingStampTest extends SingleKeyScenario {
             (from, to, id) ->
                 pair.contains(cluster.getHost(from)) == pair.contains(cluster.getHost(to))
                     || !pair.contains(cluster.getHost(from))
-                    || id % 128 == RANGE_MESSAGE_ID);
+                    || RANGE_MESSAGE_IDS.contains(id % 128));
     getStamps(first).adoptState(getStamps(third).getState());
     fixture.runSeconds(0.1);
 

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class MemorySnapshotTest extends SingleKeyScenario {
   private static final int SNAPSHOT_AGE_SECONDS = 20;
-  private static final Set<Integer> READ_MESSAGE_IDS = Set.of(3, 4, 112, 240);
+  private static final Set<Integer> READ_MESSAGE_IDS = Set.of(3, 4, 112, 118, 240, 246);
 
   MemorySnapshotTest() {
     super(5);
