@@ -22,3 +22,12 @@ After that fix, `burst_beside_isolated_node.py` once failed 26 of 5,000 writes, 
 Their retries probably exceeded the budget. A node that has sent the notice now comes after every responsive replica. `prefersAResponsiveReplicaToAnUnsuitableOneForIdempotentWrites` failed without that.
 
 With 8 rounds of bursts instead of 3, 2 of 4 runs had errors for a missing quorum before both fixes, and 0 of 4 after them. Nodes shed requests for lack of CPU time in 1 and 2 of those runs.
+
+## Bursts beyond the budget
+
+In 0.4.0 that script failed 1,737 of 5,000 writes within 377 ms, on a busy host. If both other replicas are silent for 45 ms, the whole burst goes to the isolated node, and the budget covers about 2,000 retries.
+
+**Fix.** A write's first retry needs no budget if the failing node has sent the notice. An isolated node's attempt reached no peer, so the retry adds no load to them.
+
+**Tests.** `IsolatedNodeRetryTest` failed without the fix. On processes, two replicas were paused for 150 ms at the start of each of 10 bursts of 5,000 writes, in one run of each build.
+Before the fix, 1,585 writes in 4 bursts got the isolated node's error, and after it none. Another 1,304 writes before it and 170 after it found the client's send queue full.

@@ -332,6 +332,7 @@ final class Dispatcher {
     Connection connection = node.getConnection();
     if (mayBeCutOff
         && (!(operation.command instanceof WriteCommand)
+            || node.isUnsuitable()
             || (connection != null && connection.hasStoppedBefore(next.getConnection())))) {
       // This retry needs no budget, and leaves the reserve to the failover of writes.
       operation.isRefundable = budget.tryReserveAttempt(operation);
