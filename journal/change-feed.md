@@ -97,6 +97,23 @@ To reach 5.6 µs, one replica would have to send the state with its listing and 
 Without a consumer, the change log had 72 of 6,994 samples of async-profiler outside the compilers, or 1.0%: 17 to append, and 55 to compress and write.
 Those 30 s include one scan of the keys. The profile misses the kernel's later write-back, and no node without the log was compared.
 
+### A profile, and two small changes
+
+On a busy machine, the feed had about 21% of the samples of a node with a consumer: 4 to read states, 3 to encode and decode messages, 2.5 to merge copies, 2.2 to write the reply,
+1.7 to select and request keys, 1.4 to list them, 1.0 for results and contexts, and 0.8 to advance the cursor. Hashes in place of two states would save only part of the second and third items.
+A quarter needs a read of one replica alone, but a quorum must record each read, or a refusal could deny a delivered write.
+
+| Change | Before; after, on one and two nodes |
+|---|---|
+| `KeyState.merge` returns at once for two copies of one write | The merge of copies had 2.8% of the samples; 0.8 and 1.5% |
+| A flag on each read replaces the set of delivered keys | Building the page had 1.0%; 0.4 and 0.7% |
+| Both, in one run each of `feed-cpu`, with other changes between them | 34 against 38 µs for polling, or 0.91; 29 against 38, or 0.76 |
+
+The profiles are from separate runs, and the ratio's change is within the range of its earlier runs. The added write p99 was not measured again on an idle machine.
+
+Wrong guess: that most of the cost is per poll. In three rounds, the node with the consumers took 6.4 to 8.3 µs per write more than the other two at the interval of 20 ms,
+6.8 to 8.2 at 50 ms, and 3.9 to 4.8 at 100 ms. The interval stays, because a page that is five times larger would also hold the event loop that much longer.
+
 ## Faults on real processes
 
 The two examples, with redis-py and ioredis, followed the feed through `weir proxy` while each of three nodes was killed in turn. Both kept receiving during each outage, and ended with all 2,929 acknowledged keys.

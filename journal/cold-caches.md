@@ -1,7 +1,7 @@
 # The cost of a write on hosts that evict the CPU's caches
 
-This entry continues [history-write-cost.md](history-write-cost.md). It has measurements of `fd58b70d` and a ranked design. **Nothing of the design is built**, because an open
-wrong answer came first. The CPU targets and the p99 of 5 ms remain missed.
+This entry continues [history-write-cost.md](history-write-cost.md). It has measurements of `fd58b70d` and a ranked design, and then [a second profile and what was built](#second-profile).
+**The CPU targets and the p99 of 5 ms remain missed.**
 
 ## Problem
 
@@ -91,3 +91,56 @@ Gains without a measurement are estimates from the profile.
 | 9 | Remove streams from each commit and each read's token | 1% | |
 
 Together these would not reach 65 or 100 µs. Batches of encoded records from socket to log remain rejected: the codecs and the merge are about 5% of a node, parsing is 3%, and they would need a second merge rule.
+
+## Second profile
+
+These runs had a 32-core EPYC guest with a load of 60 to 140 from other processes. The healthy profiles are of two 3-node clusters, with the load above and unpinned nodes.
+The fault's is of a healthy member in `benchmarks/run fleet-cpu --nodes 5`. All precede the changes below. The profiler adds about a third to a node's CPU time.
+
+| Part, % of a node's samples | Healthy | Triple fault |
+|---|---|---|
+| Log thread | 12.7; 19.5 | 11.5 |
+| The loop's sockets, sleeps and wake-ups | 15.1; 17.9 | 11.4 |
+| Lookup, merge, log append and index | 13.5; 12.2 | 9.1 |
+| Parsing, starting and completing a write | 13.7; 12.8 | 10.2 |
+| Reads, and the read and lookup threads | 8.6; 7.1 | 6.5 |
+| Flushes, checkpoints and other files | 11.5; 9.3 | 6.8 |
+| Tree rebuilds | 0 | 12.2 |
+| Other background and periodic work | 8.6; 4.6 | 10.5 |
+| The rest of the loop | 7.7; 8.3 | 6.1 |
+| Compilers | 7.6; 7.5 | 14.8 |
+
+**Roofline.** An unprofiled copy took about 40 µs without the compilers. The first two rows are 12 to 16 µs of it, or 36 to 48 µs per write, and flushes and reads add 21 to 26 µs.
+So with a commit every 2 ms, 65 µs leaves this host almost nothing for the write path's Java code. This divides the measured time, and is no hardware limit.
+
+**A fault's start recompiles.** Three nodes hit 70 to 130 uncommon traps and started 230 to 300 optimizing compilations in 20 s, with the ahead-of-time cache. Most traps were type checks.
+
+### Built
+
+| Change | Before; after | Measure |
+|---|---|---|
+| Force the inlining of hash4j's loads. The hash of 1 KB takes 0.1 µs in a loop, but in a node it made a call for each word. | 1.5%; 0.5% | Samples in the value's hash, on two nodes of one cluster |
+| No stream for each commit and each read's token (rank 9) | 1.0 and 1.3%; 0.0% | Samples in those streams |
+| A key caches its slot | 0.4 and 0.3%; 0.3% | Samples in `Slots.getSlot` |
+| Initialize `Transfer` and `TransferState` at the start (part of rank 4) | 47; 0 | `uninitialized` traps in `Placement` and the two methods that send copies, on 6 nodes through a triple fault |
+
+**No whole node shows the gain.** Beside an unchanged node, one with these changes and `-XX:-ClipInlining` took 36.9, 38.1 and 33.0 µs per copy against 34.2, 38.3 and 32.5.
+One run each of `benchmarks/run fleet-cpu --nodes 5 --duration-factor 0.5 --warmup-seconds 90` had 133 µs per write when healthy and 172 in the fault before, and 124 and 177 after.
+The second also had changes to repair and the client. Both read all writes back. The saturated cost was not measured again.
+
+### Rejected
+
+Each variant ran on one node beside a default one. Pairs are µs per copy without the compilers, in intervals of 15 or 20 s. All are options or one-line changes, so none has a commit.
+
+| Variant | Default; variant | Assessment |
+|---|---|---|
+| The five options of rank 2 | 41.1; 40.2 | The compilers took 7.0 µs against 3.5. |
+| Those, with `TypeProfileLevel=222` and no `ClipInlining` | 39.4; 39.4 and 42.0; 41.8 | 34 s of compilation against 22 |
+| No `ClipInlining`, and the two delay factors | 39.7; 40.9, 39.4; 38.4 and 42.0; 41.7 | No gain |
+| No loop unrolling, peeling, unswitching or predication | 45.8; 46.6 and 43.1; 43.4 | 10% less compilation. Wrong guess: that smaller loops would miss the cache less. |
+| `MaxInlineLevel=5` | 45.8; 48.0 and 43.1; 44.7 | 17% less compilation |
+| Training with JSON and skewed keys, with the built changes | 38.3; 36.9 and 32.5; 33.3 | 29 s of compilation against 30 |
+| Batch and commit intervals of 3.2 ms | 41.2; 38.1 and 39.0; 36.4 | 7% less, but each write waits longer, and the p99 comes first. |
+| Intervals of 1 ms | 41.2; 43.8 and 39.0; 45.1 | |
+
+Lookups took up to 1.6 µs per copy, probably because a growing key filter passes up to 5% of the new keys. Larger filters were not tried: a full node's filters are at their budget, so only short runs would gain.
