@@ -121,7 +121,7 @@ So with a commit every 2 ms, 65 µs leaves this host almost nothing for the writ
 |---|---|---|
 | Force the inlining of hash4j's loads. The hash of 1 KB takes 0.1 µs in a loop, but in a node it made a call for each word. | 1.5%; 0.5% | Samples in the value's hash, on two nodes of one cluster |
 | No stream for each commit and each read's token (rank 9) | 1.0 and 1.3%; 0.0% | Samples in those streams |
-| A key caches its slot | 0.4 and 0.3%; 0.3% | Samples in `Slots.getSlot` |
+| A key caches its slot (`63c1827b`). Reverted, because it gained nothing. | 0.4 and 0.3%; 0.3% | Samples in `Slots.getSlot` |
 | Initialize `Transfer` and `TransferState` at the start (part of rank 4) | 47; 0 | `uninitialized` traps in `Placement` and the two methods that send copies, on 6 nodes through a triple fault |
 
 **No whole node shows the gain.** Beside an unchanged node, one with these changes and `-XX:-ClipInlining` took 36.9, 38.1 and 33.0 µs per copy against 34.2, 38.3 and 32.5.

@@ -23,9 +23,6 @@ public final class Key implements Comparable<Key> {
   private final long hash;
   private final long orderHash;
 
-  /** 0 until {@link #getSlot} computes it. Threads that race store the same value. */
-  private int slotPlusOne;
-
   /** Takes ownership of {@code bytes}. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
@@ -67,13 +64,9 @@ public final class Key implements Comparable<Key> {
     return tagEnd < 0 ? new byte[0] : Arrays.copyOfRange(bytes, Slots.findTagStart(bytes), tagEnd);
   }
 
+  /** Computes the slot on every call. */
   public int getSlot() {
-    int cached = slotPlusOne;
-    if (cached == 0) {
-      cached = Slots.getSlot(bytes) + 1;
-      slotPlusOne = cached;
-    }
-    return cached - 1;
+    return Slots.getSlot(bytes);
   }
 
   @Override
