@@ -31,6 +31,23 @@ Invariant: a client leaves the direct path only for a queue that coordinators sh
 
 A `PING` to an idle node would also tell a stall from a frozen node. It was not built: it delays every failover of a sequential caller by a round trip.
 
+## Results on real nodes
+
+`benchmarks/run starvation --client default --duration-factor 0.3` ran alternately on an idle 32-core machine. One of 10 nodes and one of 10 generators stop for 20 ms of each 40. The later commit also has changes to the nodes' catch-up.
+
+| Measure | afd9cc06 | df20c7e6 |
+|---|---|---|
+| Write p99 with the pauses alone, ms | 28, 30, 29 | 26, 26, 27 |
+| With the triple fault too, ms | 29, 32, 125 | 30, 28, 36 |
+| While it heals, ms | 211, 725, 177 | 123, 983, 157 |
+| Failed requests of the whole load | 1, 24, 6 | 13,741, 11,818, 2 |
+| Slowest result, ms | 876, 1,405, 443 | 3,194, 3,351, 503 |
+
+**The failures of those two runs are unexplained.** They came after the fault had healed, and their logs were not kept. A result after 3 s means that a generator itself stalled, since the client's timeout is 1.9 s.
+Two runs with 5 nodes had 1 and 2 failures. All six runs missed promise 5, with [timeouts](flush-policy.md#reads-that-miss-the-caches) whose probable causes were fixed later.
+
+On 120 machines, all clients then stayed direct through the fault. That was [not enough](flush-policy.md) for promise 4.
+
 ## Failed: staying direct in a sustained overload
 
 After a send queue overflows, a client uses coordinators, which cost the nodes more. In a first trial without that rule, five one-core nodes accepted 248,000 writes/s against 138,000.

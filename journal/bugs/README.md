@@ -181,7 +181,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-26](CL-26.md) | A late Java write that was sent twice got an unknown outcome | fixed |
 | [CL-27](CL-27.md) | A cold Java client timed out in `build` | fixed |
 | [CL-28](CL-28.md) | Refunds let hedges and retries exceed their budget | fixed |
-| [CL-29](CL-29.md) | A large read times out on a slow link | fixed |
+| [CL-29](CL-29.md) | A large read times out on a slow link | partly fixed |
 | [CL-30](CL-30.md) | The Python examples failed with redis-py 4.3 when their seed died | fixed |
 | [CL-31](CL-31.md) | HTTP refuses single writes after a failed pipeline | fixed |
 | [CL-32](CL-32.md) | A pipeline refuses healthy keys behind reads without a quorum | partly fixed |
