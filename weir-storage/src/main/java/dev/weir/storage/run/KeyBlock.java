@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Consecutive entries of a run. Each has a key, its state without a location, and a reference to
@@ -75,6 +76,10 @@ public final class KeyBlock {
     return states.getState(index);
   }
 
+  byte[] getEncodedState(int index) {
+    return states.getEncodedState(index);
+  }
+
   ValueReference getValue(int index) {
     return new ValueReference(
         valueBlocks.get(valueFields[3 * index]),
@@ -123,7 +128,7 @@ public final class KeyBlock {
     }
 
     /** The values of one block must come in the order of their offsets. */
-    void addEntry(Key key, KeyState keyState, ValueReference value) {
+    void addEntry(Key key, Consumer<ByteBuf> keyState, ValueReference value) {
       byte[] bytes = key.getBytes();
       int sharedBytes = Arrays.mismatch(previousKey, bytes);
       Wire.writeVarLong(keyColumn, sharedBytes);

@@ -125,7 +125,7 @@ public final class ReceivedPage {
       Version version = entry.state().versions().get(0);
       output.writer.addEntry(
           entry.key(),
-          entry.state(),
+          RunWriter.toEncoder(entry.state()),
           new ValueReference(addresses[blockIndex], offsets.getInt(i), version.valueLength()));
       output.addExpiry(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
       scope = scope.merge(RunScope.of(partitionIndex, entry.state()));

@@ -4,6 +4,7 @@ import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,11 @@ public final class RunCursor {
   /** Returns the entry's state without a location. */
   public KeyState getMetadata() {
     return Objects.requireNonNull(block).getState(indexInBlock);
+  }
+
+  /** Writes {@link #getMetadata} without decoding it. */
+  void writeMetadata(ByteBuf output) {
+    output.writeBytes(Objects.requireNonNull(block).getEncodedState(indexInBlock));
   }
 
   /** Returns the entry's state, whose version has this entry as its location. */

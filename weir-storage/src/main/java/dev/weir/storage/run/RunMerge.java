@@ -73,11 +73,11 @@ public final class RunMerge {
           corruptSegmentIds.add(value.block().getSegmentId());
         } else {
           writer.addEntry(
-              entry.getKey(), entry.getMetadata(), values, value.offset(), value.length());
+              entry.getKey(), entry::writeMetadata, values, value.offset(), value.length());
         }
         byteCount += value.length();
       } else {
-        writer.addEntry(entry.getKey(), entry.getMetadata(), value);
+        writer.addEntry(entry.getKey(), entry::writeMetadata, value);
       }
     }
     return byteCount;

@@ -3,12 +3,14 @@ package dev.weir.storage.run;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
 import dev.weir.storage.log.SegmentWriter;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,16 @@ public final class RunWriter {
    */
   public void addEntry(Key key, KeyState state, byte[] source, int offset, int length)
       throws IOException {
+    addEntry(key, toEncoder(state), source, offset, length);
+  }
+
+  static Consumer<ByteBuf> toEncoder(KeyState state) {
+    return output -> KeyStateCodec.METADATA.encode(state, output);
+  }
+
+  /** {@code state} writes the form of {@link KeyStateCodec#METADATA}. */
+  void addEntry(Key key, Consumer<ByteBuf> state, byte[] source, int offset, int length)
+      throws IOException {
     startEntry(key, length);
     keyBlock.addEntry(
         key,
@@ -75,7 +87,7 @@ public final class RunWriter {
   }
 
   /** Adds an entry whose value stays in a block of another run. */
-  void addEntry(Key key, KeyState state, ValueReference value) throws IOException {
+  void addEntry(Key key, Consumer<ByteBuf> state, ValueReference value) throws IOException {
     startEntry(key, 0);
     keyBlock.addEntry(key, state, value);
     BlockAddress block = value.block();

@@ -5,6 +5,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Consumer;
 
 /**
  * The encoded states of a key block, stored by byte position. The constant fields of a tag then
@@ -31,11 +32,15 @@ final class StateColumns {
   }
 
   KeyState getState(int index) {
+    return KeyStateCodec.METADATA.fromBytes(getEncodedState(index));
+  }
+
+  byte[] getEncodedState(int index) {
     byte[] encoded = new byte[stateLengths[index]];
     for (int i = 0; i < encoded.length; i++) {
       encoded[i] = content[firstOffset + i * stateLengths.length + index];
     }
-    return KeyStateCodec.METADATA.fromBytes(encoded);
+    return encoded;
   }
 
   /** Encodes the states of one block after another. */
@@ -44,9 +49,10 @@ final class StateColumns {
     private final IntArrayList stateLengths = new IntArrayList();
     private int columnCount;
 
-    void addState(KeyState state) {
+    /** {@code state} writes the form of {@link KeyStateCodec#METADATA}. */
+    void addState(Consumer<ByteBuf> state) {
       int offset = rows.writerIndex();
-      KeyStateCodec.METADATA.encode(state, rows);
+      state.accept(rows);
       stateLengths.add(rows.writerIndex() - offset);
       columnCount = Math.max(columnCount, rows.writerIndex() - offset);
     }
