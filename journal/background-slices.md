@@ -14,6 +14,8 @@ resources were the event loop's time and the two cores. Catch-up held the loop f
 - One AIMD limit follows the foreground's delay. Recovery has a guaranteed rate. Routine work gets a share of the limit that falls
   with the clients' rate. The modes, the far-behind state and the queue states are gone.
 
+[write-tail.md](write-tail.md) later replaced the length of the slice.
+
 ## Runs
 
 All runs used 12 two-core virtual machines, 40,000 skewed mixed writes/s and two generators; a cell has both generators' write p99. The hosts withheld 1 to 30% of the CPU

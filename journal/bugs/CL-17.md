@@ -61,3 +61,8 @@ and the first history must start. The node then accepts only all of S, and frees
 Remembering the previous secret across a restart was rejected by reasoning. Its length proves nothing, since a new secret may be shorter. Hashes of its prefixes would let whoever reads a disk recover it one character at a time.
 
 **A further attempt.** A pipeline window of 16 commands cut the errors of `wide-key` from 3,027 to 0, at a p99 of 48 to 53 ms. It also cut one pipeline from 35,000 to 4,900 writes/s, and `mget` still failed, so it was dropped.
+
+## Windows for pipelined writes
+
+A flood of writes no longer fills the admission limit, and `plain` now keeps 50 ms ([write-windows.md](../write-windows.md)). `wide-key` and `mget` still miss it.
+The tests are `WriteWindowsTest`, `UnorderedFloodTest` and `BackpressureTest.keepsSeveralPipelinesTogetherWithinAdmissionLimit`.

@@ -29,6 +29,8 @@ failures before it, less 100 ms for keys that have a quorum. Both end half a tim
 
 Earlier shedding gained nothing measurable, and was dropped. Even a server that does no work missed 2 s there, so the flood tool and the host bound this case.
 
+With [write windows](../write-windows.md), one run took 2.89 s at 500,000 refusals per second. At that rate, its million outstanding writes alone take 2 s. The restart below still took 2.6 s on 8 cores.
+
 ## A paused node
 
 A stock client of a paused node waits for its own timeout. The Java client enforces the limit itself.
