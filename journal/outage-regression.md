@@ -16,11 +16,11 @@ No convergence check ran. Other work kept the machine's load at 10 to 80, and sh
    by a rule that was meant for garbage that would soon stop writes. The node gained 11,000 missing keys/s instead of 70,000, for 27 s, while all nodes had an idle core.
    Recovery now yields only to cleaning, collection and flushes. The last key arrived after 62 s instead of 85.
 2. **The two times measure different things.** A rebooted node now reports `catching_up` until its peers have also delivered all their hints, since it cannot tell which are last copies.
-   The 3 million hints were confirmed by their metadata at 60,000 a second, which added about 40 s after the last key.
+   The 3 million hints were confirmed by their metadata at 60,000 a second, which would have ended about 40 s after the last key.
 3. **That check made each holder scan its hints twice**: for the two other owners during the catch-up, and then for all three. The first scan took half a core of each source, five times
-   the cost of reading the values for the pulls. It also ended the hints' deferral early. A holder now leaves the check to the scan that the lagging owner needs.
+   the cost of reading the values for the pulls. A holder now leaves the check to the scan that the lagging owner needs.
 
-Wrong guesses: the receiver's flush backlog stayed below its limit, and hints sent almost no value twice. Handoff was 1 to 7 MB/s of the receiver's admitted work, beside 43 to 95 for pulls.
+Wrong guesses: the receiver's flush backlog stayed below its limit, and hints can have sent at most a tenth of the values twice. Handoff was 1 to 7 MB/s of the receiver's admitted work, beside 43 to 95 for pulls.
 
 ## Roofline of moving single keys
 

@@ -1,63 +1,74 @@
 # Shipping runs
 
-**A prototype that was never merged, and showed no gain. Its code is lost.**
-
 ## Problem
 
-Refill, rebalance and catch-up move history key by key, and the target compresses it again (sorted-runs.md).
+Refill, rebalance and catch-up moved history key by key, and the receiver compressed it again. That allows about 80,000 keys/s on 2 cores ([outage-regression.md](outage-regression.md)).
 
 ## Design
 
-- Shipping precedes each pass of a sync if at least 512 keys are missing and the feature gate is open. The pass then skips the covered runs; otherwise it would list every key again.
-- The target fetches key blocks, selects the absent keys of differing time buckets, and requests only their value blocks. Pages of keys with values would repeat blocks, because a merged run interleaves up to 64 sources of values.
-- Value blocks are stored as received, after a CRC32C check. Key blocks are encoded again with local addresses. Other keys take the existing merge.
-- An import syncs two segments. One task then adds their runs, tree terms, change log entries and one log record. A checkpoint alone would not do: a duplicate write could be acknowledged on a state that a crash removes.
+- Shipping precedes a pass of a sync if at least 512 keys are missing and the feature gate is open. The receiver takes each run in whose period it lacks over a quarter of the versions.
+  It then compares the trees again, and the listing skips those runs. Otherwise one overwritten key in a bucket would list all of its history again.
+- A page has up to 1 MiB: plain entries, and the value blocks as the source stores them. It becomes one run. Pages of one expiry window share two open segments, and up to 16 share their syncs.
+- A merged run interleaves up to 64 sources of values, so pages cut by key would repeat blocks. A page takes whole blocks, and its cursor lists the entries that it took ahead.
+- **Only keys that memory proves absent are imported**, which is the rule of a `FIRST_DELTA`. An import therefore needs no lookup, and no checkpoint before it. Other keys take the existing merge.
+- One task adds the run, its tree terms, its change log entries and one log record. A checkpoint alone would not do: a duplicate write could be acknowledged on a state that a crash removes.
 
 | Hazard | Rule |
 |---|---|
-| A key is written, cached or imported after its check for absence | The open import watches the partition, and marks that entry dead. |
-| An import overtakes a lookup | The lookup is repeated. |
-| Only the checkpoint thread changes key filters | Each import has its own filter until a checkpoint. |
-| Collection and loss of run entries are not logged | A checkpoint precedes the commit, so a replay finds no duplicate. |
-| A restarted source reuses ids | Peers see run ids plus a random offset. |
-| A source's run is merged, freed or damaged; the target's disk is low | Those keys move one by one. |
-
-## Checks
-
-A review by a second model found no loss or wrong answer in the change feed, purges, replay, mixed versions, corrupt blocks or a full disk. The storage tests, `RandomSimulationTest` and 300 further seeds pass.
-The other simulator tests, TLS, a rebalance and a mixed cluster have not run. Tiny runs on half of the simulator's hosts change the histories of pinned seeds.
+| A key is written or imported while its page is being synced | The committing task checks again, and marks the entry dead. |
+| An import overtakes a lookup | The lookup is repeated. A key with a logged, unmerged write is not imported. |
+| Only the checkpoint thread changes key filters | Each generation has a set of its imported hashes. Imports wait for a checkpoint when it is full. |
+| A value needs a flag, or is due for collection | It moves alone. |
+| A restarted source reuses run ids | Its new generation voids the sync. |
+| A run is merged, a block is freed or corrupt, an import fails, or the disk is low | Those keys move alone. |
+| A block states a false size | The receiver bounds it before it stores the block, and every decompression does again. The page has a CRC32C from reader to writer thread. |
+| A replay finds a logged run damaged | It drops the run and reports a loss. |
 
 ## Measurements
 
-Each is one run on a guest with a load of 60 to 200 on 32 cores. The first two precede the fixes in [starved-catch-up.md](starved-catch-up.md), and had a profiler.
+Four nodes of 2 cores on one machine, 3 million JSON reports per node, and 10,000 replica writes/s per node. Times count from the start of the process until all its copies count.
+**Each is one run, and they did not alternate.** Other work kept the machine's load at 10 to 190, and shared the disk.
 
-| Run | Result |
-|---|---|
-| `benchmarks/run refill`, 2 million keys | Caught up after 100 s; 10,000 to 20,000 repaired keys/s |
-| `benchmarks/run node-outage`, 3 million keys | 5,000 keys/s for 30 s, and then about 1,000. It had not converged after 100 s. |
-| Three idle nodes, 404,000 keys, no ahead-of-time cache | 34,000 keys/s, against 32,000 without shipping; about 220 bytes sent per key |
+| Build | 5-minute outage, from saved directories, profiled | Highest keys/s over 4 or 5 s |
+|---|---|---|
+| `afd9cc06` | About 85 s, by its key count | 82,000 |
+| Recovery does not yield to merges | About 62 s | 89,000 |
+| Also shipping, and one scan of hints | 32 s | 172,000 |
 
-**The cost per key is not the limit.** The import threads used about 5 µs per key, and at most 0.14 cores. In the outage run, the compilers had half of the returning node's CPU time and the imports 1%.
-The fall after 30 s coincides with the end of the hints' deferral, and with a merge backlog on the sources. Which of them causes it is unknown.
+The last row's sources were still scanning their hints after their own restart, like those of the first.
 
-Without shipping, `82215d92` on an idle machine reported the node caught up 133 s after a 5-minute outage. Release 0.2.0 took 66 s on other machines, with sharded clients and random values.
-The two were not alternated, so a regression is likely but not established. That run and two refills had a timeout of 340 s, which was too short for their checks, so they printed no figures.
+One more outage ran in a live cluster, with the convergence check. The copies counted after 39 s, and the check last saw one behind at 38.8 s. It confirmed all 12.3 million copies and verified 769,000 values.
+The write p99 was 16 ms. The check's own lookups are most of the 0.2 to 0.9 cores that the receiver's lookup threads took.
 
-## Next steps
+REFILL
 
-These follow from the code and the profiles. None is built.
+### Roofline
 
-| Cause | Change |
-|---|---|
-| A page takes about 14 passes of the event loops, and holds one run. A flushed run has about 700 keys, and a partition up to 15 such runs. | Let a page span runs, request the next page early, and open 10 imports. |
-| The import threads, and the lookups of keys that pass the filter, run at nice 10 beside the compilers. | Give them normal priority. |
-| A source charges each page 128 KiB, whatever its size. | Pages that span runs are full. |
-| A full state cache refuses an import, and the rest of that partition then moves key by key. | Refuse only for a disk error or a low disk, and otherwise wait for the checkpoint. |
-| An import of 40,960 JSON keys is under an eighth of a segment, so merges compress it again. | Double that limit. |
-| A source refuses the blocks of a run that it has just merged, although their files still exist. | Check only that the id is from this process. |
-| Hints stop waiting after 30 s, and compete with the pulls. | If another owner has confirmed them, let them wait until the first syncs end. |
-| Each client write to a node that is far behind costs two requests of `RestartCheck`. | Batch them. |
+| Receiver, in µs per key | Single keys | Blocks |
+|---|---|---|
+| Event loop | 5.5 | 1.6: decoding 0.2, two checks for absence 0.5, tree and hash set 0.3 |
+| Flush, value segments and change log | 5.3 | 1.5: key blocks 0.7, writes and syncs 0.3, change log 0.3 |
+| Later merges | 4 to 6 | Not measured; keys only, unless the source had not merged the values |
+| Admitted bytes | 1,150 | 290 |
 
-A cold refill also has a fixed time: the JVM's start, and 5 s for writes in flight. A rate of 500,000 keys/s can therefore show only with over 10 million keys.
+At about 3 µs per key, the 1.5 cores that clients leave would allow 500,000 keys/s before merges. **The targets are missed.** The process needs 3 to 4 s to start, and its compilers take 0.7 to 1.0 cores for the next 15 s.
+After that about 0.3 cores are idle, because a source serves two partitions at a time, and each also waits for the listing of its unflushed keys.
 
-Tree rebuilds from stored digests were not designed further, for the reasons in [sorted-runs.md](sorted-runs.md). Summing each run's terms on a reader thread, as its collection does, would need no format change.
+## Sorted lookups
+
+A hint offer is in key order, so `RunLookup` first tries the entry after each one that it has found, before the index and any search. A holder's lookup threads took about 0.5 cores
+for 23,000 deleted hints a second, against 0.7 for 19,000. The two runs differed in their setup.
+
+## The first prototype
+
+An earlier one showed no gain, and its code is lost. It fetched key blocks first and then the needed value blocks, which took about 14 passes of the event loops for each page. Its imports had segments of their own,
+looked up doubtful keys, waited for a checkpoint, and ran at nice 10. It moved 34,000 keys/s against 32,000 on idle nodes, and 1,000 to 20,000 under load on a saturated host.
+Its rate fell after 30 s, when its sources had a merge backlog, which was [probably the cause](outage-regression.md#causes).
+
+## Not built
+
+- **A rebooted node reports `catching_up` until all hints are confirmed**, at about 70,000 a second. After a 5-minute outage that is some 40 s after its copies count. Comparing a holder's bucket digests with the owners' could drop whole runs of hints.
+- Keys without a run, such as latest states and the newest 96 MB, still move alone.
+- A node that kept over three quarters of a period's writes, as a slow one can, pulls the rest alone.
+- Each client write to a node that is far behind costs two requests of `RestartCheck`, about 8% of its event loop in the first seconds.
+- Tree rebuilds from stored digests, for the reasons in [sorted-runs.md](sorted-runs.md).

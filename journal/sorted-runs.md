@@ -111,8 +111,7 @@ The newer commit has the other changes of 0.4.0 too.
 
 ## Not built
 
-Refill, rebalance and catch-up still move keys one by one, and the target compresses them again. Shipping blocks is only a [prototype](run-shipping.md); the row for
-reading and verifying everything is the cost that a receiver would have.
+[Shipping blocks](run-shipping.md) for refill, rebalance and catch-up came later.
 
 Untried ways to lower the CPU time: a faster codec for flushes that a value merge will rewrite, copying encoded states in merges, and serving
 recently flushed values from the value cache. Superseded for the first and the last by [history-write-cost.md](history-write-cost.md).

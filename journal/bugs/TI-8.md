@@ -22,6 +22,9 @@ That suggests that the disk is the limit, but separate disks were not tried.
 **Tried.** 48 repair read threads instead of 12 left 1,050,000 keys, in one run without the ahead-of-time cache, so that default is not the limit.
 Reading the log once for all partitions would avoid the random reads ([outage-catch-up.md](../outage-catch-up.md)). That redesign for speed was not built.
 
+**Since then.** Sorted runs removed the random reads, but [their merges throttled the sources](../outage-regression.md). With that fixed and [whole blocks shipped](../run-shipping.md), the backlog of JSON reports converged after 39 s, in one run.
+The script writes random values, and was not run again.
+
 ## Why no fix is possible for an empty disk
 
 A node of the fleet holds 250 GB or more. To get that in 60 s, it would have to receive and store over 4 GB/s, which is 33 Gbit/s.
