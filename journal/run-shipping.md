@@ -40,7 +40,8 @@ The last row's sources were still scanning their hints after their own restart, 
 One more outage ran in a live cluster, with the convergence check. The copies counted after 39 s, and the check last saw one behind at 38.8 s. It confirmed all 12.3 million copies and verified 769,000 values.
 The write p99 was 16 ms. The check's own lookups are most of the 0.2 to 0.9 cores that the receiver's lookup threads took.
 
-REFILL
+An emptied node got 3 million keys in 27 s, with no check and a write p99 of 13 ms. Its rate rose from 110,000 keys/s to 180,000 once the compilers had slowed.
+Without shipping, 3.2 million took 46 s from the saved directories.
 
 ### Roofline
 
