@@ -54,7 +54,7 @@ Promise 5 failed on 120 machines and in `benchmarks/run starvation`, with many c
 `benchmarks/run starvation --client default --nodes 5 --generators 4 --duration-factor 0.3` ran once before and once after both, with the changes of the last four rows above.
 Client timeouts fell from 2,540 to 0, and promise 5 passed. Immediate requests per read of the read-back fell from 0.7 to 0.3. The fault's write p99 was 29 and 32 ms.
 
-## A regression that was none
+## Bytes and CPU time against 0.3.0
 
 The client seemed to send 18% more bytes than with 0.3.0. That comparison used this release's client for both, and nodes of 0.3.0 list no fallbacks for it, so they forwarded the spare copies themselves.
 These are the bytes per write of 1 KiB on 6 nodes with one slow disk:
@@ -63,3 +63,6 @@ These are the bytes per write of 1 KiB on 6 nodes with one slow disk:
 |---|---|---|
 | 0.3.0 | 3,580 | 3,579 |
 | 0.4.0 | 2,985 | 3,581 |
+
+The client's CPU time is still higher. In three alternating runs of 6 s on these nodes, the whole generator took 27, 28 and 27 µs per write, and that of 0.3.0 took 24, 28 and 24.
+It made 4,900 socket writes/s against 6,100 to 6,500. The new build had temporary counters, and the difference was not profiled.
