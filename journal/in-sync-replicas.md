@@ -119,6 +119,7 @@ Each row is one run on 6 nodes at 20,000 plain writes/s, on 16 cores at a high p
 |---|---|---|---|---|
 | Before | 1.7 | 4.0, 3.4, 4.2, 3.2 | 8, 7, 9, 8 | 93.6 |
 | After | 0.1 | 2.7, 4.1, 3.4, 2.8 | 4, 6, 6, 7 | 95.5 |
+| A later build, with mixed, skewed keys and `--power-loss` | 3.6 | 3.9, 3.2, 3.0, 3.8 | 8, 7, 11, 13 | 93.2 |
 
 The change gains about 2 s after the process listens. The build before it met the target too, so the earlier 13 to 19 s probably came from the busy host. A read counts by its send time, and can wait 1.9 s.
 1,000 seeds each of `EXCLUSIONS` and `PARTITIONED_ROLLBACKS` passed.

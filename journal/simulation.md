@@ -108,8 +108,8 @@ None of the other failures was traced.
 
 ## The seeds before 0.4.0
 
-Of 48,000 seeds from 7,000,600 on, 15 failed: 9 of 28,000 on `afd9cc06`, 6 of 16,000 with the fixes for those, and none of 4,000 on `a3e4944e`. None lost an acknowledged write.
-The six of the second build had five causes, so more remain. That build is not in the history. Seed 6013963 belongs to `56bd8c21`.
+Of 52,000 seeds from 7,000,600 on, 16 failed: 9 of 28,000 on `afd9cc06`, 6 of 16,000 with the fixes for those, none of 4,000 on `a3e4944e`, and 1 of 4,000 with all fixes below. None lost an acknowledged write.
+The six of the second build had five causes, so more remain. That build and the last are not in the history. Seed 6013963 belongs to `56bd8c21`.
 
 | Seeds | Failure | Cause | Fix, and the test that failed without it |
 |---|---|---|---|
@@ -122,6 +122,7 @@ The six of the second build had five causes, so more remain. That build is not i
 | 7031637, 7037872 | The same | A sequence check sent nothing in the last third of its time, after a change of the epoch. | Its delays shrink again: `SequenceCheckTest`. A change in its last milliseconds can still fail a seed. |
 | 7040074 | The same | A copy stopped counting when a clone connected, but was still expected. | Another holder gets the write. The seed passes; two directed tests did not reproduce it. |
 | 7031847 | The same | The coordinator subtracted a lag from its horizon, which fell below a new purge floor. One node had stored the generated dot, so it could get no other horizon. | **Open**: `WriteHorizonTest`. Trying the other holders did not help, since they had the floor too. |
+| 7051570 | The same | One of the two healthy holders was no witness of the generated dot, probably because it had been slow. The other witnesses refused the write. | **Open**, without a test. A stored dot can get no further witness. |
 | 7009069 | An orphan lost its writer. | One replica had collected a higher sequence, and took it for a late marker when a slower replica offered it. | **Open**: `WriteHorizonTest`. The purge's flag would be collected at once below the watermark. The oracle first excused this, but a lasting flag could tell the cases apart, so the check was restored. |
 | 7000989 | None | A node had saved its withdrawal, and was cut off before it learned of its readmission. | The oracle also applies the newest view of the connected nodes. |
 | 7010351, 7044536 | None | The [second limit of the purge](purge.md#limits-that-any-purge-has), without an overdue member, and with `OK` | See below. |

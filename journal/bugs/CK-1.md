@@ -58,3 +58,5 @@ Only finished batches count. Up to a quarter of each had tiny limits.
 | 9c9f14db | 6,000 | A false failure, 1052003367. The data loss check rightly refused a node's return, but `FaultInjector.runRound` had forgotten an earlier reboot, so the simulated operator did not readmit it. The simulator is unchanged. |
 | f05c575e | 60,000 | [VE-47](VE-47.md), [VE-48](VE-48.md) and [ME-36](ME-36.md) |
 | 26676310 | 19,000 | None |
+
+**Later seeds.** [Three causes](../simulation.md#the-seeds-before-040) are open. `WriteHorizonTest` has expected failures for two.
