@@ -24,7 +24,7 @@ These are single runs of `costly_flood_delays_other_writes.py` with 3 nodes on 8
 | 32 writes and 8 ms (`aff370d1`) | | 28; 71 | |
 | **128 writes and 16 ms**, beside other tests on the same disk | 18; 41 | 46; 114 | 40; 154 |
 
-No write was refused with any window. **`wide-key` and `mget` still miss 50 ms.** The last `mget` figure was not repeated; that flood has no write window.
+No write was refused with any window. **`wide-key` and `mget` still miss 50 ms.** Side by side at a load average of 170, `mget` had a p99 of 147 and 350 ms before, and 237 and 406 ms after. Those runs neither show nor exclude a regression.
 
 One cluster changed its parameters between phases of `benchmarks/flood`, in three rounds. Figures are thousands of writes per second.
 
