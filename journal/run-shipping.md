@@ -43,6 +43,8 @@ The write p99 was 16 ms. The check's own lookups are most of the 0.2 to 0.9 core
 An emptied node got 3 million keys in 27 s, with no check and a write p99 of 13 ms. Its rate rose from 110,000 keys/s to 180,000 once the compilers had slowed.
 Without shipping, 3.2 million took 46 s from the saved directories.
 
+With random values, 1 million keys took 17 s, at up to 100,000 keys/s and a write p99 of 8.5 ms. The compilers were busy throughout.
+
 ### Roofline
 
 | Receiver, in µs per key | Single keys | Blocks |
@@ -54,6 +56,14 @@ Without shipping, 3.2 million took 46 s from the saved directories.
 
 At about 3 µs per key, the 1.5 cores that clients leave would allow 500,000 keys/s before merges. **The targets are missed.** The process needs 3 to 4 s to start, and its compilers take 0.7 to 1.0 cores for the next 15 s.
 After that about 0.3 cores are idle, because a source serves two partitions at a time, and each also waits for the listing of its unflushed keys.
+
+## Checks
+
+`RunShippingTest` covers the real store under power losses, damaged files and pages, a full disk and racing writes. `RunPullTest` covers the protocol in the simulator, with restarts, lost requests and a closed feature gate.
+The random simulation has too few keys to ship a run.
+
+In one run of mixed Zipf writes on small JVMs, the receiver of a refill was killed three times, and a fifth node then joined. All 316,000 keys were read back, and `weir repair verify` passed.
+Its host was saturated, and 2 to 8% of each phase's writes failed, most before the first fault. TLS was not run.
 
 ## Sorted lookups
 
