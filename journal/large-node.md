@@ -1,5 +1,7 @@
 # A node with 118 million reports
 
+[run-costs.md](run-costs.md) diagnoses these misses, and has later figures.
+
 ## Method
 
 No running node had held a large store of [sorted runs](sorted-runs.md). Three copies did not fit the disk, so `benchmarks/run large-node` loads one store through the engine,
