@@ -53,3 +53,5 @@ The default tests of storage, the server, the client, the benchmark and the CLI 
 | `NetworkPartitionIT.bothSidesOfPartitionAcceptWritesAndKeepThemAsSiblings` | 23 of the required 1,003 writes were accepted, and the client reported that it was short of CPU. Its checks of the load's history and of convergence passed. | **Open.** A throughput limit needs CPU time, and a lower one would be looser. |
 
 **A partial run on 7daeba19.** Four scenarios ran at once on 16 shared cores, for 22 minutes. Of the first 14 tests, 13 passed. The random faults missed only the p99 limit, in five phases, with 59 to 160 ms.
+
+**No complete run on the last commits of 0.4.0.** The triple fault and the intermittent stalls were started together, and stopped by an outer limit of 300 s before their verdicts. Both had passed their convergence check.
