@@ -614,6 +614,47 @@ The answer is true, because a direct attempt may have left a copy, but it shows 
 Commit 265150cf changed the restore of a backup chain afterwards. On a240e969, a run with two of the ten faults (two killed nodes and an erased disk, seed 986315) and a backup passed every check,
 with 50,175 open-loop writes acknowledged. A full backup and two increments of 1,500 keys with siblings and deletes restored equal to their source.
 
+## The check of run shipping and the shorter wait after a reboot
+
+A third independent tester (a model) checked the changes since afd9cc06, and changed no rule. **No run lost a write or gave a wrong answer.**
+The nodes were small and shared one host and disk with other tests. Promise 4, TLS, power loss, clock faults and the upgrade were not checked. The product's code is equal in b34aefd9 and 797839cf.
+
+| Build | Nodes | Faults | Cores | Open-loop writes acknowledged | Last copy read after | Failed checks |
+|---|---|---|---|---|---|---|
+| a6c20d4c | 5 | All 10, seed 59917, with a backup | Load average near 170 | 209,921 | 26 s | None |
+| ed672014 | 3 | Two old disks, each beside a dead node | Load average near 170 | 85,227 | 56 s | **533 late answers; 449 unavailable reads; 1,589 failed final reads and 287 range reads** |
+| b34aefd9 | 3 | The same schedule | Reserved | 39,044 | 9 s | None |
+| b34aefd9 | 5 | Partitions, then one intact and three old disks beside a dead node | Reserved | 66,775 | 10 s | None |
+| 797839cf | 5 | All 10, seed 394270, with a backup | Load average up to about 50 | 197,525 | 11 s | None |
+
+The failed run had late answers during its ramp, before any fault, and was not healthy 60 s after its last fault. A lack of CPU time is the likely cause, but its control also had a later build.
+
+### Directed tests of the new mechanisms
+
+These promises are in addition to [the checker's](../tools/promise-check/README.md#promises-and-their-checks). The scripts used `FaultCluster`, and are not in the repository.
+
+| Promise | Test | Result |
+|---|---|---|
+| History that moves in blocks arrives whole, and revives no replaced value. | Five runs on ed672014, b34aefd9 and 797839cf, with 72,000 to 103,000 keys. In 20 refills, catch-ups and transfers, the receiver was killed or cut off, or senders were killed or paused. Clients overwrote and deleted keys meanwhile. Three runs added context deletes and a TTL of 70 s. | Range reads, the feed and 1.3 million copies were right. In one run at a load average near 180, 41 `KV.LOCAL` reads got `UNAVAILABLE` and were not repeated. |
+| A rebooted replica counts only with every `OK` write, at least 5 s after its start. | On five nodes, one replica is killed or cut off. Another reboots 15 s later. Its own copy is read as soon as a quorum read succeeds, and the third replica is then paused. | In all 21 trials, 15 with an old disk, reads resumed 5.1 to 6.4 s after the start, and the copy had the last 150 `OK` writes. |
+| It does not count without an exclusion or a metadata quorum. | The same with 4 s between the failures (4 trials), and on three nodes (15) | The keys were not all readable within 20 s, as documented. No read was stale. |
+| Write windows keep a connection's order. | On ed672014, 24 connections send pipelines of up to 3,000 commands to one node, while the others are paused and killed. | All 31,877 successful reads were in order, and no reply took over 1.7 s after the previous one. 246,727 writes got `OK` and 477,457 `OVERLOADED`. |
+
+A fault of the first test started when the receiver's run files had grown by a given size, or after a timeout. No metric confirmed that they came from an import. The script reported a delete that was left out of its record.
+The first run of the last test failed on three connections in the script's own send timeout of 20 s, which applied to a whole pipeline. The table has the second, with 120 s.
+
+### Review of changed checks
+
+| Check | Verdict |
+|---|---|
+| The oracle accepted an old disk's value without its writer. | Rejected. The proof needed a collected marker, and the rule had no time condition. It was reverted, and the case is a known issue. |
+| The oracle accepts a lagging successor without an overdue member, also after `OK`. | It widens a documented limit, and the [equal histories](simulation.md) support that. It also excused a predecessor from before the downtime, which was corrected. |
+| `HealthHistory` needs a target to be a holder in the newest view. | Accepted. A node that has not learned of its readmission must not count itself. |
+| `readsALargeValueOnceIfItsReplyStartsLate` counts bytes and not requests. | Accepted. It now permits a second request, but not a second copy of the value. |
+| `BackgroundTasksTest` requires a third of a pass, where two thirds were required. | It is weaker, and follows a change of design. |
+| `rotation_leaves_clients_rejected.py rollback` moved to the group `timing`. | Its limit is unchanged, but CI no longer runs it. |
+| `ClientDirectTest`, `LauncherIT`, `CorruptionTest`, the frame filters and the Python gateway's script | Accepted |
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
