@@ -61,3 +61,17 @@ Three alternating pairs of `benchmarks/run burst --duration-factor 0.7`, extende
 | Trees rebuilt | 3,708, 3,940, 4,087 | 1,547, 1,557, 1,590 |
 
 **The targets of 5 and 8 ms remain missed.** Part of the gain comes from the slower repair. Convergence on a saturated loop, where background tasks now get a third instead of two thirds, was not compared.
+
+## The release against 0.3.0
+
+Three alternating pairs of `benchmarks/run triple-fault --duration-factor 0.67` ran on another such guest, both with the new client. The second run of 0.3.0 missed promise 4; all other promises held.
+
+| Measure | `5bdc0723` | `797839cf` |
+|---|---|---|
+| Healthy p99, ms | 7.3, 7.3, 6.7 | 8.2, 7.3, 8.5 |
+| Fault p99, ms | 12.1, 51.2, 13.4 | 9.5, 7.9, 10.2 |
+| Healing p99, ms | 18.6, 33.5, 19.1 | 15.6, 17.9, 17.9 |
+| Trees rebuilt | 3,681, 3,394, 3,520 | 2,206, 2,329, 2,204 |
+| The machine's CPU seconds, with the start and the read-back | 931, 980, 922 | 1,339, 1,143, 1,361 |
+
+With an earlier client on another guest, 0.3.0 had a fault p99 of 7.4 to 7.8 ms. Whether the guest or the client causes that difference is not known, so these runs may overstate the gain. The last row is not explained either.
