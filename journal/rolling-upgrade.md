@@ -20,3 +20,5 @@ Two new simulator tests first passed with their fixes removed: in one the leader
 | `fd58b70d` | 30% steal time | Failed. An emptied node caught up at 1,430 keys/s, and was not healthy within 150 s. Its repair window has since been fixed. |
 | `106e9a5a` | Beside the test suite | Failed. Every step finished and no write was lost, but one result of the 0.3.0 generator took 2,026 ms, which ended the fleet load after 4 minutes. Its worst seconds were its first two. |
 | `78681d5a` | Idle | No verdict. Every step finished in 498 s, but a timeout of 580 s ended the final verification. The whole script needs more than 10 minutes. |
+
+On afd9cc06, the whole script passed in 564 s on 20 otherwise idle cores. It has not run on a later commit.

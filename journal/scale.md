@@ -319,3 +319,23 @@ One machine has no tunnels, no packet costs of 120 destinations, and no nodes wi
 1. Which scheduling policy for background threads gives the gain of real-time priority without privileges? Two clusters of 12 nodes answer that, with the policies in turn.
 2. Which flush interval suits an unsharded client of 120 nodes? Fewer nodes have other packet counts, so this needs 120.
 3. Does the final build keep promises 3 to 5 there for default and stock clients, beside the floor and 0.3.0? And what does it accept of 2 million writes/s, on disks that do not fill?
+
+## Results of the last runs
+
+One run each, with mixed, skewed JSON and the client of the 0.4.0 build. Rows with `a8f1793d` and 0.3.0 ran in this order on the same machines. Those with 12 nodes had sharded clients and 8,300 writes/s per node.
+
+| Nodes, build, clients | Median; highest steal of a server, cores | Healthy; fault p99, ms | Fault p50, ms | Accepted in the fault, % |
+|---|---|---|---|---|
+| 120, `b579e49f`, default; other machines, 18 of 20 generators | 0.11; 1.1 | 86; 66 | 17 | 99.9997 |
+| 120, `a8f1793d`, default | 0.23; 1.1 | 391; 506 | 20 | 99.71 |
+| 120, 0.3.0, default | 0.26; 1.1 | 256; 270 | 27 | 99.96 |
+| 120, `a8f1793d`, sharded | 0.25; 1.0 | 144; 94 | 11 | 99.9997 |
+| 12, `b579e49f`, policies in turn; other machines | 0.20; 0.4 | 20; 72 | 12 | 99.9999 |
+| 12, `a8f1793d` | Not comparable | 293; 389 | 46 | 99.96 |
+| 12, 0.3.0 | 0.16; 1.0 | 245; 399 | 71 | 99.62 |
+| 12, `a8f1793d`, `jvm.realtime=true` | 0.34; 0.8 | 67; 122 | 19 | 99.9995 |
+
+The floor was 29 ms on the median generator, and 63, 103 and 308 on the worst three. So the hosts explain much of the tail, but a regression between the two builds on starved nodes is not excluded.
+The second row read back 43 million keys and lost none. It had 85,308 copies behind after 60 s, 51,016 client timeouts and a result after 2.3 s. The first row also missed promises 3 and 5.
+
+Coordinated clients and 2 million writes/s were not run again. The results of two small clusters were lost, because they exceeded a size limit of the copy.

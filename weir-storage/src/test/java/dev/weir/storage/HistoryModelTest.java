@@ -247,6 +247,22 @@ class HistoryModelTest {
         new PageLimit(9999, liveKeyCount, 1 << 20, ReadTime.ofWallTime(nowMs)));
   }
 
+  /** A page can end early with a cursor, if an unflushed write has deleted one of its keys. */
+  private Map<Key, KeyState> readTagUntilFull(Write write, boolean isReversed, int liveKeyCount) {
+    KeyPage page = fixture.loop.call(() -> readTag(fixture.store, write, isReversed, liveKeyCount));
+    Map<Key, KeyState> states = new TreeMap<>(toMap(page.entries()));
+    while (true) {
+      int missingCount = liveKeyCount - selectLiveVersions(states, version -> true).size();
+      if (page.lastKey() == null || missingCount <= 0) {
+        return states;
+      }
+      KeyRange range = KeyRange.ofPrefix(write.key().getOrderHash(), new byte[0], isReversed).withTagKey(write.key()).startAfter(page.lastKey());
+      var limit = new PageLimit(9999, missingCount, 1 << 20, ReadTime.ofWallTime(nowMs));
+      page = fixture.loop.call(() -> fixture.store.readRange(write.partitionIndex(), range, limit));
+      states.putAll(toMap(page.entries()));
+    }
+  }
+
   private void removeSomeKeys(int partitionIndex) {
     if (random.nextInt(4) == 0) {
       int remainder = random.nextInt(8);
@@ -346,11 +362,7 @@ class HistoryModelTest {
       boolean isReversed = random.nextBoolean();
       int liveKeyCount = 1 + random.nextInt(40);
       verifySameValues(
-          toMap(
-              fixture
-                  .loop
-                  .call(() -> readTag(fixture.store, write, isReversed, liveKeyCount))
-                  .entries()),
+          readTagUntilFull(write, isReversed, liveKeyCount),
           toMap(modelLoop.call(() -> readTag(model, write, isReversed, liveKeyCount)).entries()),
           version -> true);
     }
