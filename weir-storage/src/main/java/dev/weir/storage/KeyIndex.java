@@ -18,11 +18,11 @@ import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.Manifest;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
-import dev.weir.storage.index.RunCandidates;
 import dev.weir.storage.index.StateCache;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.log.ValueLog;
 import dev.weir.storage.run.RunLocations;
+import dev.weir.storage.run.RunWriter;
 import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -467,7 +467,7 @@ final class KeyIndex {
     if (rebuild != null && !rebuild.remaining.contains(key)) {
       rebuild.tree.updateKey(key, oldState, stored);
     }
-    if (oldState.isEmpty() && RunCandidates.isEligible(key, stored)) {
+    if (oldState.isEmpty() && RunWriter.isEligible(key, stored)) {
       Version version = stored.versions().get(0);
       cache
           .getRunCandidates()

@@ -6,11 +6,11 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
 import dev.weir.storage.index.PartitionKey;
-import dev.weir.storage.index.RunCandidates;
 import dev.weir.storage.index.StateEncoder;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.ValueLog;
+import dev.weir.storage.run.RunWriter;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -130,7 +130,7 @@ final class RecordFormat {
   KeyState appendDelta(
       CommitLog log, int partitionIndex, Key key, KeyState delta, boolean isNewKey) {
     log.beginRecord(getLoadedBytes(delta) + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
-    boolean isRunCandidate = isNewKey && RunCandidates.isEligible(key, delta);
+    boolean isRunCandidate = isNewKey && RunWriter.isEligible(key, delta);
     byte valueType = isRunCandidate ? HISTORY_VALUE : VALUE;
     KeyState located =
         delta.mapVersions(

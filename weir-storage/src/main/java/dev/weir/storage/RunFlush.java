@@ -9,7 +9,6 @@ import dev.weir.storage.index.CheckpointWriter.Checkpoint;
 import dev.weir.storage.index.FlushedRuns;
 import dev.weir.storage.index.Generation;
 import dev.weir.storage.index.Rows;
-import dev.weir.storage.index.RunCandidates;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.PageReader;
 import dev.weir.storage.log.SegmentTable.Segment;
@@ -135,7 +134,7 @@ final class RunFlush {
 
   private void addOrDeferEntry(int partitionIndex, Generation.Entry entry) throws IOException {
     KeyState state = Rows.decodeState(entry.state());
-    if (!RunCandidates.isEligible(entry.key(), state)) {
+    if (!RunWriter.isEligible(entry.key(), state)) {
       return;
     }
     Version version = state.versions().get(0);

@@ -256,7 +256,10 @@ class HistoryModelTest {
       if (page.lastKey() == null || missingCount <= 0) {
         return states;
       }
-      KeyRange range = KeyRange.ofPrefix(write.key().getOrderHash(), new byte[0], isReversed).withTagKey(write.key()).startAfter(page.lastKey());
+      KeyRange range =
+          KeyRange.ofPrefix(write.key().getOrderHash(), new byte[0], isReversed)
+              .withTagKey(write.key())
+              .startAfter(page.lastKey());
       var limit = new PageLimit(9999, missingCount, 1 << 20, ReadTime.ofWallTime(nowMs));
       page = fixture.loop.call(() -> fixture.store.readRange(write.partitionIndex(), range, limit));
       states.putAll(toMap(page.entries()));

@@ -1,11 +1,7 @@
 package dev.weir.storage.index;
 
-import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
-import dev.weir.protocol.Slots;
 import dev.weir.storage.run.RunScope;
-import dev.weir.storage.run.RunWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -16,8 +12,6 @@ import java.util.Comparator;
 
 /** Describes the new keys of one generation that can move to runs. Owned as its generation is. */
 public final class RunCandidates {
-  /** A value with a shorter TTL is freed about as soon as its log segment. */
-  private static final long MIN_TTL_MS = 30_000;
 
   private static final int MIN_ENTRIES_PER_WINDOW = 64;
   private static final int MIN_ENTRIES_PER_RUN = 4;
@@ -27,21 +21,6 @@ public final class RunCandidates {
   private final LongSet pageAddresses = new LongLinkedOpenHashSet();
   private final BitSet partitionIndexes = new BitSet();
   private long byteCount;
-
-  /** Returns whether a run can hold {@code state}, all of which one collection removes. */
-  public static boolean isEligible(Key key, KeyState state) {
-    if (state.versions().size() != 1) {
-      return false;
-    }
-    Version version = state.versions().get(0);
-    return version.expiresAtMs() != Version.NEVER_EXPIRES
-        && version.getTtlMs() >= MIN_TTL_MS
-        && version.kind() == Version.Kind.VALUE
-        && version.valueLength() <= RunWriter.MAX_VALUE_BYTES
-        && key.getBytes().length <= RunWriter.MAX_KEY_BYTES
-        && Slots.findTagEnd(key.getBytes()) >= 0
-        && state.isCollectedWhole();
-  }
 
   /** Counts a key whose value is in the frame of {@code frameBytes} at its location. */
   public void addKey(int partitionIndex, Version version, int frameBytes, int pageBytes) {

@@ -53,10 +53,10 @@ public record StoredStates(IndexDatabase database, RunReader runs) {
     var lookup = new RunLookup(runs);
     for (int i = 0; i < keys.size() && !limit.isReached(); i++) {
       PartitionKey key = keys.get(i);
-      KeyState state = lookup.findFollowingState(key);
+      KeyState state = lookup.findFollowingState(key.partitionIndex(), key.key());
       if (state == null) {
         KeyState rowState = database.readStates(List.of(key)).get(0);
-        state = rowState.isEmpty() ? lookup.findState(key) : rowState;
+        state = rowState.isEmpty() ? lookup.findState(key.partitionIndex(), key.key()) : rowState;
       }
       states.add(state);
       limit.addState(state);

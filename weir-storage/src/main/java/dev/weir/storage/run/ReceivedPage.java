@@ -5,7 +5,6 @@ import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.RunPage;
 import dev.weir.core.version.Version;
-import dev.weir.storage.index.RunCandidates;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -74,7 +73,7 @@ public final class ReceivedPage {
       KeyEntry entry = page.entries().get(i);
       if (!selectedIndexes.get(i)
           || !block.payload().hasRemaining()
-          || !RunCandidates.isEligible(entry.key(), entry.state())) {
+          || !RunWriter.isEligible(entry.key(), entry.state())) {
         continue;
       }
       Version version = entry.state().versions().get(0);

@@ -1,7 +1,7 @@
 package dev.weir.storage.run;
 
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.storage.index.PartitionKey;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +27,10 @@ public final class RunLookup {
   /**
    * Returns the state of the key's live entry if it follows one that was found, and otherwise null.
    */
-  public @Nullable KeyState findFollowingState(PartitionKey key) {
-    if (key.partitionIndex() == partitionIndex) {
+  public @Nullable KeyState findFollowingState(int keyPartitionIndex, Key key) {
+    if (keyPartitionIndex == partitionIndex) {
       for (RunCursor cursor : cursors) {
-        if (cursor.tryAdvanceTo(key.key())) {
+        if (cursor.tryAdvanceTo(key)) {
           return cursor.getState();
         }
       }
@@ -39,13 +39,13 @@ public final class RunLookup {
   }
 
   /** As {@link RunReader#findState}. */
-  public KeyState findState(PartitionKey key) throws IOException {
-    RunCursor entry = runs.findEntry(key.partitionIndex(), key.key());
+  public KeyState findState(int keyPartitionIndex, Key key) throws IOException {
+    RunCursor entry = runs.findEntry(keyPartitionIndex, key);
     if (entry == null) {
       return KeyState.EMPTY;
     }
-    if (key.partitionIndex() != partitionIndex) {
-      partitionIndex = key.partitionIndex();
+    if (keyPartitionIndex != partitionIndex) {
+      partitionIndex = keyPartitionIndex;
       cursors.clear();
     } else if (cursors.size() == MAX_CURSOR_COUNT) {
       cursors.removeLast();

@@ -4,6 +4,8 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.Slots;
 import dev.weir.storage.log.SegmentWriter;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
@@ -20,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunWriter {
   public static final int MAX_KEY_BYTES = 256;
+
+  /** A value with a shorter TTL is freed about as soon as its log segment. */
+  private static final long MIN_TTL_MS = 30_000;
+
   public static final int MAX_VALUE_BYTES = 32 << 10;
   public static final int MAX_ENTRY_COUNT = 1 << 20;
   public static final int MAX_VALUE_SEGMENT_COUNT = 64;
@@ -204,5 +210,20 @@ public final class RunWriter {
   public void syncSegments() throws IOException {
     valueWriter.segment.syncFrames();
     keyWriter.segment.syncFrames();
+  }
+
+  /** Returns whether a run can hold {@code state}, all of which one collection removes. */
+  public static boolean isEligible(Key key, KeyState state) {
+    if (state.versions().size() != 1) {
+      return false;
+    }
+    Version version = state.versions().get(0);
+    return version.expiresAtMs() != Version.NEVER_EXPIRES
+        && version.getTtlMs() >= MIN_TTL_MS
+        && version.kind() == Version.Kind.VALUE
+        && version.valueLength() <= RunWriter.MAX_VALUE_BYTES
+        && key.getBytes().length <= RunWriter.MAX_KEY_BYTES
+        && Slots.findTagEnd(key.getBytes()) >= 0
+        && state.isCollectedWhole();
   }
 }
