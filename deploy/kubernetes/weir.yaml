@@ -66,7 +66,7 @@ spec:
               app.kubernetes.io/name: weir
       containers:
         - name: weir
-          image: weir:0.4.0
+          image: weir:0.4.1
           args:
             - host
             - run

@@ -1,0 +1,122 @@
+"""Shared functions of the backup, restore and replication scripts."""
+import json
+import os
+import signal
+import subprocess
+import time
+
+from .harness import LAUNCHER, count_reply_codes, log_message, require_precondition
+
+
+class Link:
+    """One `weir replication run` process. On exit it is killed."""
+
+    def __init__(self, source, target, name="link", options=()):
+        self.source, self.target, self.options = source, target, options
+        self.directory = source.directory / name
+        self.log_path = source.directory / f"{name}.log"
+        self.process = None
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_exception):
+        self.kill_process()
+
+    def start_process(self):
+        command = [LAUNCHER, "replication", "run", "--dir", self.directory, *map(str, self.options)]
+        command += ["--host", self.source.get_seeds(), "--target", self.target.get_seeds()]
+        with open(self.log_path, "ab") as log_file:
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+
+    def kill_process(self):
+        if self.process and self.process.poll() is None:
+            self.process.send_signal(signal.SIGKILL)
+            self.process.wait()
+
+    def run_wait(self, timeout_s=60):
+        """Return (exit status, output) of `weir replication wait`."""
+        return run_weir("replication", "wait", "--dir", self.directory, "--timeout", timeout_s)
+
+    def require_wait(self, timeout_s=60):
+        exit_status, output = self.run_wait(timeout_s)
+        require_precondition(exit_status == 0, f"replication wait exited with {exit_status}: {output}")
+
+    def get_status(self):
+        return json.loads(run_weir("replication", "status", "--dir", self.directory, "--json")[1])
+
+    def count_sent_keys(self):
+        state = json.loads((self.directory / "replication.json").read_text())
+        return sum(stream["key_count"] for stream in state["streams"])
+
+
+def run_weir(*arguments, timeout_s=None):
+    """Return (exit status, output). The exit status is None if timeout_s passed."""
+    try:
+        result = subprocess.run(
+            [LAUNCHER, *map(str, arguments)],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            timeout=timeout_s,
+        )
+        return result.returncode, result.stdout.decode(errors="replace").strip()
+    except subprocess.TimeoutExpired as error:
+        return None, (error.stdout or b"").decode(errors="replace").strip()
+
+
+def execute_batches(cluster, node, commands, batch_size=200):
+    replies = []
+    with cluster.open_connection(node) as connection:
+        for offset in range(0, len(commands), batch_size):
+            replies += connection.execute_pipeline(commands[offset : offset + batch_size])
+    return replies
+
+
+def write_until_acknowledged(cluster, node, commands, expected_replies=("OK",), timeout_s=40):
+    """Repeat the commands that got another reply. They must be safe to repeat."""
+    deadline = time.monotonic() + timeout_s
+    while True:
+        replies = execute_batches(cluster, node, commands)
+        commands = [command for command, reply in zip(commands, replies) if reply not in expected_replies]
+        if not commands:
+            return
+        require_precondition(
+            time.monotonic() < deadline, f"writes got {count_reply_codes(replies)}, expected {expected_replies}"
+        )
+        time.sleep(0.3)
+
+
+def read_replies(cluster, node, keys, timeout_s=40):
+    """Return {key: reply of KV.GET}, and repeat the reads that fail."""
+    results, deadline = {}, time.monotonic() + timeout_s
+    while True:
+        keys = [key for key in keys if key not in results]
+        replies = execute_batches(cluster, node, [("KV.GET", key) for key in keys])
+        results.update({key: reply for key, reply in zip(keys, replies) if not isinstance(reply, str)})
+        errors = [reply for reply in replies if isinstance(reply, str)]
+        if not errors:
+            return results
+        require_precondition(time.monotonic() < deadline, f"{len(errors)} reads failed: {errors[0]}")
+        time.sleep(0.5)
+
+
+def read_values(cluster, node, keys):
+    """Return {key: sorted values}."""
+    return {key: sorted(sibling[0] for sibling in reply[1]) for key, reply in read_replies(cluster, node, keys).items()}
+
+
+def compare_values(label, actual, expected):
+    """Both arguments are {key: sorted values}. Return a list with at most one failure."""
+    keys = [key for key in expected if actual[key] != expected[key]]
+    log_message(f"{label}: {len(keys)} of {len(expected)} keys differ")
+    if not keys:
+        return []
+    return [
+        f"{label}: {len(keys)} of {len(expected)} keys differ; {keys[0]} has {actual[keys[0]]}, expected {expected[keys[0]]}"
+    ]
+
+
+def share_secrets(cluster):
+    """Let a loopback cluster use the secrets that enter_private_namespaces has put in the environment."""
+    cluster.password, cluster.operator_password = os.environ["WEIR_PASSWORD"], os.environ["WEIR_OPERATOR_PASSWORD"]
