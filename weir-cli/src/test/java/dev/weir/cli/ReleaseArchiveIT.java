@@ -227,7 +227,8 @@ class ReleaseArchiveIT {
     for (WeirServer server : servers) {
       assertThat(
               Polling.waitUntil(
-                  TIMEOUT, () -> server.queryNode(node -> node.getContext().features().isOpen())))
+                  TIMEOUT,
+                  () -> server.queryNode(node -> node.getContext().protocol7Features().isOpen())))
           .isTrue();
     }
   }

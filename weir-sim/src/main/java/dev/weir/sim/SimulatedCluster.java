@@ -7,6 +7,7 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -50,6 +51,7 @@ public final class SimulatedCluster {
     private int zoneCount;
     private int nodesPerHost = 1;
     private boolean hasPreviousRelease;
+    private int previousProtocolVersion = VersionRange.SUPPORTED.min();
     private KeyLimits keyLimits = KeyLimits.DEFAULT;
     private @Nullable Consumer<String> traceOutput;
 
@@ -86,8 +88,16 @@ public final class SimulatedCluster {
       return this;
     }
 
-    /** Starts the first nodes on the previous release, so that the feature gate is closed. */
+    /** Starts the first nodes on the oldest peer protocol, so that every feature gate is closed. */
     public Builder previousRelease() {
+      return previousRelease(VersionRange.SUPPORTED.min());
+    }
+
+    /**
+     * Starts the first nodes on a release whose highest peer protocol is {@code protocolVersion}.
+     */
+    public Builder previousRelease(int protocolVersion) {
+      previousProtocolVersion = protocolVersion;
       hasPreviousRelease = true;
       return this;
     }
@@ -110,6 +120,7 @@ public final class SimulatedCluster {
     /** Returns started nodes that have not formed a cluster. */
     public SimulatedCluster buildUninitialized() {
       var cluster = new SimulatedCluster(seed, new Settings(settings), keyLimits);
+      cluster.previousProtocolVersion = previousProtocolVersion;
       cluster.zoneCount = zoneCount;
       cluster.nodesPerHost = nodesPerHost;
       cluster.seedNodeCount = seedNodeCount;
@@ -145,6 +156,7 @@ public final class SimulatedCluster {
   private final KeyLimits keyLimits;
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedHost> clones = new ArrayList<>();
+  private int previousProtocolVersion;
   private OwnershipChecker ownershipChecker = new OwnershipChecker();
   private final Map<SimulatedHost, ClusterView> checkedViews = new HashMap<>();
   private final List<Consumer<ClusterView>> viewListeners = new ArrayList<>();
@@ -240,7 +252,11 @@ public final class SimulatedCluster {
     return host;
   }
 
-  /** Upgrades the remaining hosts, and runs until the gate of every running member is open. */
+  VersionRange getPreviousVersions() {
+    return new VersionRange(VersionRange.SUPPORTED.min(), previousProtocolVersion);
+  }
+
+  /** Upgrades the remaining hosts, and runs until the gates of every running member are open. */
   public void finishUpgrade() {
     getHostsAndClones().forEach(SimulatedHost::upgrade);
     runUntil(
@@ -248,7 +264,7 @@ public final class SimulatedCluster {
             hosts.stream()
                 .filter(host -> host.isRunning() && !getView().isBanned(host.getId()))
                 .filter(host -> getView().getMember(host.getId()) != null)
-                .allMatch(host -> host.getNode().getContext().features().isOpen()),
+                .allMatch(host -> host.getNode().getContext().protocol7Features().isOpen()),
         CONVERGENCE_TIMEOUT);
   }
 

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine: a disk and a clock that persist, and at most one process with a production node. */
 public final class SimulatedHost {
-  private static final VersionRange PREVIOUS_VERSIONS =
-      new VersionRange(VersionRange.SUPPORTED.min(), VersionRange.SUPPORTED.min());
-
   private final SimulatedCluster cluster;
   private NodeDescriptor descriptor;
   private Settings settings;
@@ -71,7 +68,8 @@ public final class SimulatedHost {
       loop.continueClockOf(previousLoop);
     }
     SimulatedNetwork.Endpoint endpoint = cluster.getNetwork().createEndpoint(descriptor, loop);
-    endpoint.setProtocolVersions(hasPreviousRelease ? PREVIOUS_VERSIONS : VersionRange.SUPPORTED);
+    endpoint.setProtocolVersions(
+        hasPreviousRelease ? cluster.getPreviousVersions() : VersionRange.SUPPORTED);
     process =
         SimulatedProcess.start(
             descriptor, settings, loop, endpoint, disk, cluster.getSeedNodeIds());

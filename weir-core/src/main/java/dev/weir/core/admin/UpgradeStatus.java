@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * An unfinished rolling upgrade. It is no health check, because each of its steps waits for a
  * healthy cluster.
  *
- * @param pendingNodes the members that run the previous release or sent no report. Without any, the
+ * @param pendingNodes the members that run an earlier release or sent no report. Without any, the
  *     upgrade finishes by itself.
  */
 public record UpgradeStatus(List<String> pendingNodes) {
   /** Returns null once the upgrade has finished. */
   static @Nullable UpgradeStatus of(ClusterView view, Map<NodeId, NodeReport> reports) {
-    if (view.getControl().protocol().isUpgraded()) {
+    if (view.getControl().protocol().isCurrent()) {
       return null;
     }
     return new UpgradeStatus(

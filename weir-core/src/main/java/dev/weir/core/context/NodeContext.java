@@ -16,7 +16,13 @@ import dev.weir.core.store.Store;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.Version;
 
-/** Everything outside the protocol that a node's components use. */
+/**
+ * Everything outside the protocol that a node's components use.
+ *
+ * @param features the gate of peer protocol 6 (release 0.4.0)
+ * @param protocol7Features the gate of peer protocol 7 (release 0.4.1). It never opens before
+ *     {@code features}.
+ */
 public record NodeContext(
     NodeDescriptor self,
     Settings settings,
@@ -27,6 +33,7 @@ public record NodeContext(
     Messenger messenger,
     Rpc rpc,
     FeatureGate features,
+    FeatureGate protocol7Features,
     Store store,
     BlobStore blobs,
     DiskLineage lineage,
@@ -54,6 +61,7 @@ public record NodeContext(
         network,
         messenger,
         rpc,
+        new FeatureGate(),
         new FeatureGate(),
         store,
         blobs,

@@ -171,10 +171,11 @@ final class ClusterInitializer {
     }
 
     private ProtocolState selectProtocol() {
-      return responses.values().stream()
-              .allMatch(it -> it.protocolVersion() >= ProtocolState.CURRENT.activeVersion())
-          ? ProtocolState.CURRENT
-          : ProtocolState.PREVIOUS;
+      int commonVersion =
+          responses.values().stream()
+              .mapToInt(Discovery.KnownNodes::protocolVersion)
+              .reduce(ProtocolState.CURRENT.activeVersion(), Math::min);
+      return ProtocolState.of(Math.max(commonVersion, ProtocolState.PREVIOUS.activeVersion()));
     }
 
     private CompletableFuture<OperationResult> planCluster(List<NodeDescriptor> nodes) {

@@ -6,6 +6,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberList;
+import dev.weir.core.ring.ProtocolState;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.ring.Voter;
 import java.util.List;
@@ -170,15 +171,20 @@ public final class Membership implements Topology {
     registeredMemberList = view.getMemberList();
   }
 
-  /** The gate follows the view that a restart recovers, and a node's first view at once. */
+  /** The gates follow the view that a restart recovers, and a node's first view at once. */
   private void followProtocol() {
     ClusterView view = getView();
     if (view == null) {
       return;
     }
     context.network().requireProtocolVersion(view.getControl().protocol().requiredVersion());
-    if (Objects.requireNonNullElse(getDurableView(), view).getControl().protocol().isUpgraded()) {
+    ProtocolState protocol =
+        Objects.requireNonNullElse(getDurableView(), view).getControl().protocol();
+    if (protocol.isUpgraded()) {
       context.features().open();
+    }
+    if (protocol.isCurrent()) {
+      context.protocol7Features().open();
     }
   }
 

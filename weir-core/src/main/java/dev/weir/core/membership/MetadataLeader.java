@@ -93,7 +93,7 @@ final class MetadataLeader {
           repeatRound(this::superviseTransfers);
           context.features().runWhenOpen(() -> repeatRound(this::superviseAbsences));
           repeatRound(() -> voterSelector.runRound(getView()));
-          if (!getView().getControl().protocol().isUpgraded()) {
+          if (!getView().getControl().protocol().isCurrent()) {
             repeatRound(() -> upgrade.collectReports(getView()));
           }
         });

@@ -78,7 +78,7 @@ final class UpgradeTracker {
   CompletableFuture<Void> collectReports(ClusterView view) {
     ProtocolState protocol = view.getControl().protocol();
     List<NodeId> members =
-        protocol.isUpgraded() ? List.of() : view.getMemberList().getSortedUnbannedIds();
+        protocol.isCurrent() ? List.of() : view.getMemberList().getSortedUnbannedIds();
     List<NodeId> pendingNodes =
         members.stream()
             .filter(node -> askedNodes.contains(node) && !isReady(node, protocol))
@@ -96,7 +96,7 @@ final class UpgradeTracker {
 
   void advanceUpgrade(ViewEditor editor) {
     ProtocolState protocol = editor.getBase().getControl().protocol();
-    if (protocol.isUpgraded()
+    if (protocol.isCurrent()
         || !editor.getMemberList().getSortedUnbannedIds().stream()
             .allMatch(node -> isReady(node, protocol))) {
       return;

@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Says whether this node may create data or messages that the previous release cannot read.
+ * Says whether this node may create the data or messages that one peer protocol version added.
  *
- * <p>Invariant: the gate opens only after every member runs this release and durably refuses the
- * previous peer protocol, and it never closes.
+ * <p>Invariant: the gate opens only after every member speaks that version and durably refuses all
+ * earlier ones, and it never closes.
  *
  * <p>Gates open at different times, and an empty or rolled-back directory starts with a closed one.
  * So only the code that creates a new encoding checks the gate. Decoding, merging and forwarding

@@ -5,12 +5,13 @@ import dev.weir.core.runtime.OperationException;
 /**
  * The peer protocol versions that a node speaks, both inclusive.
  *
- * <p>A release that changes a message raises {@code max}, keeps the previous release's {@code max}
- * as its {@code min}, and creates the new form only while the {@link FeatureGate} is open. A new
- * JSON field or message type that the receiver may ignore needs no new version.
+ * <p>A release that changes a message raises {@code max}, keeps as {@code min} the version of the
+ * oldest release with a rolling upgrade, and creates the new form only while the new version's
+ * {@link FeatureGate} is open. A new JSON field or message type that the receiver may ignore needs
+ * no new version.
  */
 public record VersionRange(int min, int max) {
-  public static final VersionRange SUPPORTED = new VersionRange(5, 6);
+  public static final VersionRange SUPPORTED = new VersionRange(5, 7);
 
   /** Returns this range without the versions below {@code requiredVersion}. */
   public VersionRange withMinimum(int requiredVersion) {

@@ -24,9 +24,15 @@ public record ProtocolState(int requiredVersion, int activeVersion) {
     return new ProtocolState(version, version);
   }
 
-  /** Returns whether the feature gate of a node with this view is open. */
+  /** Returns whether the encodings of protocol 6, which release 0.4.0 added, are in use. */
   @JsonIgnore
   public boolean isUpgraded() {
+    return activeVersion >= 6;
+  }
+
+  /** Returns whether the encodings of protocol 7 are in use, so that no upgrade is pending. */
+  @JsonIgnore
+  public boolean isCurrent() {
     return activeVersion >= VersionRange.SUPPORTED.max();
   }
 }

@@ -71,6 +71,23 @@ class FeatureGateTest {
   }
 
   @Test
+  void protocol7StartsAfterTheLastMemberOfProtocol6() {
+    SimulatedCluster mixed = SimulatedCluster.builder().previousRelease(6).build();
+    mixed.getHosts().subList(0, 4).forEach(SimulatedHost::upgrade);
+    mixed.runFor(SETTLE_TIME);
+
+    assertThat(mixed.getHosts())
+        .allMatch(FeatureGateTest::isOpen)
+        .noneMatch(host -> host.getNode().getContext().protocol7Features().isOpen());
+    assertThat(
+            mixed.callNode(mixed.getHost(0), node -> node.getAdmin().getClusterStatus()).upgrade())
+        .isEqualTo(new UpgradeStatus(List.of("n4")));
+
+    mixed.finishUpgrade();
+    assertThat(mixed.getView().getControl().protocol()).isEqualTo(ProtocolState.of(7));
+  }
+
+  @Test
   void waitsForAStoppedMemberUntilItIsRemoved() {
     upgradeAllButLast();
     last.crash();
