@@ -4,9 +4,10 @@ import dev.weir.core.backup.BackupProtocol.ReadRequest;
 import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.CopyMerger;
+import dev.weir.core.replica.ReplicaPage;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,7 +29,7 @@ final class PageRead {
   private final Placement placement;
   private final @Nullable Key afterKey;
   private final Quorum quorum;
-  private final List<KeyPage> copies = new ArrayList<>();
+  private final List<ReplicaPage> copies = new ArrayList<>();
 
   private @Nullable Key lastKey;
   private @Nullable Key omittedKey;
@@ -47,7 +48,7 @@ final class PageRead {
       return CompletableFuture.completedFuture(mergeCopies());
     }
     NodeId source = sources.next();
-    List<KeyEntry> knownEntries = copies.isEmpty() ? List.of() : copies.get(0).entries();
+    List<KeyEntry> knownEntries = copies.isEmpty() ? List.of() : copies.get(0).page().entries();
     return readCopy(source, knownEntries)
         .thenAccept(response -> addCopy(source, response))
         .exceptionally(
@@ -69,7 +70,7 @@ final class PageRead {
 
   private void addCopy(NodeId source, ReadResponse response) {
     quorum.recordRead(source, response.needsAllReplicas());
-    copies.add(response.page().toKeyPage());
+    copies.add(new ReplicaPage(source, response.page().toKeyPage(), /* watermarkMs= */ 0));
     if (response.page().lastKey() != null) {
       lastKey = response.page().lastKey();
     }
@@ -79,7 +80,8 @@ final class PageRead {
   }
 
   private BackupPage mergeCopies() {
-    List<KeyEntry> entries = KeyPage.mergePages(copies, Comparator.naturalOrder()).entries();
+    List<KeyEntry> entries =
+        CopyMerger.of(context).mergePages(copies, Comparator.naturalOrder()).entries();
     Key endKey = lastKey;
     if (endKey != null && Objects.equals(endKey, omittedKey)) {
       entries = entries.stream().filter(entry -> !Objects.equals(entry.key(), omittedKey)).toList();

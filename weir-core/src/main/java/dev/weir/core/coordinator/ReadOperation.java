@@ -7,6 +7,7 @@ import dev.weir.core.clock.StampClock;
 import dev.weir.core.health.Peer;
 import dev.weir.core.health.RequestWindow;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.CopyMerger;
 import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
@@ -304,7 +305,7 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   private KeyState mergeCountedCopies() {
-    return ReplicaCopy.mergeCopies(countedCopies, dispatcher.context.stamps().getMillis());
+    return CopyMerger.of(dispatcher.context).mergeCopies(countedCopies);
   }
 
   /** Only a result with an expiring version waits for a starting process to confirm its clock. */

@@ -3,6 +3,7 @@ package dev.weir.core.feed;
 import dev.weir.core.feed.ChangeProtocol.PartitionReply;
 import dev.weir.core.feed.ChangeProtocol.PartitionRequest;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.CopyMerger;
 import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -186,7 +187,7 @@ final class BatchRead {
   }
 
   private KeyState mergeCopies(List<ReplicaCopy> copies) {
-    KeyState state = ReplicaCopy.mergeCopies(copies, scope.context().stamps().getMillis());
+    KeyState state = CopyMerger.of(scope.context()).mergeCopies(copies);
     for (int i = 0; i < copies.size() && !state.isLoaded(); i++) {
       state = StateParts.attachValues(state, copies.get(i).state()::findVersion);
     }

@@ -5,6 +5,8 @@ import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeProtocol.Request;
 import dev.weir.core.range.RangeProtocol.Response;
+import dev.weir.core.replica.CopyMerger;
+import dev.weir.core.replica.ReplicaPage;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
@@ -226,10 +228,15 @@ final class QuorumScan {
 
   /** If a value is missing, the pages without values are read again with them. */
   private void finishQuorum() {
+    List<ReplicaPage> pages =
+        responses.entrySet().stream()
+            .map(
+                it ->
+                    new ReplicaPage(it.getKey(), it.getValue().page(), it.getValue().watermarkMs()))
+            .toList();
     KeyPage page =
         values.attachValues(
-            KeyPage.mergePages(
-                responses.values().stream().map(Response::page).toList(), range.getScanOrder()));
+            CopyMerger.of(dependencies.context()).mergePages(pages, range.getScanOrder()));
     if (ReceivedValues.hasAllValues(page)) {
       result.complete(createResult(page));
       return;

@@ -1,9 +1,7 @@
 package dev.weir.core.replica;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.LateMarkers;
 import java.util.List;
 
 /**
@@ -15,17 +13,5 @@ public record ReplicaCopy(NodeId node, KeyState state, long watermarkMs) {
   /** Returns a watermark to which the merge of {@code copies} is complete. */
   public static long getWatermarkMs(List<ReplicaCopy> copies) {
     return copies.stream().mapToLong(ReplicaCopy::watermarkMs).max().orElse(0);
-  }
-
-  public static KeyState mergeCopies(List<ReplicaCopy> copies, long nowMs) {
-    KeyState merged = KeyState.EMPTY;
-    for (ReplicaCopy copy : copies) {
-      merged = EarlyRestarts.mergeCopies(merged, copy.state);
-    }
-    for (ReplicaCopy copy : copies) {
-      KeyState preserved = LateMarkers.preserveValues(copy.state, copy.watermarkMs, nowMs, merged);
-      merged = preserved.isEmpty() ? merged : merged.merge(preserved);
-    }
-    return merged;
   }
 }

@@ -1,0 +1,71 @@
+package dev.weir.core.replica;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.version.EarlyRestarts;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.StateParts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Combines replicas' copies into the state that a quorum read shows. Every read path uses it,
+ * because {@link KeyState#merge} alone lets a late marker remove an acknowledged value.
+ *
+ * @param nowMs the stamp clock's time
+ */
+public record CopyMerger(long nowMs) {
+  /** The result is valid for one merge. */
+  public static CopyMerger of(NodeContext context) {
+    return new CopyMerger(context.stamps().getMillis());
+  }
+
+  public KeyState mergeCopies(List<ReplicaCopy> copies) {
+    KeyState merged = KeyState.EMPTY;
+    for (int i = 0; i < copies.size(); i++) {
+      merged = EarlyRestarts.mergeCopies(merged, copies.get(i).state());
+    }
+    KeyState result = merged;
+    for (int i = 0; i < copies.size(); i++) {
+      ReplicaCopy copy = copies.get(i);
+      KeyState preserved =
+          LateMarkers.preserveValues(copy.state(), copy.watermarkMs(), nowMs, merged);
+      if (!preserved.isEmpty()) {
+        result = StateParts.attachValues(result.merge(preserved), preserved::findVersion);
+      }
+    }
+    return result;
+  }
+
+  /**
+   * Merges pages that start at one position. The result ends where the shortest does, because only
+   * so far has every replica reported.
+   */
+  public KeyPage mergePages(List<ReplicaPage> pages, Comparator<Key> scanOrder) {
+    Key lastKey =
+        pages.stream()
+            .map(it -> it.page().lastKey())
+            .filter(Objects::nonNull)
+            .min(scanOrder)
+            .orElse(null);
+    var copiesByKey = new TreeMap<Key, List<ReplicaCopy>>(scanOrder);
+    for (ReplicaPage page : pages) {
+      for (KeyEntry entry : page.page().entries()) {
+        if (lastKey == null || scanOrder.compare(entry.key(), lastKey) <= 0) {
+          copiesByKey
+              .computeIfAbsent(entry.key(), key -> new ArrayList<>(pages.size()))
+              .add(new ReplicaCopy(page.node(), entry.state(), page.watermarkMs()));
+        }
+      }
+    }
+    List<KeyEntry> entries = new ArrayList<>(copiesByKey.size());
+    copiesByKey.forEach((key, copies) -> entries.add(new KeyEntry(key, mergeCopies(copies))));
+    return new KeyPage(entries, lastKey);
+  }
+}
