@@ -7,6 +7,7 @@ import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.CoverBounds;
+import dev.weir.core.version.CoverExtensions;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
@@ -126,6 +127,7 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
     long heldAtMs = hasOwnStamp ? stateImport.getStartTimeMs() + source.stampOffsetMs() : 0;
     imported = losses.exemptLostVersions(imported, stateImport.clusterId(), heldAtMs);
     imported = new RollbackRule(stateImport, current).separateHistories(imported);
+    imported = new CoverExtensions(current, source.startedAtMs()).adjustImport(imported);
     return CoverBounds.removeDeletedRetries(imported, current);
   }
 

@@ -30,7 +30,8 @@ import java.util.Map;
 public record StateImport(BackupSource source, long clusterId, WriteTime time, long graceMs) {
   public KeyState importState(KeyState state) {
     long shiftMs = time.stampMs() - estimateSourceStampMs(state);
-    KeyState limited = CoverBounds.limitWriters(state, it -> !LegacyProofs.isLegacyEntry(it));
+    KeyState limited =
+        CoverBounds.limitWriters(state, it -> !LegacyProofs.isLegacyEntry(it), getCopyStampMs());
     KeyState renamed = OriginMapper.mapOrigins(limited, this::renameOrigin);
     Map<Actor, Long> valueBoundsMs = new HashMap<>();
     for (Version version : renamed.versions()) {
@@ -47,6 +48,13 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
             .toList();
     return new KeyState(new VersionVector(coverages, new Floors(floors)), renamed.versions())
         .mapVersions(it -> it.withStamp(time.stampMs(), it.horizonMs()));
+  }
+
+  /** Both terms are the source's, so this cluster's wall clock has no effect. */
+  private long getCopyStampMs() {
+    return source.stampOffsetMs() == BackupSource.NO_OFFSET
+        ? Bounds.NONE
+        : source.startedAtMs() + source.stampOffsetMs();
   }
 
   /** The host that took the backup may have had a fast clock. */

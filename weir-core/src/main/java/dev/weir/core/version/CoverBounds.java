@@ -12,8 +12,9 @@ import java.util.function.Predicate;
  * accepts a restart below it, which the marker's copy in a backup must not remove.
  *
  * <p>Invariant: a restored marker covers no write that was stamped more than {@link #MAX_RACE_MS}
- * after its writer's last write in the backup. That depends on the backup alone, so it holds on
- * every replica and in every order of restores.
+ * after the backup copied it, and covers the lower sequences that were stamped before. Its own
+ * stamp is no such limit: a hint replaces the lower sequences that were accepted until its
+ * delivery.
  */
 public final class CoverBounds {
   /** Two requests whose stamps are this close may have raced, and are no restart. */
@@ -23,6 +24,17 @@ public final class CoverBounds {
 
   /** Limits the writers that match {@code filter} and that no earlier restore has limited. */
   public static KeyState limitWriters(KeyState backup, Predicate<Coverage> filter) {
+    return limitWriters(backup, filter, Bounds.NONE);
+  }
+
+  /**
+   * As {@link #limitWriters(KeyState, Predicate)}.
+   *
+   * @param copyStampMs a time of the source's stamp clock at which it had not yet copied {@code
+   *     backup}, or {@link Bounds#NONE}
+   */
+  public static KeyState limitWriters(
+      KeyState backup, Predicate<Coverage> filter, long copyStampMs) {
     Map<Actor, Long> limitsMs = new HashMap<>();
     for (Coverage coverage : backup.vector().coverages) {
       Actor actor = coverage.actor();
@@ -30,7 +42,7 @@ public final class CoverBounds {
           && !actor.origin().isForeign()
           && actor.origin().branch() >= 0
           && filter.test(coverage)) {
-        limitsMs.put(actor, coverage.getLatestTimeMs());
+        limitsMs.put(actor, Math.max(copyStampMs, coverage.getLatestTimeMs()));
       }
     }
     List<Version> versions = new ArrayList<>(backup.versions());
@@ -44,14 +56,15 @@ public final class CoverBounds {
     coverages.replaceAll(
         coverage -> {
           Long limitMs = limitsMs.get(coverage.actor());
-          return limitMs == null
-              ? coverage
-              : WriterCoverage.of(
-                  ((WriterCoverage) coverage)
-                      .markers.stream().map(it -> it.limitCoverBound(limitMs)).toList());
+          return limitMs == null ? coverage : limitMarkers((WriterCoverage) coverage, limitMs);
         });
     var vector = new VersionVector(coverages, backup.vector().floors);
     return new KeyState(vector, versions).retainVersions(vector::hasEntry);
+  }
+
+  static WriterCoverage limitMarkers(WriterCoverage writer, long limitMs) {
+    return WriterCoverage.of(
+        writer.markers.stream().map(it -> it.limitCoverBound(limitMs)).toList());
   }
 
   /** The horizon stalls while a member is down, which is usual around a data loss. */

@@ -57,6 +57,7 @@ public record Version(
       Comparator.comparingLong(
               (Version version) -> version.getTtlMs() - (version.hasLagMark() ? LAG_MARK_MS : 0))
           .reversed()
+          .thenComparingLong(version -> version.isImported() ? version.writtenAtMs : 0)
           .thenComparingLong(Version::timestampMs)
           .thenComparingLong(Version::writtenAtMs)
           .thenComparing(version -> !version.hasLagMark())
@@ -218,6 +219,11 @@ public record Version(
   /** Returns {@link #NEVER_EXPIRES} without a TTL. */
   public long getTtlMs() {
     return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : expiresAtMs - writtenAtMs;
+  }
+
+  /** The timestamp is then that of a restore, which says nothing about the order of attempts. */
+  private boolean isImported() {
+    return dot.actor().origin().isForeign() || dot.actor().origin().branch() < 0;
   }
 
   private boolean hasLagMark() {

@@ -154,6 +154,92 @@ class RestartedWriterTest {
     assertConvergence(List.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void hintOfHigherSequenceReplacesLowerOneThatWasStampedLater(
+      boolean hasTtl, boolean isNewestFirst) {
+    long ttlMs = hasTtl ? TTL_MS : NO_TTL;
+    KeyState hint = primary.createWrite(3, ttlMs, VersionVector.EMPTY);
+    primary.writeSequence(2, ttlMs);
+    Backup earlier = primary.createBackup();
+    wallMs += WRITE_INTERVAL_MS;
+    primary.mergeRepair(hint);
+    Backup later = primary.createBackup();
+
+    standby.restoreBackup(isNewestFirst ? later : earlier);
+    standby.restoreBackup(isNewestFirst ? earlier : later);
+
+    assertConvergence(List.of(3L));
+  }
+
+  /** Release 0.4.0 imported every backup as this one imports a backup without a stamp offset. */
+  @Test
+  void nextCopyRemovesReplacedValueThatAnEarlierReleaseKept() {
+    KeyState hint = primary.createWrite(3, NO_TTL, VersionVector.EMPTY);
+    primary.writeSequence(2, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+    primary.mergeRepair(hint);
+    standby.restoreBackup(new Backup(new BackupSource(primary.id, wallMs, false), primary.state));
+    assertThat(standby.readSequences()).containsExactly(2L, 3L);
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(3L);
+  }
+
+  /** Otherwise two opposite links would send the key back and forth without end. */
+  @Test
+  void laterCopyOfUnchangedWriterChangesNoState() {
+    primary.writeSequence(1, NO_TTL);
+    wallMs += WRITE_INTERVAL_MS;
+    standby.restoreBackup(primary.createBackup());
+    wallMs += WRITE_INTERVAL_MS;
+    KeyState expected = standby.state.collect(standby.getTime().horizonMs());
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.state).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartAfterRollbackSurvivesBackupWithLaterStamp(boolean isNewestFirst) {
+    primary.writeSequence(100, NO_TTL);
+    wallMs += TTL_MS;
+    Backup earlier = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+    primary.writeSequence(1, NO_TTL);
+    Backup later = primary.createBackup();
+
+    standby.restoreBackup(isNewestFirst ? later : earlier);
+    standby.restoreBackup(isNewestFirst ? earlier : later);
+    assertThat(standby.readSequences()).containsExactly(1L, 100L);
+
+    primary.writeSequence(2, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+    assertThat(standby.readSequences()).containsExactly(2L, 100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyAdoptsExpiryTimeOfFirstAttempt(boolean isNewestFirst) {
+    KeyState hint = primary.createWrite(1, TTL_MS, VersionVector.EMPTY);
+    primary.writeSequence(1, TTL_MS);
+    Backup earlier = primary.createBackup();
+    primary.mergeRepair(hint);
+    Backup later = primary.createBackup();
+
+    standby.restoreBackup(isNewestFirst ? later : earlier);
+    wallMs += WRITE_INTERVAL_MS;
+    standby.restoreBackup(isNewestFirst ? earlier : later);
+
+    assertThat(standby.state.versions())
+        .filteredOn(it -> it.isLive(wallMs))
+        .extracting(Version::expiresAtMs)
+        .containsExactly(hint.versions().get(0).expiresAtMs());
+  }
+
   @Test
   void restartContinuesInStandbyThatHasBothBackups() {
     standby.restoreBackup(loseSequenceAndRestart(NO_TTL));
