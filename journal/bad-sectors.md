@@ -20,7 +20,7 @@ bad sector in the log tail is reported as a loss.
 
 A device that fails half of all reads at random passes the test for 1 in 128 failed reads. That costs a repair of an
 intact value. Without `O_DIRECT` the control read can come from the page cache, with the same cost. That guess of the cost was wrong: the intact value
-can be the last copy. [ST-30](bugs/ST-30.md) has the present rule.
+can be the last copy. [ST-30](bugs/ST-30.md) tightened the rule, and [ST-33](bugs/ST-33.md) has the present one.
 
 RocksDB names the file, offset and length of a failed read. Weir repeats that read by the same rule, and a bad sector
 stops the node as a corrupt index does. Before, a write's lookup was retried every 100 ms forever and blocked every scan.

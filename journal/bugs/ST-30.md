@@ -15,8 +15,8 @@ At any rate of independent failures, that happens for under 1 in 10^11 reads. Th
 **Replacement needs no proof.** Without direct I/O, the node cannot tell a bad sector from a failed device whose control blocks are cached. It therefore keeps a value whose read fails, fetches that version from the other replicas, and only then moves it.
 `CorruptionTest.replacesValueInBadSectorFromOtherReplicasWithBufferedIo` covers that. Evicting the control block with `posix_fadvise`, or testing it with `mincore`, was rejected by reasoning: neither need see a file system's own cache, and a false proof destroys data.
 
-**What remains.** Without direct I/O, the node does not know which keys an unreadable sector of the index, of a run's keys or of the log's tail holds, so it cannot fetch them. `CorruptionTest.startsWithBadSectorInLastCommitWithBufferedIo` is the expected failure.
-A region that fails every read for a while, beside a readable one, still equals a bad sector, and counts as a damaged disk.
+**What remained.** Without direct I/O, the node did not know which keys an unreadable sector of the index, of a run's keys or of the log's tail held, so it could not fetch them.
+A region that failed every read for a while, beside a readable one, still equalled a bad sector. [ST-33](ST-33.md) has the present rule, which leaves only the index.
 
 **Tests.** `CorruptionTest.intermittentReadErrorsDropNoValue` (random failures, and every second read) and `cachedControlBlockProvesNoBadSector` failed without the fix. The script is `intermittent_read_errors_drop_values.py`.
 

@@ -32,6 +32,7 @@ import dev.weir.core.repair.Repair;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.replica.SequenceCheckService;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.QuorumRole;
@@ -40,6 +41,7 @@ import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.transfer.TransferExecutor;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -169,6 +171,7 @@ public final class Node {
     lossEpochs.start();
     backupReplica.start();
     context.store().setValueSource(backup::readPart);
+    context.store().setLossRisks(this::listOwnLossRisks);
     new RangeReplica(context, createCopyGuard()).start();
     new ChangeSource(
             context, topology, replica, repair.getCatchUp().getLossRecords()::listLossPeriods)
@@ -183,6 +186,13 @@ public final class Node {
         topology,
         replica,
         index -> context.features().isOpen() && repair.countsWithAllReplicas(index));
+  }
+
+  private CompletableFuture<List<String>> listOwnLossRisks() {
+    ClusterView view = topology.getView();
+    return view == null
+        ? CompletableFuture.completedFuture(List.of("the node is not a member of a cluster"))
+        : lastCopies.listRisks(view, context.selfId());
   }
 
   private QuorumRole getQuorumRole() {

@@ -59,6 +59,22 @@ class ClockSkewTest {
     assertThat(cluster.getDurableValues(restarted, KEY)).as("restarted replica").isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-5_000, 5_000, HOUR_MS})
+  void replicaWithWrongClockFreesExpiredValueByItsPeersTime(long skewMs) {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder().nodeCount(3).setting("tombstone.grace_ms", "3600000").build();
+    SimulatedHost skewed = cluster.getHost(0);
+    writeExpiringValue(cluster, cluster.getHost(1)).getResult();
+    cluster.waitUntilConverged();
+    skewed.setClockSkewMs(skewMs);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getDurableValues(skewed, KEY)).containsExactly("a");
+    cluster.runFor(Duration.ofSeconds(70));
+
+    assertThat(cluster.getDurableValues(skewed, KEY)).isEmpty();
+  }
+
   @Test
   void correctsClockOfNodeWithoutPartitions() {
     SimulatedCluster cluster = SimulatedCluster.builder().partitionCount(1).build();

@@ -75,6 +75,9 @@ final class KeyIndex {
   private long keyCount;
   private long importCount;
 
+  /** The highest collection time of a key whose run this process has collected. */
+  private long lastCollectedRunMs = Long.MIN_VALUE;
+
   /** Keeps the JIT compiler from removing the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
@@ -179,6 +182,11 @@ final class KeyIndex {
     importCount++;
     resources.runs.replaceRuns(List.of(), stored);
     restartRebuild(partitionIndex);
+  }
+
+  void retireCollectedRun(StoredRun stored) {
+    lastCollectedRunMs = Math.max(lastCollectedRunMs, stored.scope.lastCollectionMs());
+    resources.runs.retireRun(stored);
   }
 
   private void restartRebuild(int partitionIndex) {
@@ -302,7 +310,9 @@ final class KeyIndex {
   private @Nullable KeyState getKnownMetadata(PartitionKey key, long minExpiryMs) {
     KeyState known = getKnownState(key);
     KeyState flushed = known == null ? cache.getLastState(key.partitionIndex(), key.key()) : null;
-    return flushed != null && flushed.versions().get(0).expiresAtMs() > minExpiryMs
+    return flushed != null
+            && flushed.versions().get(0).expiresAtMs() > minExpiryMs
+            && flushed.getCollectionTimeMs() > lastCollectedRunMs
         ? flushed.toMetadata()
         : known;
   }

@@ -44,6 +44,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,7 @@ public final class LogStore implements Store, AutoCloseable {
   final Maintenance maintenance;
   private final OperationRunner runner;
   private final UnreadableValues unreadableValues;
+  private final BadSectorCheck badSectorCheck;
   private final StoreReads reads;
   private final RunShipping shipping;
   private final StoreTicker ticker;
@@ -85,7 +87,7 @@ public final class LogStore implements Store, AutoCloseable {
     this.resources = resources;
     IndexMigration.migrateIndex(resources.database, resources.settings);
     var recovery = new Recovery(resources);
-    recovery.recoverState();
+    resources.files.runReplay(recovery::recoverState);
     recoveredPosition = recovery.getRecoveredPosition();
     incarnation =
         resources.reserve.callWithSpace(
@@ -129,9 +131,10 @@ public final class LogStore implements Store, AutoCloseable {
     collector = new TombstoneCollector(resources, index, checkpointer::getExpiryTime);
     var cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
     var fileCheck = new SegmentFileCheck(resources, dataLoss);
+    badSectorCheck = new BadSectorCheck(resources, dataLoss);
     var merger =
         new RunMerger(resources, checkpointer.mergePlanner, checkpointer, diskSpace, dataLoss);
-    runCollector = new RunCollector(resources, index, dataLoss);
+    runCollector = new RunCollector(resources, index, dataLoss, checkpointer::getExpiryTime);
     var relocator = new ValueRelocator(resources, index, reader, checkpointer, diskSpace, dataLoss);
     maintenance =
         new Maintenance(
@@ -168,6 +171,7 @@ public final class LogStore implements Store, AutoCloseable {
             maintenance,
             runCollector,
             fileCheck,
+            badSectorCheck,
             unreadableValues);
     deferredDeletes =
         new DeferredDeletes(resources, writer, clientWrites, ticker::makeRoomForDeletes);
@@ -462,6 +466,11 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public void setValueSource(ValueSource source) {
     unreadableValues.setSource(source);
+  }
+
+  @Override
+  public void setLossRisks(Supplier<CompletableFuture<List<String>>> lossRisks) {
+    badSectorCheck.setLossRisks(lossRisks);
   }
 
   @Override

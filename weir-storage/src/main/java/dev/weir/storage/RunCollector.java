@@ -1,24 +1,27 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.tree.TermSum;
 import dev.weir.storage.run.BlockReader;
 import dev.weir.storage.run.LostEntriesException;
 import dev.weir.storage.run.RunCursor;
+import dev.weir.storage.run.RunLayout;
 import dev.weir.storage.run.StoredRun;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Retires the runs whose values have been freed and whose markers the watermark has passed. A
- * reader thread sums the terms of a run's live entries, and the event loop subtracts that sum from
- * the tree. Nothing is written for any key. Event loop only; one step at a time.
+ * Retires the runs whose values have reached their TTL and whose markers the watermark has passed.
+ * A reader thread sums the terms of a run's live entries, and the event loop subtracts that sum
+ * from the tree. Nothing is written for any key. Event loop only; one step at a time.
  */
 final class RunCollector {
   /** What an entry costs the scheduler. */
@@ -34,11 +37,17 @@ final class RunCollector {
   private final StoreResources resources;
   private final KeyIndex index;
   private final DataLossTracker dataLoss;
+  private final Supplier<ExpiryTime> expiryTime;
   private final ArrayDeque<StoredRun> dueRuns = new ArrayDeque<>();
   private boolean mayHaveDueRuns = true;
   private @Nullable Job job;
 
-  RunCollector(StoreResources resources, KeyIndex index, DataLossTracker dataLoss) {
+  RunCollector(
+      StoreResources resources,
+      KeyIndex index,
+      DataLossTracker dataLoss,
+      Supplier<ExpiryTime> expiryTime) {
+    this.expiryTime = expiryTime;
     this.resources = resources;
     this.index = index;
     this.dataLoss = dataLoss;
@@ -57,8 +66,14 @@ final class RunCollector {
       return false;
     }
     KeyIndex.TreeRebuild rebuild = index.rebuilds.get(partitionIndex);
-    return resources.runs.hasFreedAllValues(stored)
+    return stored.getLayout().valueShares().stream().allMatch(this::hasReachedTtl)
         && (rebuild == null || System.nanoTime() - rebuild.lastStepNanos > REBUILD_TIMEOUT_NANOS);
+  }
+
+  /** Below the watermark, wall time need not agree: a fast clock may have set the expiry. */
+  private boolean hasReachedTtl(RunLayout.Share share) {
+    return !resources.segments.hasSegment(share.segmentId())
+        || expiryTime.get().hasReachedTtl(resources.segments.getExpiry(share.segmentId()));
   }
 
   private @Nullable Job startJob() {
@@ -128,7 +143,7 @@ final class RunCollector {
     if (isDue(stored) && stored.getLiveCount() == finished.liveCount() && tree == finished.tree()) {
       tree.removeTerms(finished.terms());
       index.subtractKeys(stored.scope.partitionIndex(), finished.liveCount());
-      resources.runs.retireRun(stored);
+      index.retireCollectedRun(stored);
     } else {
       dueRuns.add(stored);
     }

@@ -137,6 +137,9 @@ final class Scrubber {
     var selectedIds = new IntOpenHashSet();
     long quotaBytes = diskSpace.getQuotaBytes(SpaceUse.BACKGROUND_VALUE);
     for (int segmentId : dataLoss.damagedSegmentIds) {
+      if (awaitsRewrite(segmentId)) {
+        continue;
+      }
       quotaBytes -= resources.segments.getLiveBytes(segmentId);
       if (selectedIds.isEmpty() || quotaBytes >= 0) {
         selectedIds.add(segmentId);
@@ -145,7 +148,17 @@ final class Scrubber {
     return selectedIds;
   }
 
-  /** {@link RunMerger} moves the live entries of a damaged run. */
+  /**
+   * {@link RunMerger} first moves the live entries of runs. The segment stays damaged meanwhile,
+   * and the sweep then moves its pinned values.
+   */
+  private boolean awaitsRewrite(int segmentId) {
+    return Addresses.isRunSegment(segmentId)
+        && resources.segments.hasSegment(segmentId)
+        && resources.runs.listRuns().stream()
+            .anyMatch(stored -> !stored.isRetired() && stored.usesSegment(id -> id == segmentId));
+  }
+
   private boolean isSwept(Version version) {
     if (RunLocations.isInRun(version)) {
       StoredRun stored = resources.runs.findRun(RunLocations.getRunId(version.location()));
@@ -226,6 +239,7 @@ final class Scrubber {
     var finished = new ScrubPosition(segmentId, position.endId());
     position = finished;
     return dataLoss.damagedSegmentIds.isEmpty()
+            && resources.files.getBadSectors().listAddresses().isEmpty()
         ? resources
             .fileThread
             .run(() -> finished.writeFile(resources.directory))

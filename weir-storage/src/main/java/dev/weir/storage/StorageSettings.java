@@ -27,6 +27,8 @@ public final class StorageSettings {
       Setting.ofLong("storage.key_filter_mib", 192, 1, 1 << 20);
   static final Setting<Long> RESERVED_DISK_MIB =
       Setting.ofLong("storage.reserved_disk_mib", 1024, 0, 1L << 30);
+  static final Setting<Long> READ_ERROR_TIMEOUT_MS =
+      Setting.ofLong("storage.read_error_timeout_ms", 120_000, 0, 86_400_000);
 
   public static final List<Setting<?>> SETTINGS =
       List.of(
@@ -38,7 +40,8 @@ public final class StorageSettings {
           VALUE_CACHE_MIB,
           BLOCK_CACHE_MIB,
           KEY_FILTER_MIB,
-          RESERVED_DISK_MIB);
+          RESERVED_DISK_MIB,
+          READ_ERROR_TIMEOUT_MS);
 
   /** Overrides that keep a node's caches near 20 MiB, for a hundred nodes on one machine. */
   public static final Map<String, String> SMALL_FOOTPRINT =

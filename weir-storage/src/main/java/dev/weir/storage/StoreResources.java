@@ -123,7 +123,9 @@ final class StoreResources implements AutoCloseable {
     backgroundMailbox = new Mailbox(loop::executeBackground);
     Path segmentDirectory = directory.resolve("segments");
     DurableFiles.createDirectories(segmentDirectory);
-    files = new SegmentFiles(segmentDirectory, opener, faults);
+    files =
+        new SegmentFiles(
+            segmentDirectory, opener, faults, settings.get(StorageSettings.READ_ERROR_TIMEOUT_MS));
     reserve = new ReserveFile(directory, files::getFreeBytes);
     long capacityBytes = opener.getCapacityBytes(segmentDirectory);
     diskNodeCount = settings.get(Scheduler.DISK_NODE_COUNT);

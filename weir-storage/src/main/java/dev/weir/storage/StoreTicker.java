@@ -19,6 +19,7 @@ final class StoreTicker {
   private final Maintenance maintenance;
   private final RunCollector runCollector;
   private final SegmentFileCheck fileCheck;
+  private final BadSectorCheck badSectorCheck;
   private final UnreadableValues unreadableValues;
   private volatile boolean isStopped;
 
@@ -33,6 +34,7 @@ final class StoreTicker {
       Maintenance maintenance,
       RunCollector runCollector,
       SegmentFileCheck fileCheck,
+      BadSectorCheck badSectorCheck,
       UnreadableValues unreadableValues) {
     this.resources = resources;
     this.index = index;
@@ -44,6 +46,7 @@ final class StoreTicker {
     this.maintenance = maintenance;
     this.runCollector = runCollector;
     this.fileCheck = fileCheck;
+    this.badSectorCheck = badSectorCheck;
     this.unreadableValues = unreadableValues;
   }
 
@@ -77,6 +80,7 @@ final class StoreTicker {
       resources.changeStore.runTick(index.changeLog);
       runCollector.requestSearch();
       unreadableValues.startReplacement();
+      badSectorCheck.startCheck();
       fileCheck.startCheck(checkpointer.getDurableManifest().segments());
       startReclamation();
       resources.loop.scheduleMillis(

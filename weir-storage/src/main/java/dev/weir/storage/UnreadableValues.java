@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Replaces the values whose reads fail without the proof of a bad sector.
+ * Replaces the values whose reads fail, and that do not count as lost.
  *
  * <p>Invariant: such a value keeps its location until a copy from another replica has arrived,
  * because the device may come back. Event loop only.

@@ -594,19 +594,73 @@ class CorruptionTest extends StoreTestBase {
   }
 
   @Test
-  @ExpectedToFail("ST-30: without direct I/O, a bad sector looks like a failing device")
   void startsWithBadSectorInLastCommitWithBufferedIo() throws IOException {
     writeSeparateCommits(5);
     fixture.disk.isBuffered = true;
     makeValueUnreadable(4);
 
     assertThatCode(fixture::restart).doesNotThrowAnyException();
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+  }
+
+  @Test
+  void replayWaitsForBlockThatBecomesReadableAgain() throws IOException {
+    writeSeparateCommits(5);
+    fixture.settings.put("storage.read_error_timeout_ms", "60000");
+    makeValueUnreadable(4);
+    var readCount = new AtomicInteger();
+    fixture.diskListener =
+        disk ->
+            disk.readFault =
+                () -> {
+                  if (readCount.incrementAndGet() == 400) {
+                    disk.badSectorOffsets.clear();
+                  }
+                  return false;
+                };
+
+    fixture.restart();
+
+    assertThat(fixture.getStatus().readErrorCount()).isPositive();
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  @ExpectedToFail("ST-33: a replay gives up an unreadable block after the timeout")
+  void keepsLastCopyThatIsUnreadableDuringWholeStart() throws IOException {
+    writeSeparateCommits(5);
+    fixture.isRedundant = false;
+    makeValueUnreadable(4);
+    fixture.restart();
+    fixture.writeCheckpoint();
+    fixture.disk.badSectorOffsets.clear();
+
+    fixture.restart();
+
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void keepsValueInBadSectorUntilTheTimeout() throws IOException {
+    fixture.settings.put("storage.read_error_timeout_ms", "3600000");
+    writeSeparateCommits(5);
+    emptyCaches();
+    makeValueUnreadable(2);
+
+    assertThat(fixture.read(0, getKey(2))).isNull();
+
+    fixture.disk.badSectorOffsets.clear();
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+    StoreFixture.waitUntil(
+        () -> fixture.store.resources.files.getBadSectors().listAddresses().isEmpty());
   }
 
   private void readUnreadableValueWithBufferedIo() throws IOException {
+    fixture.isRedundant = false;
+    fixture.disk.isBuffered = true;
     writeSeparateCommits(5);
     emptyCaches();
-    fixture.disk.isBuffered = true;
     makeValueUnreadable(2);
     fixture.read(0, getKey(2));
   }

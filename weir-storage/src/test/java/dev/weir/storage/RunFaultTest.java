@@ -25,12 +25,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunFaultTest extends RunTestBase {
   private enum Damage {
@@ -208,6 +211,74 @@ class RunFaultTest extends RunTestBase {
     fixture.loop.call(read);
     assertThat(fixture.getStatus().corruptionCount()).isEqualTo(2);
     fixture.verifySummary(0);
+  }
+
+  /** Returns the file with the bad sector, after the store has asked twice for {@code risks}. */
+  private Path failReadsOfRun(boolean isKeyFile, List<String> risks) throws IOException {
+    flushReports(2, 20);
+    fixture.settings.put("storage.checkpoint_interval_ms", "20");
+    fixture.isRedundant = false;
+    fixture.restart();
+    RunLayout layout = listRuns().get(0).getLayout();
+    Path file = getFile(isKeyFile ? layout.keyShare() : layout.valueShares().get(0));
+    var queryCount = new AtomicInteger();
+    fixture.loop.execute(
+        () ->
+            fixture.store.setLossRisks(
+                () -> {
+                  queryCount.incrementAndGet();
+                  return CompletableFuture.completedFuture(List.copyOf(risks));
+                }));
+    fixture.disk.badSectorOffsets.put(file, 0);
+    assertThat(fixture.read(0, expected.firstKey())).isNull();
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && queryCount.get() >= 2);
+    return file;
+  }
+
+  /** A step that finds damage can fail. */
+  private long runMaintenanceStep() {
+    return fixture.loop.call(
+        () -> fixture.store.runMaintenance(1 << 16).exceptionally(failure -> 0L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unreadableFileDropsNothingWhileItMayHoldLastCopies(boolean isKeyFile) throws IOException {
+    failReadsOfRun(isKeyFile, List.of("n1 may have lost data"));
+    assertThat(fixture.read(0, expected.firstKey())).isNull();
+
+    fixture.disk.badSectorOffsets.clear();
+
+    verifyAcrossPowerLoss();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData(boolean isBuffered)
+      throws IOException {
+    fixture.disk.isBuffered = isBuffered;
+    var risks = new CopyOnWriteArrayList<>(List.of("n1 may have lost data"));
+    Path file = failReadsOfRun(/* isKeyFile= */ true, risks);
+
+    risks.clear();
+
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && Files.notExists(file));
+    assertThat(fixture.getStatus().corruptionCount()).isPositive();
+    repairStore();
+    verifyStore();
+  }
+
+  @Test
+  void faultLastsUntilEveryValueOfDamagedRunIsChecked() throws IOException {
+    flushReports(1, 30);
+    Path file = getFile(listRuns().get(0).getLayout().valueShares().get(0));
+    restartWithDamage(file, Damage.FLIPPED_BYTES);
+    assertThat(fixture.read(0, expected.firstKey())).isEqualTo(KeyState.EMPTY);
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && fixture.getStatus().fault() == null);
+
+    Map<Key, KeyState> listed = fixture.scanPartition(0);
+    listed.forEach((key, state) -> assertThat(fixture.read(0, key)).isEqualTo(state));
   }
 
   @Test

@@ -320,6 +320,32 @@ class SortedRunsTest extends RunTestBase {
   }
 
   @Test
+  void watermarkAndMeasuredAgeFreeRunsThatWallTimeHasNotReached() throws IOException {
+    flushReports(2, 1);
+    Key key = expected.firstKey();
+    fixture.setWatermarkMs(FIRST_MS + 2 * TTL_MS);
+    fixture.loop.execute(
+        () ->
+            fixture.store.setExpiryTime(
+                StoreFixture.createExpiryTime(FIRST_MS, FIRST_MS + TTL_MS - 1)));
+    mergeAndFreeRuns();
+    assertThat(fixture.getStatus().keyCount()).isEqualTo(expected.size());
+
+    fixture.loop.execute(
+        () ->
+            fixture.store.setExpiryTime(
+                StoreFixture.createExpiryTime(FIRST_MS, FIRST_MS + 2 * TTL_MS)));
+    mergeAndFreeRuns();
+    mergeAndFreeRuns();
+
+    assertThat(fixture.listSegments(".runs")).isEmpty();
+    assertThat(fixture.loop.call(() -> fixture.store.readMetadata(0, List.of(key))))
+        .containsExactly(KeyState.EMPTY);
+    expected.clear();
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
   void watermarkAloneFreesNoValue() throws IOException {
     flushReports(2, 1);
     fixture.setWatermarkMs(FIRST_MS + 2 * TTL_MS);

@@ -49,12 +49,18 @@ final class StoreFixture implements AutoCloseable {
               "storage.commit_interval_us", "100",
               "storage.state_cache_mib", "4",
               "storage.value_cache_mib", "0",
-              "storage.reserved_disk_mib", "0"));
+              "storage.reserved_disk_mib", "0",
+              "storage.read_error_timeout_ms", "0"));
+
+  /** Whether the next start takes it as proven that other nodes hold all of the store's writes. */
+  boolean isRedundant = true;
+
   ThreadLoop loop;
   BoundedVolume volume;
   FaultyDisk disk;
   LogStore store;
   Consumer<LogStore.Start> startListener = start -> {};
+  Consumer<FaultyDisk> diskListener = newDisk -> {};
   private long seed;
 
   StoreFixture(Path directory, long seed) {
@@ -78,7 +84,15 @@ final class StoreFixture implements AutoCloseable {
       disk.badSectorOffsets.putAll(previousDisk.badSectorOffsets);
       disk.isBuffered = previousDisk.isBuffered;
     }
+    diskListener.accept(disk);
     store = LogStore.open(directory, new Settings(settings), loop, faults, startListener, disk);
+    if (isRedundant) {
+      store
+          .resources
+          .files
+          .getBadSectors()
+          .confirmRedundancy(System.nanoTime() + TimeUnit.DAYS.toNanos(1));
+    }
   }
 
   void restartAfterPowerLoss() throws IOException {

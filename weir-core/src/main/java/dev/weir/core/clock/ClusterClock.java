@@ -71,7 +71,7 @@ public final class ClusterClock {
     return hasConfirmingSamples() ? nowMs : 0;
   }
 
-  /** Returns whether the host's clock is being overruled. A skewed node frees no expired data. */
+  /** Returns whether the host's clock is being overruled. */
   public boolean isSkewed() {
     readHostClock();
     return computeCorrectionMs() != 0;

@@ -32,7 +32,8 @@ public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages
     return hasReachedTtl(ExpiryRange.of(version, storedUptimes.applyAsLong(version)));
   }
 
-  private boolean hasReachedTtl(ExpiryRange range) {
+  /** As {@link #hasExpired(ExpiryRange)}, for values that the watermark has passed. */
+  public boolean hasReachedTtl(ExpiryRange range) {
     return range.maxTtlMs() <= uptimeMs - range.storedUptimeMs()
         || range.lastExpiryStampMs()
             <= ages.getProvenStampMs(range.minStampMs(), range.maxStampMs());

@@ -20,6 +20,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -346,4 +347,10 @@ public interface Store {
 
   /** {@code source} replaces the values that this store cannot read. */
   default void setValueSource(ValueSource source) {}
+
+  /**
+   * {@code lossRisks} lists the reasons why this store may hold the last copy of a write. It gives
+   * up unreadable data only while there is none.
+   */
+  default void setLossRisks(Supplier<CompletableFuture<List<String>>> lossRisks) {}
 }

@@ -59,7 +59,7 @@ public final class IndexDatabase implements AutoCloseable {
 
     CorruptIndexException(Path directory, Throwable cause) {
       super(
-          "the index in %s is corrupt (%s); start the node with an empty data directory, and it refills from its replicas"
+          "the index in %s is corrupt or unreadable (%s); if another start fails too, start the node with an empty data directory, and it refills from its replicas"
               .formatted(directory, cause.getMessage()),
           cause);
     }
@@ -241,9 +241,10 @@ public final class IndexDatabase implements AutoCloseable {
     Path file = Path.of(read.group(3));
     try (FileChannel channel = FileChannel.open(file)) {
       return !readErrors.tryRead(
-          file,
-          offset,
-          () -> Channels.newInputStream(channel.position(offset)).readNBytes(byteCount));
+              file,
+              offset,
+              () -> Channels.newInputStream(channel.position(offset)).readNBytes(byteCount))
+          && !readErrors.isBuffered();
     }
   }
 

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reports failed reads, and tells a bad sector from a failing device. The data in a bad sector is
- * lost. A device that fails other reads too may come back, so nothing on it is given up.
+ * Reports failed reads, and tells a bad sector from a failing device. Both may come back, but
+ * nothing is ever given up on a device that fails other reads too.
  *
  * <p>Invariant: a sector is bad only if failures depend on the address alone. Thread-safe.
  */
@@ -31,12 +31,45 @@ public final class ReadErrors {
   private record Failure(String message, long timeNanos) {}
 
   private final Supplier<List<BooleanSupplier>> controlReads;
+  private final boolean isBuffered;
   private final AtomicLong errorCount = new AtomicLong();
   private volatile @Nullable Failure lastFailure;
 
   /** Each of {@code controlReads} reads one block from the device, and returns whether it could. */
   public ReadErrors(Supplier<List<BooleanSupplier>> controlReads) {
+    this(controlReads, /* isBuffered= */ false);
+  }
+
+  public ReadErrors(Supplier<List<BooleanSupplier>> controlReads, boolean isBuffered) {
     this.controlReads = controlReads;
+    this.isBuffered = isBuffered;
+  }
+
+  /** Returns whether a control read can succeed without reaching the device. */
+  public boolean isBuffered() {
+    return isBuffered;
+  }
+
+  /**
+   * Runs {@code read} on an open {@code file}, and returns whether it succeeded. Blocks.
+   *
+   * @throws IOException if the file has ended or is closed
+   */
+  public boolean tryReadOnce(Path file, long offset, IoAction read) throws IOException {
+    return findFailure(file, offset, read) == null;
+  }
+
+  private @Nullable IOException findFailure(Path file, long offset, IoAction read)
+      throws IOException {
+    try {
+      read.run();
+      return null;
+    } catch (EOFException | ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      recordFailure(file, offset, e);
+      return e;
+    }
   }
 
   /**
@@ -48,24 +81,20 @@ public final class ReadErrors {
   public boolean tryRead(Path file, long offset, IoAction read) throws IOException {
     BooleanSupplier controlRead = null;
     for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
-      try {
-        read.run();
+      IOException failure = findFailure(file, offset, read);
+      if (failure == null) {
         return true;
-      } catch (EOFException | ClosedChannelException e) {
-        throw e;
-      } catch (IOException e) {
-        recordFailure(file, offset, e);
-        if (controlRead == null) { // Some of the blocks may be bad too.
-          controlRead =
-              controlReads.get().stream()
-                  .filter(BooleanSupplier::getAsBoolean)
-                  .findFirst()
-                  .orElse(() -> false);
-        }
-        // The number of control reads varies, so no periodic failure hits only the attempts.
-        if (!controlRead.getAsBoolean() || (attempt % 2 == 1 && !controlRead.getAsBoolean())) {
-          throw new IOException(describeFailure(file, offset, e), e);
-        }
+      }
+      if (controlRead == null) { // Some of the blocks may be bad too.
+        controlRead =
+            controlReads.get().stream()
+                .filter(BooleanSupplier::getAsBoolean)
+                .findFirst()
+                .orElse(() -> false);
+      }
+      // The number of control reads varies, so no periodic failure hits only the attempts.
+      if (!controlRead.getAsBoolean() || (attempt % 2 == 1 && !controlRead.getAsBoolean())) {
+        throw new IOException(describeFailure(file, offset, failure), failure);
       }
     }
     return false;

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.weir.storage.io.CommitPathVerifier;
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.io.IoExecutor.IoAction;
 import dev.weir.storage.io.ReadErrors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -27,17 +28,23 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The segment files of a store and the spare files that become log segments. Overwriting a spare
  * needs no block allocation, which halves the cost of a commit. Blocking and thread-safe.
  */
 public final class SegmentFiles implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+
   private static final String EXPIRY_MARKER_EXTENSION = "expired";
   private static final Pattern SEGMENT_NAME =
       Pattern.compile("([0-9]{10})\\.(log|values|runs|" + EXPIRY_MARKER_EXTENSION + ")");
@@ -46,6 +53,7 @@ public final class SegmentFiles implements AutoCloseable {
   private static final int PREWRITE_BYTES = 1 << 20;
   private static final int READ_BUFFER_BYTES = 64 << 10;
   private static final int CONTROL_SEGMENT_COUNT = 3;
+  private static final long REPLAY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** Opens files. Tests substitute a disk that fails, fills up or loses unsynced writes. */
   public interface ChannelOpener {
@@ -77,14 +85,24 @@ public final class SegmentFiles implements AutoCloseable {
   private final Queue<Path> spareFiles = new ConcurrentLinkedQueue<>();
   private final Queue<ByteBuffer> readBuffers = new ConcurrentLinkedQueue<>();
   private final IntList initialSegmentIds = new IntArrayList();
-  private final ReadErrors readErrors = new ReadErrors(this::listControlReads);
+  private final ReadErrors readErrors;
+  private final BadSectors badSectors;
   private final Set<Integer> badSectorSegmentIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> expiredSegmentIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CommitPathVerifier> createdFiles = new ConcurrentHashMap<>();
   private final ByteBuffer controlBuffer = allocateAligned(Addresses.BLOCK_BYTES);
   private @Nullable ByteBuffer zeros;
+  private volatile @Nullable Thread replayThread;
 
   public SegmentFiles(Path directory, ChannelOpener opener, DiskFaults faults) throws IOException {
+    this(directory, opener, faults, /* readErrorTimeoutMs= */ 0);
+  }
+
+  public SegmentFiles(
+      Path directory, ChannelOpener opener, DiskFaults faults, long readErrorTimeoutMs)
+      throws IOException {
+    readErrors = new ReadErrors(this::listControlReads, opener.isBuffered());
+    badSectors = new BadSectors(readErrorTimeoutMs);
     this.directory = directory;
     this.opener = opener;
     this.faults = faults;
@@ -254,8 +272,9 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   /**
-   * Reads at least {@code minBytes} from an aligned address and flips {@code target}. A block with
-   * a bad sector reads as zeros, so its frames fail their checksums like any other corrupt frame.
+   * Reads at least {@code minBytes} from an aligned address and flips {@code target}. A block that
+   * {@link BadSectors} gives up reads as zeros, so its frames fail their checksums like any other
+   * corrupt frame.
    */
   void readBlocks(long address, ByteBuffer target, int minBytes) throws IOException {
     if (!tryRead(address, target, minBytes)) {
@@ -264,10 +283,11 @@ public final class SegmentFiles implements AutoCloseable {
       int end =
           Addresses.alignUp((int) Math.max(minBytes, Math.min(target.limit(), remainingBytes)));
       for (int offset = 0; offset < end; offset += Addresses.BLOCK_BYTES) {
-        if (!tryRead(
-            address + offset, target.slice(offset, Addresses.BLOCK_BYTES), Addresses.BLOCK_BYTES)) {
-          target.put(offset, new byte[Addresses.BLOCK_BYTES]);
-          badSectorSegmentIds.add(segmentId);
+        ByteBuffer block = target.slice(offset, Addresses.BLOCK_BYTES);
+        if (offset < minBytes) {
+          readRequiredBlock(address + offset, block);
+        } else if (!tryRead(address + offset, block, Addresses.BLOCK_BYTES)) {
+          end = offset;
         }
       }
       target.position(end);
@@ -275,32 +295,90 @@ public final class SegmentFiles implements AutoCloseable {
     target.flip();
   }
 
-  private boolean tryRead(long address, ByteBuffer target, int minBytes) throws IOException {
-    Path file = getPath(Addresses.getSegmentId(address));
-    long offset = Addresses.getOffset(address);
-    FileChannel channel = getChannel(Addresses.getSegmentId(address));
-    return readErrors.tryRead(
-        file,
-        offset,
-        () -> {
-          target.position(0);
-          while (target.position() < minBytes) {
-            if (target.position() % Addresses.BLOCK_BYTES != 0
-                || channel.read(target, offset + target.position()) < 0) {
-              throw new EOFException(
-                  "segment is truncated: file=%s, offset=%d".formatted(file, offset));
-            }
-          }
-        });
+  private void readRequiredBlock(long address, ByteBuffer block) throws IOException {
+    int segmentId = Addresses.getSegmentId(address);
+    while (!tryRead(address, block, Addresses.BLOCK_BYTES)) {
+      badSectors.recordFailure(address);
+      boolean isReplay = Thread.currentThread().equals(replayThread);
+      if (isReplay ? badSectors.hasTimedOut(segmentId) : badSectors.isLost(segmentId)) {
+        block.put(0, new byte[Addresses.BLOCK_BYTES]);
+        badSectorSegmentIds.add(segmentId);
+        return;
+      }
+      if (!isReplay) {
+        throw new IOException(
+            "unreadable block: file=%s, offset=%d"
+                .formatted(getPath(segmentId), Addresses.getOffset(address)));
+      }
+      LockSupport.parkNanos(REPLAY_RETRY_NANOS);
+    }
   }
 
   /**
-   * Returns reads of the first and last blocks of a few open segments, if they reach the device.
+   * Runs {@code replay} on this thread. It cannot ask other nodes, so its reads wait for an
+   * unreadable block until the timeout.
    */
-  private List<BooleanSupplier> listControlReads() {
-    if (opener.isBuffered()) {
-      return List.of();
+  public void runReplay(IoAction replay) throws IOException {
+    replayThread = Thread.currentThread();
+    try {
+      replay.run();
+    } finally {
+      replayThread = null;
     }
+  }
+
+  public BadSectors getBadSectors() {
+    return badSectors;
+  }
+
+  /** Reads each block of {@link BadSectors} once, and forgets those that are readable or gone. */
+  public void retryBadSectors() {
+    for (long address : badSectors.listAddresses()) {
+      int segmentId = Addresses.getSegmentId(address);
+      try {
+        if (!readErrors.tryReadOnce(
+            getPath(segmentId),
+            Addresses.getOffset(address),
+            createRead(address, controlBuffer.duplicate(), Addresses.BLOCK_BYTES))) {
+          continue;
+        }
+      } catch (IOException e) {
+        LOG.debug("segmentId={} was removed or truncated", segmentId, e);
+      }
+      badSectors.forgetSegment(segmentId);
+    }
+  }
+
+  /** A failed read can take seconds, so one that is known to fail is not repeated at once. */
+  private boolean tryRead(long address, ByteBuffer target, int minBytes) throws IOException {
+    int segmentId = Addresses.getSegmentId(address);
+    Path file = getPath(segmentId);
+    IoAction read = createRead(address, target, minBytes);
+    return badSectors.isTracked(segmentId)
+            && !badSectors.isLost(segmentId)
+            && !Thread.currentThread().equals(replayThread)
+        ? readErrors.tryReadOnce(file, Addresses.getOffset(address), read)
+        : readErrors.tryRead(file, Addresses.getOffset(address), read);
+  }
+
+  private IoAction createRead(long address, ByteBuffer target, int minBytes) throws IOException {
+    int segmentId = Addresses.getSegmentId(address);
+    long offset = Addresses.getOffset(address);
+    FileChannel channel = getChannel(segmentId);
+    return () -> {
+      target.position(0);
+      while (target.position() < minBytes) {
+        if (target.position() % Addresses.BLOCK_BYTES != 0
+            || channel.read(target, offset + target.position()) < 0) {
+          throw new EOFException(
+              "segment is truncated: file=%s, offset=%d".formatted(getPath(segmentId), offset));
+        }
+      }
+    };
+  }
+
+  /** Returns reads of the first and last blocks of a few open segments. */
+  private List<BooleanSupplier> listControlReads() {
     return listControlSegmentIds().stream()
         .flatMap(
             segmentId ->
@@ -439,7 +517,8 @@ public final class SegmentFiles implements AutoCloseable {
     Path file = getPath(segmentId);
     initialFileBytes.remove(segmentId);
     createdFiles.remove(segmentId);
-    boolean hasBadSector = badSectorSegmentIds.remove(segmentId);
+    boolean hasBadSector = badSectorSegmentIds.remove(segmentId) || badSectors.isTracked(segmentId);
+    badSectors.forgetSegment(segmentId);
     if (shouldRecycle && !hasBadSector && Files.exists(file)) {
       spareFiles.add(Files.move(file, createSparePath(), ATOMIC_MOVE));
     } else {

@@ -31,7 +31,7 @@ public final class ExpiryClock {
   }
 
   private void updateExpiryTime() {
-    if (context.clock().isConfirmed() && !context.clock().isSkewed()) {
+    if (context.clock().isConfirmed()) {
       wallMs = context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS;
     }
     StampClock stamps = context.stamps();

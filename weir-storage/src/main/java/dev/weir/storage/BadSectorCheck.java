@@ -1,0 +1,81 @@
+package dev.weir.storage;
+
+import dev.weir.core.runtime.Futures;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.BadSectors;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the blocks of {@link BadSectors} again until they recover, or until other nodes confirm
+ * that this store may give them up. Their segments are then damaged. Event loop only.
+ */
+final class BadSectorCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(BadSectorCheck.class);
+
+  /** How long a confirmation is valid from its request. It covers a tick and the next request. */
+  private static final long CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final StoreResources resources;
+  private final DataLossTracker dataLoss;
+  private final BadSectors badSectors;
+  private Supplier<CompletableFuture<List<String>>> lossRisks =
+      () -> CompletableFuture.completedFuture(List.of("no other node is known"));
+  private List<String> lastRisks = List.of();
+  private boolean isReading;
+  private boolean isQuerying;
+
+  BadSectorCheck(StoreResources resources, DataLossTracker dataLoss) {
+    this.resources = resources;
+    this.dataLoss = dataLoss;
+    badSectors = resources.files.getBadSectors();
+  }
+
+  void setLossRisks(Supplier<CompletableFuture<List<String>>> newLossRisks) {
+    lossRisks = newLossRisks;
+  }
+
+  void startCheck() {
+    if (!isReading && !badSectors.listAddresses().isEmpty()) {
+      isReading = true;
+      Futures.detachFuture(
+          resources.loop,
+          resources
+              .repairReaders
+              .run(resources.files::retryBadSectors)
+              .whenComplete((unused, failure) -> isReading = false));
+    }
+    if (!isQuerying && listSegmentIds().stream().anyMatch(badSectors::hasTimedOut)) {
+      isQuerying = true;
+      long deadlineNanos = System.nanoTime() + CONFIRMATION_NANOS;
+      Futures.detachFuture(
+          resources.loop,
+          Futures.startAction(lossRisks::get)
+              .thenAccept(risks -> handleRisks(risks, deadlineNanos))
+              .whenComplete((unused, failure) -> isQuerying = false));
+    }
+  }
+
+  private List<Integer> listSegmentIds() {
+    return badSectors.listAddresses().stream().map(Addresses::getSegmentId).toList();
+  }
+
+  private void handleRisks(List<String> risks, long deadlineNanos) {
+    if (risks.isEmpty()) {
+      badSectors.confirmRedundancy(deadlineNanos);
+      listSegmentIds().stream()
+          .filter(id -> badSectors.isLost(id) && resources.segments.getLiveBytes(id) > 0)
+          .forEach(dataLoss.damagedSegmentIds::add);
+    } else if (!risks.equals(lastRisks)) {
+      LOG.error(
+          "keeping the unreadable blocks of segmentIds={}, which may hold last copies: {}",
+          listSegmentIds(),
+          String.join("; ", risks));
+    }
+    lastRisks = risks;
+  }
+}
