@@ -83,7 +83,7 @@ public final class PasswordFile {
     // A comment would become a guessable password.
     if (isComment(password) || (!isMarked && valueCount > 1 && password.startsWith("#"))) {
       throw new IllegalArgumentException(
-          ("%s has a line that starts with '#'; a password file cannot have comments, and '%s'"
+          ("%s has a line that starts with '#', ';' or '//'; a password file cannot have comments, and '%s'"
                   + " must precede a password that starts with '#'")
               .formatted(file, VALUE_MARKER));
     }
@@ -124,9 +124,9 @@ public final class PasswordFile {
     }
   }
 
-  /** A single word such as {@code #abc} is a password. */
+  /** A comment starts with '#', ';' or "//". A single word such as {@code #abc} is a password. */
   public static boolean isComment(String text) {
-    return text.matches("(?U)#+|#.*\\s.*");
+    return text.matches("(?U)#+|;+|//+|(?:#|;|//).*\\s.*");
   }
 
   /** Refuses a secret that differs from what an editor shows, since it can be easy to guess. */

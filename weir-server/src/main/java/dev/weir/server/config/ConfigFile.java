@@ -20,7 +20,7 @@ final class ConfigFile {
       Pattern.compile("\\h*([\\w-]+(?:\\.[\\w-]+)+|[a-z_-]+)\\h*=\\h*(.*?)\\h*");
 
   private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*");
-  private static final Pattern TRAILING_COMMENT = Pattern.compile("\\h#");
+  private static final Pattern TRAILING_COMMENT = Pattern.compile("\\h(?:[#;]|//(?:\\h|$))");
 
   private ConfigFile() {}
 

@@ -59,7 +59,7 @@ public final class CredentialStore {
 
   private static @Nullable ReloadableValue<TlsContexts> loadTlsContexts(
       Settings settings, String advertisedHost) {
-    if (Tls.SETTINGS.stream().allMatch(setting -> settings.get(setting).isEmpty())) {
+    if (Tls.SETTINGS.stream().noneMatch(setting -> settings.isOverridden(setting.name()))) {
       return null;
     }
     if (!Tls.isEnabled(settings) || settings.get(Tls.KEY_FILE).isEmpty()) {

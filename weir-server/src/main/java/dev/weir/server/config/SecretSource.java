@@ -47,7 +47,11 @@ enum SecretSource {
         .toList();
   }
 
-  /** Refuses sources that disagree, because either order of precedence would surprise somebody. */
+  /**
+   * Refuses sources that disagree, because either order of precedence would surprise somebody.
+   * Invariant: the secret is absent only if no source is set, since an unset shell variable gives
+   * an empty one.
+   */
   Secret readSecret(Settings settings, Map<String, String> environment) {
     Map<List<String>, String> sourceByValues = new LinkedHashMap<>();
     sourceByValues.put(List.of(settings.get(getValueSetting())), settingName);
@@ -58,6 +62,9 @@ enum SecretSource {
           PasswordFile.readAcceptedPasswords(Path.of(file)), getFileSetting().name());
     }
     sourceByValues.remove(List.of(""));
+    if (sourceByValues.isEmpty()) {
+      refuseEmptySources(settings, environment);
+    }
     if (sourceByValues.size() > 1) {
       throw new ConfigurationException(
           String.join(" and ", sourceByValues.values()) + " differ; set only one of them");
@@ -78,5 +85,13 @@ enum SecretSource {
       PasswordFile.checkVisible(source, value.strip());
     }
     return new Secret(values);
+  }
+
+  private void refuseEmptySources(Settings settings, Map<String, String> environment) {
+    for (String source : List.of(settingName, getFileSetting().name(), variableName)) {
+      if (settings.isOverridden(source) || environment.containsKey(source)) {
+        throw new ConfigurationException(source + " is empty; give it a value, or remove it");
+      }
+    }
   }
 }

@@ -33,27 +33,26 @@ public final class Tls {
 
   public void addServerHandler(Channel channel) {
     if (contexts != null) {
-      channel
-          .pipeline()
-          .addFirst(contexts.get().server().newHandler(channel.alloc(), createExecutor(channel)));
+      addHandler(
+          channel, contexts.get().server().newHandler(channel.alloc(), createExecutor(channel)));
     }
   }
 
   /** The peer's certificate must name the host of {@code address}. */
   public void addClientHandler(Channel channel, HostPort address) {
     if (contexts != null) {
-      channel
-          .pipeline()
-          .addFirst(
-              contexts
-                  .get()
-                  .client()
-                  .newHandler(
-                      channel.alloc(),
-                      address.host(),
-                      address.getPeerPort(),
-                      createExecutor(channel)));
+      addHandler(
+          channel,
+          contexts
+              .get()
+              .client()
+              .newHandler(
+                  channel.alloc(), address.host(), address.getPeerPort(), createExecutor(channel)));
     }
+  }
+
+  private static void addHandler(Channel channel, SslHandler handler) {
+    channel.pipeline().addFirst(handler, new TlsFailureRedactor());
   }
 
   private Executor createExecutor(Channel channel) {

@@ -62,6 +62,9 @@ class ConfigurationTest {
         "auth.password=\u200b | auth.password has the invisible character U+200B",
         "auth.password=hunter2;AUTH.password=x | line 2: auth.password is set twice",
         "auth.peer_secret=hunter2 | auth.peer_secret and WEIR_PEER_SECRET differ",
+        "auth.password_file= | auth.password_file is empty",
+        "auth.operator_password = | auth.operator_password is empty",
+        "tls.certificate_file=;tls.key_file= | TLS needs both",
         "auth.password_file=absent.txt | cannot read absent.txt"
       })
   void namesTheCauseAndNoSecret(String lines, String expectedText) {
@@ -69,6 +72,23 @@ class ConfigurationTest {
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining(expectedText)
         .hasMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {" ; unused", "; unused", ";", " ;unused", "x ; note", "// unused", "x // note"})
+  void refusesACommentOfAnotherSyntaxAsASecret(String value) {
+    assertThatThrownBy(() -> loadText("auth.password=" + value, Map.of()))
+        .hasMessageContaining("trailing comment");
+  }
+
+  @Test
+  void refusesAnEmptyVariableUnlessAnotherSourceHasTheSecret() throws IOException {
+    Map<String, String> environment = Map.of("WEIR_PASSWORD", "");
+
+    assertThatThrownBy(() -> loadText("", environment))
+        .hasMessageContaining("WEIR_PASSWORD is empty");
+    assertThat(loadText("auth.password=hunter2", environment).clientPassword().isSet()).isTrue();
   }
 
   @Test
