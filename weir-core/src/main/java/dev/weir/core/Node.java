@@ -174,7 +174,7 @@ public final class Node {
     context.store().setLossRisks(this::listOwnLossRisks);
     new RangeReplica(context, createCopyGuard()).start();
     new ChangeSource(
-            context, topology, replica, repair.getCatchUp().getLossRecords()::listLossPeriods)
+            context, createCopyGuard(), repair.getCatchUp().getLossRecords()::listLossPeriods)
         .start(repair.getCatchUp()::isCaughtUp);
     new ExpiryClock(context).start();
   }

@@ -3,13 +3,15 @@ package dev.weir.cli.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.api.CommandException;
+import dev.weir.cli.api.Polling;
+import dev.weir.cli.export.CursorFile;
 import dev.weir.cli.export.JsonLines;
 import dev.weir.cli.export.PageSource;
+import dev.weir.cli.export.StandardOutput;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
 import dev.weir.client.WeirClient;
 import dev.weir.server.backup.SlotRange;
-import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ import picocli.CommandLine.Option;
 public final class ChangesCommand implements Callable<Integer> {
   private static final Duration BLOCK_TIMEOUT = Duration.ofSeconds(1);
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long READER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   @Option(
       names = "--cursor",
@@ -61,8 +64,13 @@ public final class ChangesCommand implements Callable<Integer> {
     SlotRange range = SlotRange.parse(filter.slots);
     ChangeQuery query = ChangeQuery.NOW.slots(range.first(), range.last()).match(filter.glob);
     try (WeirClient client = options.createDataClient()) {
-      Runtime.getRuntime().addShutdownHook(new Thread(this::reportResumeCursor));
-      printChanges(client, query.after(readStartCursor()));
+      CursorFile saved =
+          cursorFile == null ? null : new CursorFile(cursorFile, StandardOutput.detectOutput());
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> reportResumeCursor(saved)));
+      printChanges(client, query.after(readStartCursor()), saved);
+      if (saved != null && !System.out.checkError()) {
+        waitForReader(saved);
+      }
       return 0;
     } catch (IOException e) {
       throw new CommandException(e.toString(), e);
@@ -75,7 +83,8 @@ public final class ChangesCommand implements Callable<Integer> {
         : startCursor;
   }
 
-  private void printChanges(WeirClient client, ChangeQuery firstQuery) throws IOException {
+  private void printChanges(WeirClient client, ChangeQuery firstQuery, @Nullable CursorFile saved)
+      throws IOException {
     ChangeQuery query = firstQuery.block(stopsWhenCaughtUp ? Duration.ofMillis(20) : BLOCK_TIMEOUT);
     long remainingCount = maxKeyCount;
     long saveNanos = System.nanoTime();
@@ -87,15 +96,33 @@ public final class ChangesCommand implements Callable<Integer> {
           remainingCount == 0 || (stopsWhenCaughtUp && page.isCaughtUp())
               ? null
               : readPage(client, query.after(page.cursor()).limit(remainingCount));
-      System.out.write(JsonLines.encodeEntries(page.entries()));
+      byte[] lines = JsonLines.encodeEntries(page.entries());
+      System.out.write(lines);
       if (System.out.checkError()) {
         return;
       }
       resumeCursor = page.cursor();
-      if (cursorFile != null && System.nanoTime() - saveNanos >= 0) {
-        saveCursor(cursorFile);
-        saveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
+      if (saved != null) {
+        saved.addPage(lines.length, page.cursor());
+        if (System.nanoTime() - saveNanos >= 0) {
+          saved.saveCursor();
+          saveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
+        }
       }
+    }
+  }
+
+  /** The next run would otherwise repeat the lines that are still in a pipe. */
+  private static void waitForReader(CursorFile saved) throws IOException {
+    long previousBytes = 0;
+    long deadlineNanos = 0;
+    for (long pendingBytes; (pendingBytes = saved.saveCursor()) > 0; previousBytes = pendingBytes) {
+      if (pendingBytes != previousBytes) {
+        deadlineNanos = System.nanoTime() + READER_TIMEOUT_NANOS;
+      } else if (System.nanoTime() - deadlineNanos >= 0) {
+        return;
+      }
+      Polling.sleep(Duration.ofMillis(20));
     }
   }
 
@@ -104,17 +131,13 @@ public final class ChangesCommand implements Callable<Integer> {
         () -> client.getChanges(query), options.getTimeout(PageSource.RETRY_TIMEOUT));
   }
 
-  private synchronized void saveCursor(Path file) throws IOException {
-    DurableFiles.replaceFile(file, (resumeCursor + "\n").getBytes(UTF_8));
-  }
-
-  private void reportResumeCursor() {
+  private void reportResumeCursor(@Nullable CursorFile saved) {
     if (resumeCursor == null) {
       return;
     }
     try {
-      if (cursorFile != null) {
-        saveCursor(cursorFile);
+      if (saved != null) {
+        saved.saveCursor();
         return;
       }
     } catch (IOException e) {

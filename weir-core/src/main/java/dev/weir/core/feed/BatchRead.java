@@ -13,9 +13,11 @@ import dev.weir.core.version.StateParts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,8 +28,21 @@ import java.util.concurrent.CompletableFuture;
  * placement epoch. Thread ownership: the event loop.
  */
 final class BatchRead {
-  /** The merge of {@code copies}. A value is missing if no node sent it. */
-  record Merged(KeyState state, long watermarkMs, List<ReplicaCopy> copies) {
+  /**
+   * The merge of {@code copies}. A value is missing if no node sent it.
+   *
+   * @param countedState the merge of {@code countedCopies}, which are those of the quorum
+   */
+  record Merged(
+      KeyState state,
+      long watermarkMs,
+      List<ReplicaCopy> copies,
+      KeyState countedState,
+      List<ReplicaCopy> countedCopies) {
+    Merged withState(KeyState loadedState) {
+      return new Merged(loadedState, watermarkMs, copies, countedState, countedCopies);
+    }
+
     boolean includesNode(NodeId node) {
       for (int i = 0; i < copies.size(); i++) {
         if (copies.get(i).node().equals(node)) {
@@ -49,10 +64,14 @@ final class BatchRead {
   private final NodeCalls.Scope scope;
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
   private final Map<Key, Partition> partitionsByKey;
+  private final Set<NodeId> requiredNodes;
+  private final Set<NodeId> missingNodes = new HashSet<>();
   private List<String> failures = List.of();
 
-  BatchRead(NodeCalls.Scope scope, ClusterView view, Collection<Key> keys) {
+  BatchRead(
+      NodeCalls.Scope scope, ClusterView view, Collection<Key> keys, Set<NodeId> requiredNodes) {
     this.scope = scope;
+    this.requiredNodes = requiredNodes;
     partitionsByKey = new HashMap<>(2 * keys.size());
     for (Key key : keys) {
       Partition partition =
@@ -102,18 +121,25 @@ final class BatchRead {
                     partition.keys));
           });
     }
-    var calls = new NodeCalls<>(scope, ChangeProtocol.READ, requests, this::hasAllQuorums);
+    var calls =
+        new NodeCalls<>(scope, ChangeProtocol.READ, requests, this::hasAllQuorums, requiredNodes);
     return calls
         .collectReplies()
         .thenApply(
             replies -> {
               failures = calls.describeFailures();
+              missingNodes.addAll(requests.keySet());
+              missingNodes.removeAll(replies.keySet());
               Map<Key, Merged> merged = new HashMap<>(2 * partitionsByKey.size());
               partitions
                   .values()
                   .forEach(it -> mergeStates(it, selectReplies(it, replies), merged));
               return merged;
             });
+  }
+
+  Set<NodeId> getMissingNodes() {
+    return missingNodes;
   }
 
   List<String> describeFailures() {
@@ -137,29 +163,43 @@ final class BatchRead {
 
   private record SourceReply(NodeId node, PartitionReply reply, int ownerBit) {}
 
+  /** A reply has an owner bit if it counts, alone or because all replicas have answered. */
   private static List<SourceReply> selectReplies(
       Partition partition, Map<NodeId, List<PartitionReply>> replies) {
+    Placement placement = partition.placement;
+    long allReplicasEpoch = ChangeProtocol.encodeAllReplicasEpoch(placement.epoch());
     List<SourceReply> selected = new ArrayList<>(partition.sources.size());
     partition.sources.forEach(
         (node, source) -> {
           List<PartitionReply> nodeReplies = replies.get(node);
           if (nodeReplies != null) {
             PartitionReply reply = nodeReplies.get(source.requestIndex);
-            boolean counts = reply.quorumEpoch() == partition.placement.epoch();
-            selected.add(
-                new SourceReply(node, reply, counts ? partition.placement.getOwnerBit(node) : 0));
+            boolean counts =
+                reply.quorumEpoch() == placement.epoch()
+                    || (reply.quorumEpoch() == allReplicasEpoch && placement.isReplica(node));
+            selected.add(new SourceReply(node, reply, counts ? placement.getOwnerBit(node) : 0));
           }
         });
     return selected;
   }
 
+  /** Returns whether the {@code replies} with at least {@code stateCount} states suffice. */
+  private static boolean hasQuorum(Placement placement, List<SourceReply> replies, int stateCount) {
+    int ownerMask = 0;
+    int replicaCount = 0;
+    for (SourceReply source : replies) {
+      if (source.ownerBit != 0 && source.reply.states().size() >= stateCount) {
+        ownerMask |= source.reply.quorumEpoch() == placement.epoch() ? source.ownerBit : 0;
+        replicaCount += placement.isReplica(source.node) ? 1 : 0;
+      }
+    }
+    return placement.isQuorum(ownerMask)
+        || (!placement.isFenced() && replicaCount == Placement.REPLICA_COUNT);
+  }
+
   private boolean hasAllQuorums(Map<NodeId, List<PartitionReply>> replies) {
     for (Partition partition : partitions.values()) {
-      int ownerMask = 0;
-      for (SourceReply source : selectReplies(partition, replies)) {
-        ownerMask |= source.ownerBit;
-      }
-      if (!partition.placement.isQuorum(ownerMask)) {
+      if (!hasQuorum(partition.placement, selectReplies(partition, replies), 0)) {
         return false;
       }
     }
@@ -170,26 +210,34 @@ final class BatchRead {
       Partition partition, List<SourceReply> replies, Map<Key, Merged> results) {
     for (int i = 0; i < partition.keys.size(); i++) {
       List<ReplicaCopy> copies = new ArrayList<>(replies.size());
-      int ownerMask = 0;
+      List<ReplicaCopy> counted = new ArrayList<>(replies.size());
       long maxWatermarkMs = 0;
       for (SourceReply source : replies) {
         if (i < source.reply.states().size()) {
           long watermarkMs = source.ownerBit == 0 ? 0 : source.reply.watermarkMs();
-          copies.add(new ReplicaCopy(source.node, source.reply.states().get(i), watermarkMs));
-          ownerMask |= source.ownerBit;
+          var copy = new ReplicaCopy(source.node, source.reply.states().get(i), watermarkMs);
+          copies.add(copy);
+          if (source.ownerBit != 0) {
+            counted.add(copy);
+          }
           maxWatermarkMs = Math.max(maxWatermarkMs, watermarkMs);
         }
       }
-      if (partition.placement.isQuorum(ownerMask)) {
-        results.put(partition.keys.get(i), new Merged(mergeCopies(copies), maxWatermarkMs, copies));
+      if (hasQuorum(partition.placement, replies, i + 1)) {
+        KeyState state = mergeCopies(copies, copies);
+        KeyState countedState =
+            counted.size() == copies.size() ? state : mergeCopies(counted, copies);
+        results.put(
+            partition.keys.get(i),
+            new Merged(state, maxWatermarkMs, copies, countedState, counted));
       }
     }
   }
 
-  private KeyState mergeCopies(List<ReplicaCopy> copies) {
+  private KeyState mergeCopies(List<ReplicaCopy> copies, List<ReplicaCopy> valueSources) {
     KeyState state = CopyMerger.of(scope.context()).mergeCopies(copies);
-    for (int i = 0; i < copies.size() && !state.isLoaded(); i++) {
-      state = StateParts.attachValues(state, copies.get(i).state()::findVersion);
+    for (int i = 0; i < valueSources.size() && !state.isLoaded(); i++) {
+      state = StateParts.attachValues(state, valueSources.get(i).state()::findVersion);
     }
     return state;
   }

@@ -7,7 +7,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeCoordinator;
 import dev.weir.core.range.RangeException;
-import dev.weir.core.range.RangeResult;
 import dev.weir.core.range.ReadQueue;
 import dev.weir.core.range.ScanQuery;
 import dev.weir.core.ring.ClusterView;
@@ -40,14 +39,25 @@ public final class ChangeCoordinator {
   /** Lets a new placement epoch reach the replicas. */
   private static final long RETRY_DELAY_MS = 25;
 
+  private static final class Admission {
+    final ReadQueue queue;
+    int requestCount;
+
+    Admission(EventLoop loop) {
+      queue = new ReadQueue(loop, MAX_POLL_COUNT);
+    }
+  }
+
   private final NodeContext context;
   private final EventLoop loop;
   private final Predicate<NodeId> isUsable;
   private final Coordinator coordinator;
   private final RangeCoordinator ranges;
   private final long timeoutNanos;
-  private final ReadQueue queue;
-  private int requestCount;
+  private final Admission consumerAdmission;
+
+  /** Consumers cannot take the capacity of backups and standbys. */
+  private final Admission backupAdmission;
 
   /** Halves after a timeout, because that page would otherwise be repeated without end. */
   private int pageKeyLimit = Limits.MAX_RANGE_KEY_COUNT;
@@ -63,25 +73,28 @@ public final class ChangeCoordinator {
     this.coordinator = coordinator;
     this.ranges = ranges;
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS));
-    queue = new ReadQueue(loop, MAX_POLL_COUNT);
+    consumerAdmission = new Admission(loop);
+    backupAdmission = new Admission(loop);
   }
 
   /** {@code receivedNanos} is the loop's time at which the request's deadline starts. */
   public void readChanges(
       ChangeQuery query, long receivedNanos, ResultCallback<ChangeResult> callback) {
-    if (requestCount == MAX_REQUEST_COUNT) {
+    Admission admission = query.isBackup() ? backupAdmission : consumerAdmission;
+    if (admission.requestCount == MAX_REQUEST_COUNT) {
       callback.onFailure(
           ErrorCode.OVERLOADED,
           "node %s already serves %d reads of the change feed; use another node"
               .formatted(context.selfId(), MAX_REQUEST_COUNT));
       return;
     }
-    requestCount++;
-    var request = new Request(query, receivedNanos, callback);
+    admission.requestCount++;
+    var request = new Request(query, admission, receivedNanos, callback);
     FutureCallback.forwardResult(
         loop,
         () ->
-            Futures.startAction(request::awaitPage).whenComplete((page, failure) -> requestCount--),
+            Futures.startAction(request::awaitPage)
+                .whenComplete((page, failure) -> admission.requestCount--),
         callback);
   }
 
@@ -94,12 +107,15 @@ public final class ChangeCoordinator {
 
   private final class Request extends ChangePoller<ChangeResult> {
     private final ChangeQuery query;
+    private final Admission admission;
     private final long receivedNanos;
     private final ResultCallback<?> callback;
 
-    Request(ChangeQuery query, long receivedNanos, ResultCallback<?> callback) {
+    Request(
+        ChangeQuery query, Admission admission, long receivedNanos, ResultCallback<?> callback) {
       super(query.blockMs(), loop::getNanos, loop::delayMillis);
       this.query = query;
+      this.admission = admission;
       this.receivedNanos = receivedNanos;
       this.callback = callback;
     }
@@ -157,25 +173,14 @@ public final class ChangeCoordinator {
       if (callback.isAbandoned()) {
         throw new RangeException(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE);
       }
-      if (cursor != null && cursor.scan() != null) {
-        return readScanPage(cursor, startNanos);
-      }
       long deadlineNanos = startNanos + timeoutNanos;
-      return queue
+      return admission
+          .queue
           .submitRead(
               (deadlineNanos - loop.getNanos()) / 2,
               () -> {
-                ClusterView view =
-                    ranges.requireUpgradedView(
-                        "the change feed", cursor == null ? null : cursor.clusterId());
                 long pollNanos = loop.getNanos();
-                var scope = new NodeCalls.Scope(context, isUsable, deadlineNanos);
-                return new ChangePoll(
-                        scope,
-                        coordinator,
-                        view,
-                        query.withCursor(cursor, 0).limitKeyCount(pageKeyLimit))
-                    .readPage()
+                return readPage(cursor, deadlineNanos)
                     .whenComplete(
                         (page, failure) ->
                             adjustPageKeyLimit(
@@ -185,16 +190,28 @@ public final class ChangeCoordinator {
           .thenCompose(
               page ->
                   cursor == null && query.startsWithScan()
-                      ? readScanPage(page.cursor(), startNanos)
+                      ? runPoll(page.cursor().withInitialScan(), startNanos)
                       : CompletableFuture.completedFuture(page));
     }
 
-    private CompletableFuture<ChangeResult> readScanPage(ChangeCursor cursor, long startNanos) {
-      var result = new FutureCallback<RangeResult>();
-      ranges.readRange(
-          new ScanQuery(query.filter(), cursor.scan(), query.maxKeyCount()), startNanos, result);
-      return result.future.thenApply(
-          page -> new ChangeResult(cursor.withScan(page.scanCursor()), page.entries()));
+    private CompletableFuture<ChangeResult> readPage(
+        @Nullable ChangeCursor cursor, long deadlineNanos) {
+      ClusterView view =
+          ranges.requireUpgradedView("the change feed", cursor == null ? null : cursor.clusterId());
+      var scope =
+          new NodeCalls.Scope(
+              context, isUsable, deadlineNanos, context.stamps().getSuspensionCount());
+      var dependencies = new PageReads.Dependencies(scope, coordinator, view, query.isBackup());
+      ChangeQuery page = query.withCursor(cursor, 0).limitKeyCount(pageKeyLimit);
+      if (cursor == null || cursor.scan() == null) {
+        return new ChangePoll(dependencies, page).readPage();
+      }
+      return ranges
+          .listKeys(
+              view, new ScanQuery(page.filter(), cursor.scan(), page.maxKeyCount()), deadlineNanos)
+          .thenCompose(
+              listing ->
+                  new ScanPoll(dependencies, cursor, listing, page.maxKeyCount()).readPage());
     }
   }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a write that is still to be delivered has a stamp of at least {@code resolvedMs}.
  * Each node that holds it lists it after its position, unless that node's gap covers the stamp.
  *
+ * @param lossStampMs the latest data loss that preceded the first cursor, or 0
  * @param components by {@link #hashNode}
  * @param scan the position of the scan that precedes the changes of {@code START}, or null
  * @param hasBacklog whether the next page can have entries at once
@@ -31,11 +32,15 @@ public record ChangeCursor(
     long clusterId,
     ScanFilter filter,
     long resolvedMs,
+    long lossStampMs,
     SortedMap<Long, Component> components,
     @Nullable ScanCursor scan,
     boolean hasBacklog,
     boolean isCaughtUp) {
   private static final byte FORMAT = 2;
+
+  /** Stands for {@code lossStampMs} among the components. Release 0.4.0 ignores it. */
+  private static final long LOSS_HASH = 0;
 
   /** Enough for 2,000 nodes. */
   private static final int MAX_TOKEN_BYTES = 96 << 10;
@@ -54,11 +59,21 @@ public record ChangeCursor(
     return Key.HASHER.hashCharsToLong(node.name());
   }
 
+  boolean hasGap(NodeId node) {
+    Component component = components.get(hashNode(node));
+    return component == null || component.gapStampMs() >= resolvedMs;
+  }
+
+  ChangeCursor withInitialScan() {
+    return withScan(new ScanCursor(clusterId, filter, filter.firstSlot(), null));
+  }
+
   ChangeCursor withScan(@Nullable ScanCursor nextScan) {
     return new ChangeCursor(
         clusterId,
         filter,
         resolvedMs,
+        lossStampMs,
         components,
         nextScan,
         /* hasBacklog= */ true,
@@ -69,8 +84,13 @@ public record ChangeCursor(
     char prefix = CursorFlags.encodePrefix(hasBacklog, isCaughtUp);
     ByteBuf content = Wire.createBuffer(256).writeByte(prefix);
     Wire.writeVarLong(content, resolvedMs);
-    Wire.writeVarLong(content, components.size());
-    components.forEach(
+    SortedMap<Long, Component> encoded = new TreeMap<>(components);
+    if (lossStampMs > resolvedMs) {
+      encoded.put(
+          LOSS_HASH, new Component(new ChangePosition(lossStampMs, 0, 0, 0), ChangeLog.NO_STAMP));
+    }
+    Wire.writeVarLong(content, encoded.size());
+    encoded.forEach(
         (nodeHash, component) -> {
           ChangePosition.CODEC.encode(component.position, content.writeLong(nodeHash));
           Wire.writeVarLong(content, Math.max(0, component.gapStampMs - resolvedMs + 1));
@@ -118,6 +138,8 @@ public record ChangeCursor(
           nodeHash,
           new Component(position, gapMs == 0 ? ChangeLog.NO_STAMP : resolvedMs + gapMs - 1));
     }
+    Component loss = components.remove(LOSS_HASH);
+    long lossStampMs = loss == null ? 0 : loss.position.runId();
     ScanCursor scan = null;
     if (input.isReadable()) {
       int slot = Math.min(input.readUnsignedShort(), filter.lastSlot());
@@ -128,6 +150,7 @@ public record ChangeCursor(
         token.clusterId(),
         filter,
         resolvedMs,
+        lossStampMs,
         components,
         scan,
         CursorFlags.hasBacklog(prefix),

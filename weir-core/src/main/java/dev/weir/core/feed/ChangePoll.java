@@ -1,36 +1,23 @@
 package dev.weir.core.feed;
 
-import dev.weir.core.context.NodeContext;
-import dev.weir.core.coordinator.Coordinator;
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.feed.BatchRead.Merged;
 import dev.weir.core.feed.ChangeProtocol.Change;
 import dev.weir.core.feed.ChangeProtocol.ListRequest;
 import dev.weir.core.feed.ChangeProtocol.Listing;
+import dev.weir.core.feed.PageReads.KeyRead;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.range.FutureCallback;
-import dev.weir.core.range.RangeException;
 import dev.weir.core.range.RangeResult;
-import dev.weir.core.ring.Absence;
-import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.ReadTime;
-import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fills one page: it lists the next keys of every owner's change log, and reads their states.
@@ -44,51 +31,15 @@ final class ChangePoll {
 
   private static final int MIN_LISTED_COUNT = 16;
 
-  private static final class KeyRead {
-    final Merged merged;
-
-    /** A backup needs none. */
-    final @Nullable ReadResult result;
-
-    boolean isDelivered;
-
-    KeyRead(Merged merged, @Nullable ReadResult result) {
-      this.merged = merged;
-      this.result = result;
-    }
-
-    boolean isLoaded() {
-      return result == null ? merged.state().isLoaded() : result.isLoaded();
-    }
-
-    ReadResult requireResult() {
-      return Objects.requireNonNull(result);
-    }
-  }
-
-  private final NodeCalls.Scope scope;
-  private final NodeContext context;
-  private final Coordinator coordinator;
-  private final ClusterView view;
+  private final PageReads.Dependencies dependencies;
   private final ChangeQuery query;
   private final CursorRule rule;
-  private final int suspensionCount;
-  private final Map<Key, KeyRead> loadedReads = new HashMap<>();
-  private final Map<Key, KeyRead> oversizedReads = new LinkedHashMap<>();
   private Map<NodeId, Listing> listings = Map.of();
-  private Set<Key> keys = Set.of();
 
-  /** Fails the page if it has no entry. */
-  private @Nullable RangeException readFailure;
-
-  ChangePoll(NodeCalls.Scope scope, Coordinator coordinator, ClusterView view, ChangeQuery query) {
-    this.scope = scope;
-    this.context = scope.context();
-    this.coordinator = coordinator;
-    this.view = view;
+  ChangePoll(PageReads.Dependencies dependencies, ChangeQuery query) {
+    this.dependencies = dependencies;
     this.query = query;
-    rule = new CursorRule(view, query.filter(), /* mustCatchUp= */ query.isBackup());
-    suspensionCount = context.stamps().getSuspensionCount();
+    rule = new CursorRule(dependencies.view(), query.filter());
   }
 
   CompletableFuture<ChangeResult> readPage() {
@@ -96,13 +47,18 @@ final class ChangePoll {
     rule.getOwners().forEach(node -> requests.put(node, createRequest(node)));
     var calls =
         new NodeCalls<>(
-            scope, ChangeProtocol.LIST, requests, replies -> rule.hasAllQuorums(replies.keySet()));
+            dependencies.scope(),
+            ChangeProtocol.LIST,
+            requests,
+            replies -> rule.hasAllQuorums(replies.keySet()),
+            rule.selectRequiredNodes(query.cursor(), rule.getOwners()));
     return calls
         .collectReplies()
         .thenCompose(
             replies -> {
               if (!rule.hasAllQuorums(replies.keySet())) {
-                throw rule.createQuorumError(
+                throw CursorRule.createQuorumError(
+                    dependencies.view(),
                     Objects.requireNonNull(rule.findPartitionWithoutQuorum(replies.keySet())),
                     calls.describeFailures());
               }
@@ -130,162 +86,78 @@ final class ChangePoll {
       return CompletableFuture.completedFuture(
           new ChangeResult(rule.createCursor(listings), List.of()));
     }
-    keys = PageSelection.selectKeys(listings.values(), query.maxKeyCount());
-    return readKeys(List.copyOf(keys), /* needsAllValues= */ false)
-        .thenCompose(unloadedKeys -> readKeys(unloadedKeys, /* needsAllValues= */ true))
-        .thenCompose(unloadedKeys -> readOversizedKey(cursor))
-        .thenApply(unused -> createPage(cursor));
-  }
-
-  /** Returns the keys to read again, because their sender had another state or no room. */
-  private CompletableFuture<List<Key>> readKeys(List<Key> batch, boolean needsAllValues) {
-    if (batch.isEmpty()) {
-      return CompletableFuture.completedFuture(batch);
-    }
-    var read = new BatchRead(scope, view, batch);
-    listings.forEach(read::addListing);
-    return read.readKeys(needsAllValues, query.isBackup())
-        .thenApply(
-            states -> {
-              ReadTime time = context.stamps().getReadTime();
-              long purgeDelayMs = Absence.getPurgeDelayMs(context.settings());
-              List<Key> unloadedKeys = new ArrayList<>();
-              for (int i = 0; i < batch.size(); i++) {
-                Key key = batch.get(i);
-                Merged merged = states.get(key);
-                if (merged != null) {
-                  ReadResult result =
-                      query.isBackup() ? null : createResult(key, merged, time, purgeDelayMs);
-                  addRead(key, new KeyRead(merged, result), unloadedKeys);
-                } else if (!needsAllValues && i < states.size()) {
-                  // A reply is truncated in partition order, but a page needs a prefix of the logs.
-                  unloadedKeys.add(key);
-                } else if (readFailure == null) {
-                  readFailure = rule.createQuorumError(getPlacement(key), read.describeFailures());
-                }
-              }
-              return unloadedKeys;
-            });
-  }
-
-  private Placement getPlacement(Key key) {
-    return view.getPlacement(view.getPartitionIndex(key.getSlot()));
-  }
-
-  /** No later change would deliver an early restart, so it is shown as a stale read shows it. */
-  private ReadResult createResult(Key key, Merged merged, ReadTime time, long purgeDelayMs) {
-    if (merged.state().hasExpiringVersion() && !context.stamps().canDetectExpiry()) {
-      throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
-    }
-    ReadSource source =
-        EarlyRestarts.hasEarlyRestart(merged.state(), merged.watermarkMs(), purgeDelayMs)
-            ? ReadSource.STALE
-            : ReadSource.QUORUM;
-    return ReadResult.of(
-        coordinator.getContextIssuer(), key, merged.state(), merged.watermarkMs(), time, source);
-  }
-
-  private void addRead(Key key, KeyRead read, List<Key> unloadedKeys) {
-    if (read.isLoaded()) {
-      loadedReads.put(key, read);
-    } else if (read.merged.state().getValueBytes() > ChangeProtocol.MAX_VALUE_BYTES
-        || read.merged.copies().stream()
-            .anyMatch(copy -> copy.state().getValueBytes() > ChangeProtocol.MAX_VALUE_BYTES)) {
-      if (!query.isBackup()) {
-        oversizedReads.put(key, read);
-      } else if (isOnQuorum(key, read.merged)) {
-        loadedReads.put(key, read);
-      }
-    } else {
-      unloadedKeys.add(key);
-    }
+    CursorRule.checkLosses(cursor, listings);
+    return readSelectedKeys(cursor, listings);
   }
 
   /**
-   * A read of the key alone is subject to the node's budget for large values. It asks any quorum,
-   * so it counts only if it is sure to include the writes that the batch has found.
+   * A node that lists its keys but does not read them could fill every page. If no position has
+   * advanced, the keys are therefore selected again without such nodes.
    */
-  private CompletableFuture<Void> readOversizedKey(ChangeCursor cursor) {
-    if (oversizedReads.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    Key key = oversizedReads.keySet().iterator().next();
-    KeyRead read = oversizedReads.values().iterator().next();
-    var callback = new FutureCallback<ReadResult>();
-    coordinator.read(key, false, context.loop().getNanos(), callback);
-    return callback.future.handle(
-        (result, failure) -> {
-          if (failure instanceof RangeException cause) {
-            readFailure = describeOversizedFailure(cursor, key, cause);
-          } else if (isOnQuorum(key, read.merged)
-              || result.siblings().equals(read.requireResult().siblings())) {
-            loadedReads.put(key, new KeyRead(read.merged, result));
-          }
-          return null;
-        });
+  private CompletableFuture<ChangeResult> readSelectedKeys(
+      ChangeCursor cursor, Map<NodeId, Listing> selected) {
+    Set<Key> keys = PageSelection.selectKeys(selected.values(), query.maxKeyCount());
+    var reads =
+        new PageReads(
+            dependencies,
+            selected,
+            rule.selectRequiredNodes(cursor, listings.keySet()),
+            key -> createCursorAfter(cursor, key));
+    return reads
+        .readKeys(List.copyOf(keys))
+        .thenCompose(
+            unused -> {
+              Set<Key> deliveredKeys = new HashSet<>();
+              ChangeCursor next =
+                  rule.advanceCursor(
+                      cursor,
+                      listings,
+                      (node, listing) -> deliverPrefix(node, listing, reads, deliveredKeys));
+              if (deliveredKeys.isEmpty()) {
+                keys.forEach(reads::throwFailure);
+                Map<NodeId, Listing> answered = new LinkedHashMap<>(selected);
+                if (answered.keySet().removeAll(reads.getMissingNodes())
+                    && answered.values().stream().anyMatch(it -> !it.changes().isEmpty())) {
+                  return readSelectedKeys(cursor, answered);
+                }
+              }
+              keys.retainAll(deliveredKeys);
+              return CompletableFuture.completedFuture(createPage(next, keys, reads));
+            });
   }
 
-  private boolean isOnQuorum(Key key, Merged merged) {
-    Placement placement = getPlacement(key);
-    return placement.isQuorum(
-        merged.copies().stream()
-            .filter(copy -> !copy.state().lacksWritesOf(merged.state()))
-            .mapToInt(copy -> placement.getOwnerBit(copy.node()))
-            .sum());
+  private ChangeCursor createCursorAfter(ChangeCursor cursor, Key key) {
+    return rule.advanceCursor(
+        cursor,
+        listings,
+        (node, listing) ->
+            (int) listing.changes().stream().takeWhile(it -> it.key().equals(key)).count());
   }
 
-  private RangeException describeOversizedFailure(
-      ChangeCursor cursor, Key key, RangeException cause) {
-    if (cause.getCode() != ErrorCode.TOOLARGE) {
-      return cause;
-    }
-    ChangeCursor next =
-        rule.advanceCursor(
-            cursor,
-            listings,
-            (node, listing) ->
-                (int) listing.changes().stream().takeWhile(it -> it.key().equals(key)).count());
-    return new RangeException(
-        ErrorCode.TOOLARGE,
-        "at the key with the bytes %s: %s; to skip it, use the cursor %s"
-            .formatted(
-                HexFormat.of().formatHex(key.getBytes()), cause.getMessage(), next.encodeToken()));
-  }
-
-  private ChangeResult createPage(ChangeCursor cursor) {
-    if (suspensionCount != context.stamps().getSuspensionCount()) {
-      throw new RangeException(
-          ErrorCode.UNAVAILABLE, "node " + context.selfId() + " was suspended; retry the request");
-    }
-    ChangeCursor next = rule.advanceCursor(cursor, listings, this::deliverPrefix);
+  private ChangeResult createPage(ChangeCursor next, Set<Key> keys, PageReads reads) {
     List<RangeResult.Entry> entries = new ArrayList<>();
     List<KeyEntry> states = new ArrayList<>();
     for (Key key : keys) {
-      KeyRead read = loadedReads.get(key);
-      if (read == null || !read.isDelivered) {
-        continue;
-      }
+      KeyRead read = Objects.requireNonNull(reads.findRead(key));
       if (query.isBackup()) {
-        states.add(new KeyEntry(key, read.merged.state()));
+        states.add(new KeyEntry(key, read.merged().state()));
       } else {
         entries.add(new RangeResult.Entry(key, read.requireResult()));
       }
     }
-    if (entries.isEmpty() && states.isEmpty() && readFailure != null) {
-      throw readFailure;
-    }
     return new ChangeResult(next, entries, states);
   }
 
-  /** Returns how many changes of {@code listing} it has marked as delivered. */
-  private int deliverPrefix(NodeId node, Listing listing) {
+  /** Returns how many changes of {@code listing} it has added to {@code deliveredKeys}. */
+  private static int deliverPrefix(
+      NodeId node, Listing listing, PageReads reads, Set<Key> deliveredKeys) {
     int count = 0;
     for (Change change : listing.changes()) {
-      KeyRead read = loadedReads.get(change.key());
-      if (read == null || !read.merged.includesNode(node)) {
+      KeyRead read = reads.findRead(change.key());
+      if (read == null || !read.merged().includesNode(node)) {
         break;
       }
-      read.isDelivered = true;
+      deliveredKeys.add(change.key());
       count++;
     }
     return count;

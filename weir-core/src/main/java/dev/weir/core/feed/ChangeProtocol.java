@@ -32,12 +32,19 @@ final class ChangeProtocol {
    * @param watermarkMs the least of its replicas in the slots, or {@link Long#MAX_VALUE}
    * @param countsForQuorums whether all of those replicas count
    * @param rewindPosition precedes all changes from {@code resolvedMs} on; null if one is trimmed
+   * @param lossStampMs when the latest data loss in the slots was detected, or 0. It is 0 while the
+   *     gate of protocol 7 is closed.
    */
   record SourceStatus(
       long viewEpoch,
       long watermarkMs,
       boolean countsForQuorums,
-      @Nullable ChangePosition rewindPosition) {}
+      @Nullable ChangePosition rewindPosition,
+      long lossStampMs) {
+    SourceStatus withoutRewindPosition() {
+      return new SourceStatus(viewEpoch, watermarkMs, countsForQuorums, null, lossStampMs);
+    }
+  }
 
   /**
    * The next changes of one node, each key once.
@@ -58,12 +65,16 @@ final class ChangeProtocol {
   /**
    * The durable states of a prefix of the requested keys.
    *
-   * @param quorumEpoch the placement epoch in which the copy counted throughout the read, if any
+   * @param quorumEpoch the placement epoch in which the copy counted throughout the read, if any,
+   *     or the result of {@link #encodeAllReplicasEpoch}
    */
   record PartitionReply(long quorumEpoch, long watermarkMs, List<KeyState> states) {}
 
   /** The most value bytes in one reply. A larger key needs a read of its own. */
   static final int MAX_VALUE_BYTES = 2 << 20;
+
+  private static final int COUNTS_FLAG = 1;
+  private static final int LOSS_FLAG = 2;
 
   private static final Codec<List<Key>> KEYS_CODEC = Codec.listOf(Key.CODEC);
   private static final Codec<List<KeyState>> STATES_CODEC =
@@ -132,6 +143,11 @@ final class ChangeProtocol {
 
   private ChangeProtocol() {}
 
+  /** Marks a copy that counts only with all other replicas. Release 0.4.0 does not count it. */
+  static long encodeAllReplicasEpoch(long placementEpoch) {
+    return Long.MIN_VALUE + placementEpoch;
+  }
+
   private static <Q, R> RpcMethod<Q, R> createMethod(
       int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
     return new RpcMethod<>(
@@ -150,7 +166,12 @@ final class ChangeProtocol {
     output.writeBoolean(listing.hasMore()).writeLong(listing.gapStampMs());
     SourceStatus status = listing.status();
     output.writeLong(status.viewEpoch()).writeLong(status.watermarkMs());
-    writePosition(status.rewindPosition(), output.writeBoolean(status.countsForQuorums()));
+    boolean hasLoss = status.lossStampMs() != 0;
+    output.writeByte((status.countsForQuorums() ? COUNTS_FLAG : 0) | (hasLoss ? LOSS_FLAG : 0));
+    writePosition(status.rewindPosition(), output);
+    if (hasLoss) {
+      output.writeLong(status.lossStampMs());
+    }
   }
 
   private static Listing readListing(ByteBuf input) {
@@ -159,8 +180,19 @@ final class ChangeProtocol {
         ChangePosition.CODEC.decode(input),
         input.readBoolean(),
         input.readLong(),
-        new SourceStatus(
-            input.readLong(), input.readLong(), input.readBoolean(), readPosition(input)));
+        readStatus(input));
+  }
+
+  private static SourceStatus readStatus(ByteBuf input) {
+    long viewEpoch = input.readLong();
+    long watermarkMs = input.readLong();
+    int flags = input.readByte();
+    return new SourceStatus(
+        viewEpoch,
+        watermarkMs,
+        (flags & COUNTS_FLAG) != 0,
+        readPosition(input),
+        (flags & LOSS_FLAG) == 0 ? 0 : input.readLong());
   }
 
   private static void writePosition(@Nullable ChangePosition position, ByteBuf output) {

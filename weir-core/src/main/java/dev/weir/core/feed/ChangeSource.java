@@ -10,6 +10,7 @@ import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.range.ReadQueue;
+import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.ring.ClusterView;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -45,25 +47,25 @@ public final class ChangeSource {
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final NodeContext context;
+  private final CopyGuard guard;
   private final Topology topology;
   private final Replica replica;
   private final IntFunction<List<LossPeriod>> lossPeriods;
   private final ChangeLog log;
 
   public ChangeSource(
-      NodeContext context,
-      Topology topology,
-      Replica replica,
-      IntFunction<List<LossPeriod>> lossPeriods) {
+      NodeContext context, CopyGuard guard, IntFunction<List<LossPeriod>> lossPeriods) {
     this.lossPeriods = lossPeriods;
     this.context = context;
-    this.topology = topology;
-    this.replica = replica;
+    this.guard = guard;
+    this.topology = guard.topology();
+    this.replica = guard.replica();
     log = context.store().getChangeLog();
   }
 
   public void start(IntPredicate isCaughtUp) {
     log.configure(context.settings().get(ChangeLog.RETENTION_MS), isCaughtUp);
+    log.recordStartStamp(context.stamps().getMillis());
     registerMethod(ChangeProtocol.LIST, this::listChanges);
     registerMethod(ChangeProtocol.READ, this::readStates);
   }
@@ -89,6 +91,7 @@ public final class ChangeSource {
   }
 
   private CompletableFuture<Listing> listChanges(NodeId sender, ListRequest request) {
+    log.raiseMaxStamp(context.stamps().getMillis());
     return new LogListing(
             log, requireView(sender), request, () -> getStatus(requireView(sender), request))
         .listChanges();
@@ -99,17 +102,23 @@ public final class ChangeSource {
     int lastIndex = view.getPartitionIndex(request.filter().lastSlot());
     long watermarkMs = Long.MAX_VALUE;
     boolean countsForQuorums = true;
+    long lossStampMs = 0;
     for (int index : view.getOwnedPartitions(context.selfId())) {
       if (index >= firstIndex && index <= lastIndex) {
         watermarkMs = Math.min(watermarkMs, context.store().getWatermarkMs(index));
         countsForQuorums &= replica.getQuorumEpoch(index) == view.getPlacement(index).epoch();
+        for (LossPeriod loss : lossPeriods.apply(index)) {
+          long detectedMs = loss.untilMs() == 0 ? context.stamps().getMillis() : loss.untilMs();
+          lossStampMs = Math.max(lossStampMs, detectedMs);
+        }
       }
     }
     return new SourceStatus(
         view.getEpoch(),
         watermarkMs,
         countsForQuorums,
-        log.findPositionBefore(request.resolvedMs()));
+        log.findPositionBefore(request.resolvedMs()),
+        context.protocol7Features().isOpen() ? lossStampMs : 0);
   }
 
   private CompletableFuture<List<PartitionReply>> readStates(
@@ -195,9 +204,17 @@ public final class ChangeSource {
   }
 
   private PartitionReply describeCopy(PartitionRequest request) {
+    int index = request.partitionIndex();
+    ClusterView view = Objects.requireNonNull(topology.getView());
+    long epoch =
+        index < view.getPartitionCount()
+            ? view.getPlacement(index).epoch()
+            : ReplicaProtocol.NO_EPOCH;
     return new PartitionReply(
-        replica.getQuorumEpoch(request.partitionIndex()),
-        replica.getCompleteTimeMs(request.partitionIndex()),
+        epoch != ReplicaProtocol.NO_EPOCH && guard.needsAllReplicas(index, epoch)
+            ? ChangeProtocol.encodeAllReplicasEpoch(epoch)
+            : replica.getQuorumEpoch(index),
+        replica.getCompleteTimeMs(index),
         List.of());
   }
 

@@ -28,13 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class CursorRule {
   private final ClusterView view;
   private final ScanFilter filter;
-  private final boolean mustCatchUp;
   private final List<Placement> placements;
   private final Set<NodeId> owners = new LinkedHashSet<>();
 
-  /** With {@code mustCatchUp}, a gap is also read if another replica does not answer. */
-  CursorRule(ClusterView view, ScanFilter filter, boolean mustCatchUp) {
-    this.mustCatchUp = mustCatchUp;
+  CursorRule(ClusterView view, ScanFilter filter) {
     this.view = view;
     this.filter = filter;
     placements =
@@ -73,6 +70,30 @@ final class CursorRule {
     return nodes.size() == owners.size() || findPartitionWithoutQuorum(nodes) == null;
   }
 
+  /**
+   * Returns those {@code candidates} without which a partition has no quorum of nodes whose logs
+   * have no gap. The cursor cannot catch up unless their positions advance.
+   */
+  Set<NodeId> selectRequiredNodes(@Nullable ChangeCursor cursor, Set<NodeId> candidates) {
+    Set<NodeId> complete = new HashSet<>(candidates);
+    complete.removeIf(node -> cursor != null && cursor.hasGap(node));
+    Set<NodeId> required = new HashSet<>();
+    if (complete.size() == owners.size()) {
+      return required;
+    }
+    for (Placement placement : placements) {
+      List<NodeId> members =
+          placement.listQuorumMembers().stream().filter(complete::contains).toList();
+      int ownerMask = members.stream().mapToInt(placement::getOwnerBit).sum();
+      for (NodeId node : members) {
+        if (!placement.isQuorum(ownerMask & ~placement.getOwnerBit(node))) {
+          required.add(node);
+        }
+      }
+    }
+    return required;
+  }
+
   /** Returns the cursor of {@code NOW}. Each listing is at the end of its log. */
   ChangeCursor createCursor(Map<NodeId, Listing> listings) {
     SortedMap<Long, Component> components = new TreeMap<>();
@@ -87,10 +108,25 @@ final class CursorRule {
         view.getClusterId(),
         filter,
         resolvedMs,
+        listings.values().stream().mapToLong(it -> it.status().lossStampMs()).max().orElse(0),
         components,
         /* scan= */ null,
         /* hasBacklog= */ false,
         /* isCaughtUp= */ true);
+  }
+
+  /** No entry reports a lost write, so a consumer that may have one must start again. */
+  static void checkLosses(ChangeCursor cursor, Map<NodeId, Listing> listings) {
+    listings.forEach(
+        (node, listing) -> {
+          if (listing.status().lossStampMs()
+              > Math.max(cursor.lossStampMs(), cursor.resolvedMs())) {
+            throw new RangeException(
+                ErrorCode.CURSOREXPIRED,
+                "node %s reports a DATA_LOSS after this cursor; discard the consumer's state and read again from START"
+                    .formatted(node));
+          }
+        });
   }
 
   /** In another view, the node's watermark covers other partitions. */
@@ -143,16 +179,20 @@ final class CursorRule {
     return new ChangeCursor(
         cursor.clusterId(),
         filter,
-        Math.max(cursor.resolvedMs(), computeResolvedMs(finishedListings)),
+        Math.max(cursor.resolvedMs(), computeResolvedMs(finishedListings, gapNodes)),
+        cursor.lossStampMs(),
         hashedComponents,
         /* scan= */ null,
         hasBacklog || !rewound.isEmpty(),
         isCaughtUp(finishedListings, gapNodes));
   }
 
-  /** Every replica holds the writes below the watermark, and two of them have listed those. */
-  private long computeResolvedMs(Map<NodeId, Listing> finishedListings) {
-    return finishedListings.size() == owners.size()
+  /**
+   * Every replica holds the writes below the watermark, and two of each partition have listed
+   * those.
+   */
+  private long computeResolvedMs(Map<NodeId, Listing> finishedListings, Set<NodeId> gapNodes) {
+    return finishedListings.size() == owners.size() || isCaughtUp(finishedListings, gapNodes)
         ? finishedListings.values().stream().mapToLong(this::getWatermarkMs).min().orElse(0)
         : 0;
   }
@@ -170,14 +210,17 @@ final class CursorRule {
     return hasAllQuorums(nodes);
   }
 
-  /** Returns the components that read their gap after all, and removes them from the set. */
+  /**
+   * Returns the components that read their gap after all, and removes them from the set. A cursor
+   * catches up only with two complete logs, so a partition with a silent replica needs both others.
+   */
   private Map<NodeId, Component> rewindGaps(Set<NodeId> gapNodes, Map<NodeId, Listing> listings) {
     Map<NodeId, Component> rewound = new LinkedHashMap<>();
     for (int i = 0; i < placements.size() && !gapNodes.isEmpty(); i++) {
       Placement placement = placements.get(i);
       List<NodeId> replicas = placement.replicas().stream().filter(gapNodes::contains).toList();
       int gapCount = replicas.size();
-      int maxGapCount = mustCatchUp && !listings.keySet().containsAll(placement.replicas()) ? 0 : 1;
+      int maxGapCount = listings.keySet().containsAll(placement.replicas()) ? 1 : 0;
       int trimmedCount = 0;
       for (NodeId node : replicas) {
         Listing listing = listings.get(node);
@@ -201,22 +244,23 @@ final class CursorRule {
     return isExpired
         ? new RangeException(
             ErrorCode.CURSOREXPIRED,
-            "the nodes %s no longer retain all changes after this cursor; discard the consumer's state and read again from START"
+            "the nodes %s no longer retain all changes after this cursor, or were rolled back; discard the consumer's state and read again from START"
                 .formatted(nodes))
         : new RangeException(
             ErrorCode.UNAVAILABLE,
             "the cursor needs the change logs of the nodes %s for %s, but one does not answer"
-                .formatted(nodes, describeSlots(placement)));
+                .formatted(nodes, describeSlots(view, placement)));
   }
 
-  RangeException createQuorumError(Placement placement, List<String> failures) {
+  static RangeException createQuorumError(
+      ClusterView view, Placement placement, List<String> failures) {
     return new RangeException(
         ErrorCode.UNAVAILABLE,
         "the replicas %s have no quorum that answers and is caught up for %s: %s"
-            .formatted(placement.replicas(), describeSlots(placement), failures));
+            .formatted(placement.replicas(), describeSlots(view, placement), failures));
   }
 
-  private String describeSlots(Placement placement) {
+  private static String describeSlots(ClusterView view, Placement placement) {
     return "slots %d-%d"
         .formatted(
             view.getFirstSlot(placement.partitionIndex()),

@@ -46,16 +46,28 @@ final class LogListing {
 
   CompletableFuture<Listing> listChanges() {
     ChangePosition position = request.position();
-    return position == null
-        ? addBlock(Optional.empty())
-        : log.readEntries(position).thenCompose(this::addBlock);
+    if (position == null) {
+      return CompletableFuture.completedFuture(skipToEnd(status.get()));
+    }
+    return log.readEntries(position)
+        .thenCompose(
+            block ->
+                log.hasOtherHistory(position, block.isPresent(), request.resolvedMs())
+                    ? CompletableFuture.completedFuture(
+                        skipToEnd(status.get().withoutRewindPosition()))
+                    : addBlock(block));
+  }
+
+  /** The skipped entries are a gap, whatever their stamps are. */
+  private Listing skipToEnd(SourceStatus endStatus) {
+    long gapStampMs =
+        Math.max(request.gapStampMs(), Math.max(log.getMaxStampMs(), request.resolvedMs()));
+    return new Listing(List.of(), log.getEndPosition(), false, gapStampMs, endStatus);
   }
 
   private CompletableFuture<Listing> addBlock(Optional<ChangeEntries> block) {
     if (block.isEmpty()) {
-      long gapStampMs = Math.max(request.gapStampMs(), log.getMaxStampMs());
-      return CompletableFuture.completedFuture(
-          new Listing(List.of(), log.getEndPosition(), false, gapStampMs, status.get()));
+      return CompletableFuture.completedFuture(skipToEnd(status.get()));
     }
     ChangeEntries entries = block.get();
     blockCount++;

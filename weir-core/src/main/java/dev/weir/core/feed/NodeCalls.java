@@ -7,9 +7,11 @@ import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -27,14 +29,20 @@ final class NodeCalls<Q, R> {
 
   private static final int MAX_DESCRIBED_FAILURE_COUNT = 3;
 
-  /** What all calls of one page share. */
-  record Scope(NodeContext context, Predicate<NodeId> isUsable, long deadlineNanos) {}
+  /**
+   * What all calls of one page share.
+   *
+   * @param suspensionCount that of the stamp clock before the first call
+   */
+  record Scope(
+      NodeContext context, Predicate<NodeId> isUsable, long deadlineNanos, int suspensionCount) {}
 
   private final Scope scope;
   private final EventLoop loop;
   private final RpcMethod<Q, R> method;
   private final Map<NodeId, Q> unsentRequests;
   private final Predicate<Map<NodeId, R>> isSufficient;
+  private final Set<NodeId> pendingRequiredNodes;
   private final Map<NodeId, R> replies = new LinkedHashMap<>();
   private final List<String> failures = new ArrayList<>();
   private final CompletableFuture<Map<NodeId, R>> result = new CompletableFuture<>();
@@ -44,16 +52,20 @@ final class NodeCalls<Q, R> {
   private boolean isHedgeDue;
   private boolean hasSufficientReplies;
 
+  /** It always asks {@code requiredNodes}, and gives them a quarter of the remaining time. */
   NodeCalls(
       Scope scope,
       RpcMethod<Q, R> method,
       Map<NodeId, Q> requests,
-      Predicate<Map<NodeId, R>> isSufficient) {
+      Predicate<Map<NodeId, R>> isSufficient,
+      Set<NodeId> requiredNodes) {
     this.scope = scope;
     this.loop = scope.context().loop();
     this.method = method;
     this.unsentRequests = new LinkedHashMap<>(requests);
     this.isSufficient = isSufficient;
+    this.pendingRequiredNodes = new HashSet<>(requiredNodes);
+    pendingRequiredNodes.retainAll(requests.keySet());
   }
 
   /** Returns the replies, which are insufficient if too many calls failed. */
@@ -66,7 +78,7 @@ final class NodeCalls<Q, R> {
               isHedgeDue = true;
               checkProgress();
             });
-    sendRequests(scope.isUsable());
+    sendRequests(scope.isUsable().or(pendingRequiredNodes::contains));
     checkProgress();
     return result.whenComplete((unused, failure) -> timer.cancel());
   }
@@ -90,6 +102,9 @@ final class NodeCalls<Q, R> {
               (reply, failure) -> {
                 if (!result.isDone()) {
                   pendingCount--;
+                  if (pendingRequiredNodes.remove(node)) {
+                    hasSufficientReplies = false; // Restarts the grace period.
+                  }
                   if (failure == null) {
                     replies.put(node, reply);
                   } else {
@@ -113,7 +128,9 @@ final class NodeCalls<Q, R> {
       // A reply that is left out wastes its work, and its keys are delivered again.
       long graceNanos =
           Math.min(
-              Math.max(MIN_GRACE_NANOS - elapsedNanos, GRACE_FACTOR * elapsedNanos),
+              pendingRequiredNodes.isEmpty()
+                  ? Math.max(MIN_GRACE_NANOS - elapsedNanos, GRACE_FACTOR * elapsedNanos)
+                  : Long.MAX_VALUE,
               Math.max(0, scope.deadlineNanos() - loop.getNanos()) / 4);
       timer = loop.schedule(graceNanos, () -> result.complete(replies));
     } else if (!hasSufficientReplies && (pendingCount == 0 || isHedgeDue)) {

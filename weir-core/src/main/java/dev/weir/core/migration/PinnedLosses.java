@@ -55,6 +55,17 @@ public record PinnedLosses(List<LossPeriod> periods) {
         state.vector().merge(VersionVector.of(markers, Floors.NONE)), state.versions());
   }
 
+  /** Undoes {@link #addEntry}. */
+  public static KeyState removeEntry(KeyState backup) {
+    VersionVector vector = backup.vector();
+    if (vector.findCoverage(ENTRY_ACTOR) == null) {
+      return backup;
+    }
+    List<Coverage> coverages =
+        vector.getCoverages().stream().filter(it -> !it.actor().equals(ENTRY_ACTOR)).toList();
+    return new KeyState(new VersionVector(coverages, vector.getFloors()), backup.versions());
+  }
+
   /** Replaces the loss entry of {@code backup} by a loss epoch that starts after its periods. */
   public static KeyState decodeEntry(KeyState backup) {
     VersionVector vector = backup.vector();

@@ -237,7 +237,7 @@ final class QuorumScan {
     KeyPage page =
         values.attachValues(
             CopyMerger.of(dependencies.context()).mergePages(pages, range.getScanOrder()));
-    if (ReceivedValues.hasAllValues(page)) {
+    if (!limit.loadsValues() || ReceivedValues.hasAllValues(page)) {
       result.complete(createResult(page));
       return;
     }

@@ -58,6 +58,12 @@ public final class RangeCoordinator {
         context.loop(), () -> admitQuery(query, receivedNanos, callback), callback);
   }
 
+  /** The caller limits the number of concurrent listings, and has checked the feature gate. */
+  public CompletableFuture<KeyListing.Result> listKeys(
+      ClusterView view, ScanQuery query, long deadlineNanos) {
+    return new KeyListing(dependencies, view, query, deadlineNanos).listKeys();
+  }
+
   private CompletableFuture<RangeResult> admitQuery(
       PageQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
     ClusterView view =

@@ -190,13 +190,14 @@ final class RangeOperation {
     return CompletableFuture.completedFuture(createResult(lastKey));
   }
 
+  /** The page may end with a key of an earlier partition than {@code partitionIndex}. */
   private RangeResult createResult(@Nullable Key lastKey) {
+    int nextIndex = lastKey == null ? partitionIndex : view.getPartitionIndex(lastKey.getSlot());
     return new RangeResult(
         entries,
         lastKey,
         query instanceof ScanQuery scan
-            ? new ScanCursor(
-                view.getClusterId(), scan.filter(), view.getFirstSlot(partitionIndex), lastKey)
+            ? ScanCursor.ofPosition(view, scan.filter(), nextIndex, lastKey)
             : null);
   }
 }

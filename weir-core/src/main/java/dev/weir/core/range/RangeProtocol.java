@@ -51,17 +51,33 @@ final class RangeProtocol {
           119,
           "range.scan",
           /* loadsValues= */ true,
-          (range, output) ->
-              ScanFilter.CODEC.encode(Objects.requireNonNull(range.filter()), output),
-          (range, input) -> range.withFilter(ScanFilter.CODEC.decode(input)));
+          RangeProtocol::encodeFilter,
+          RangeProtocol::decodeFilter);
+
+  /** As {@link #SCAN}, without values. It is sent only while the gate of protocol 7 is open. */
+  static final RpcMethod<Request, Response> SCAN_KEYS =
+      createMethod(
+          126,
+          "range.scan_keys",
+          /* loadsValues= */ false,
+          RangeProtocol::encodeFilter,
+          RangeProtocol::decodeFilter);
 
   private RangeProtocol() {}
 
   static RpcMethod<Request, Response> selectMethod(Request request) {
     if (request.range().filter() != null) {
-      return SCAN;
+      return request.limit().loadsValues() ? SCAN : SCAN_KEYS;
     }
     return request.limit().loadsValues() ? READ : LIST;
+  }
+
+  private static void encodeFilter(KeyRange range, ByteBuf output) {
+    ScanFilter.CODEC.encode(Objects.requireNonNull(range.filter()), output);
+  }
+
+  private static KeyRange decodeFilter(KeyRange range, ByteBuf input) {
+    return range.withFilter(ScanFilter.CODEC.decode(input));
   }
 
   private static void encodeTagKey(KeyRange range, ByteBuf output) {

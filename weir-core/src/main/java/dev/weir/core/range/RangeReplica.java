@@ -31,7 +31,9 @@ public final class RangeReplica {
   }
 
   public void start() {
-    for (var method : List.of(RangeProtocol.READ, RangeProtocol.LIST, RangeProtocol.SCAN)) {
+    for (var method :
+        List.of(
+            RangeProtocol.READ, RangeProtocol.LIST, RangeProtocol.SCAN, RangeProtocol.SCAN_KEYS)) {
       context
           .rpc()
           .registerQuery(

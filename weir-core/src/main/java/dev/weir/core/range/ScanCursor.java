@@ -1,6 +1,7 @@
 package dev.weir.core.range;
 
 import dev.weir.core.codec.Wire;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.Limits;
@@ -22,6 +23,12 @@ public record ScanCursor(long clusterId, ScanFilter filter, int slot, @Nullable 
 
   private static final int FIXED_BYTES = 3;
   private static final int MAX_TOKEN_BYTES = 2 * Limits.MAX_KEY_BYTES;
+
+  /** {@code lastKey} is null or a key of the partition {@code partitionIndex}. */
+  public static ScanCursor ofPosition(
+      ClusterView view, ScanFilter filter, int partitionIndex, @Nullable Key lastKey) {
+    return new ScanCursor(view.getClusterId(), filter, view.getFirstSlot(partitionIndex), lastKey);
+  }
 
   public String encodeToken() {
     ByteBuf content = Wire.createBuffer(64).writeShort(slot).writeBoolean(lastKey != null);

@@ -26,7 +26,7 @@ public record CopyGuard(
     return false;
   }
 
-  boolean needsAllReplicas(int partitionIndex, long placementEpoch) {
+  public boolean needsAllReplicas(int partitionIndex, long placementEpoch) {
     return replica.getQuorumEpoch(partitionIndex) != placementEpoch
         && !topology.isUnrecorded(selfId)
         && countsWithAllReplicas.test(partitionIndex)

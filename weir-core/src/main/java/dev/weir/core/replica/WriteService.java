@@ -77,6 +77,7 @@ public final class WriteService {
     context.messenger().register(ReplicaProtocol.WRITE, this::handleWrite);
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
     context.rpc().register(ReplicaProtocol.MERGE_MARKER, this::handleMarkerMerge);
+    context.rpc().register(WriteBack.METHOD, this::handleMarkerMerge);
   }
 
   long getWriteCount() {

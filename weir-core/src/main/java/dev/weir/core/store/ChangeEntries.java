@@ -2,7 +2,9 @@ package dev.weir.core.store;
 
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -52,8 +54,14 @@ public final class ChangeEntries {
     return stampMs;
   }
 
+  /** A further counter or a floor may be all that remains of a collected delete. */
   private static boolean isSingleWrite(KeyState state) {
-    return state.versions().size() == 1 && state.vector().countEntries() == 1;
+    VersionVector vector = state.vector();
+    return state.versions().size() == 1
+        && vector.countEntries() == 1
+        && vector.getFloors().isEmpty()
+        && !(vector.getCoverages().get(0) instanceof RangeCoverage ranges
+            && ranges.limits()[0] != ranges.getLastCounter());
   }
 
   /** Moves to the next entry, and returns false at the end of the block. */

@@ -60,6 +60,12 @@ public final class ChangeLog {
 
   private long maxStampMs;
 
+  /** No entry after this position is trimmed, although empty blocks may be. */
+  private ChangePosition completeStart;
+
+  /** The last block with an entry that this process has trimmed. */
+  private @Nullable ChangeBlock lastTrimmedBlock;
+
   /** {@code runId} differs from that of every other process of this node. */
   public ChangeLog(
       ChangeBlockStore blockStore,
@@ -80,6 +86,8 @@ public final class ChangeLog {
     long number = last == null ? 0 : last.number() + 1;
     openBlock = new ChangeBlock(number, runId, 0, 0, maxStampMs, maxStampMs, uptimeMs);
     openContent = ByteBuffer.allocate(blockBytes);
+    ChangeBlock first = blocks.isEmpty() ? openBlock : blocks.get(0);
+    completeStart = new ChangePosition(first.runId(), first.number(), 0, first.startChecksum());
   }
 
   public void configure(long retentionMs, IntPredicate isCaughtUp) {
@@ -125,9 +133,23 @@ public final class ChangeLog {
     return uptimeOffsetMs + TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
   }
 
+  /**
+   * Records the time of the stamp clock at the start of the process, in a block without a duration.
+   * See {@link #hasOtherHistory}.
+   */
+  public void recordStartStamp(long stampMs) {
+    sealBlock();
+    raiseMaxStamp(stampMs);
+    sealBlock();
+  }
+
+  public void raiseMaxStamp(long stampMs) {
+    maxStampMs = Math.max(maxStampMs, stampMs);
+  }
+
   /** Applies the retention. It runs about once a second, with the time of the stamp clock. */
   public void runTick(long stampMs) {
-    maxStampMs = Math.max(maxStampMs, stampMs);
+    raiseMaxStamp(stampMs);
     long uptimeMs = getUptimeMs();
     if (openContent.position() > 0 && uptimeMs - openBlock.sealedUptimeMs() > retentionMs / 4) {
       sealBlock();
@@ -142,8 +164,15 @@ public final class ChangeLog {
 
   public void trimBlocksBefore(long blockNumber) {
     if (blockNumber > getFirstBlockNumber()) {
-      blocks.subList(0, (int) (blockNumber - getFirstBlockNumber())).clear();
-      endNumbersByRun.values().removeIf(endNumber -> endNumber < blockNumber);
+      List<ChangeBlock> trimmed = blocks.subList(0, (int) (blockNumber - getFirstBlockNumber()));
+      for (ChangeBlock block : trimmed) {
+        if (block.contentBytes() > 0) {
+          lastTrimmedBlock = block;
+          completeStart = getStartPosition(block.number() + 1);
+        }
+      }
+      trimmed.clear();
+      endNumbersByRun.values().removeIf(endNumber -> endNumber < completeStart.blockNumber());
       blockStore.removeBlocksBefore(blockNumber);
     }
   }
@@ -188,6 +217,33 @@ public final class ChangeLog {
     return lowIndex < 0 ? null : getStartPosition(getFirstBlockNumber() + lowIndex);
   }
 
+  /**
+   * Returns whether this log may continue a snapshot that is older than a cursor, in a cluster
+   * whose stamp clock has returned to that snapshot too.
+   *
+   * <p>The clock had passed {@code resolvedMs} before the cursor got {@code position}. In the same
+   * history, a later process starts above that stamp, or jumps over it when it hears from a peer.
+   * In another history, its clock is still below it or has run through it.
+   *
+   * @param isKnown whether {@link #readEntries} has found {@code position}
+   */
+  public boolean hasOtherHistory(ChangePosition position, boolean isKnown, long resolvedMs) {
+    ChangePosition crossing = findPositionBefore(resolvedMs);
+    if (crossing == null
+        || (isKnown
+            && crossing.blockNumber()
+                < endNumbersByRun.getOrDefault(position.runId(), Long.MAX_VALUE))) {
+      return false;
+    }
+    long number = crossing.blockNumber();
+    ChangeBlock block = getBlock(number);
+    long durationMs =
+        number == getFirstBlockNumber()
+            ? 0
+            : block.sealedUptimeMs() - getBlock(number - 1).sealedUptimeMs();
+    return block.endStampMs() - durationMs < resolvedMs;
+  }
+
   private ChangePosition getStartPosition(long blockNumber) {
     ChangeBlock block = getBlock(blockNumber);
     return new ChangePosition(block.runId(), blockNumber, 0, block.startChecksum());
@@ -195,13 +251,17 @@ public final class ChangeLog {
 
   /**
    * Returns the entries that follow {@code position} in its block. The result is empty if this log
-   * has no such position: it is trimmed, or belongs to a lost or rolled-back directory.
+   * has no such position: a later entry is trimmed, or it belongs to a lost or rolled-back
+   * directory.
    */
   public CompletableFuture<Optional<ChangeEntries>> readEntries(ChangePosition position) {
     long number = position.blockNumber();
     Long endNumber = endNumbersByRun.get(position.runId());
     if (endNumber != null && number >= endNumber) {
-      return readBlockEntries(endNumber);
+      return readBlockEntries(Math.max(endNumber, getFirstBlockNumber()));
+    }
+    if (number < getFirstBlockNumber() && followsTrimmedEntries(position)) {
+      return readBlockEntries(getFirstBlockNumber());
     }
     if (number < getFirstBlockNumber()
         || number > openBlock.number()
@@ -211,6 +271,19 @@ public final class ChangeLog {
     }
     return loadEntries(getBlock(number), position.offset())
         .thenApply(entries -> Optional.of(entries).filter(it -> it.getPosition().equals(position)));
+  }
+
+  private boolean followsTrimmedEntries(ChangePosition position) {
+    if (position.blockNumber() >= completeStart.blockNumber()) {
+      return position.runId() == runId || endNumbersByRun.containsKey(position.runId());
+    }
+    ChangeBlock last = lastTrimmedBlock;
+    return (position.runId() == completeStart.runId()
+            && position.checksum() == completeStart.checksum())
+        || (last != null
+            && position.runId() == last.runId()
+            && position.blockNumber() == last.number()
+            && position.offset() == last.contentBytes());
   }
 
   /** Returns whether a block follows that of {@code position}. */

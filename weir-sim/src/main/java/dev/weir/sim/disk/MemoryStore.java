@@ -23,6 +23,7 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import java.util.ArrayList;
@@ -219,12 +220,21 @@ public final class MemoryStore implements Store {
                 partitionIndexes[i], keys.get(i), getState(partitionIndexes[i], keys.get(i)));
     return readKeys(() -> IntStream.range(0, keys.size()).mapToObj(reader).toList())
         .thenApply(MetadataLimit::selectPrefix)
-        .thenApply(states -> checkLoad(selector.apply(states), ValueBudget.Use.CLIENT_LOAD))
+        .thenApply(states -> checkLoad(loadSelected(states, selector), ValueBudget.Use.CLIENT_LOAD))
         .thenCompose(
             states ->
                 log.isEmpty()
                     ? CompletableFuture.completedFuture(states)
                     : log.sync().thenApply(unused -> states));
+  }
+
+  /** As on a disk, {@code selector} gets no values. */
+  private static List<KeyState> loadSelected(
+      List<KeyState> states, UnaryOperator<List<KeyState>> selector) {
+    List<KeyState> selected = selector.apply(states.stream().map(KeyState::toMetadata).toList());
+    return IntStream.range(0, selected.size())
+        .mapToObj(i -> StateParts.attachValues(selected.get(i), states.get(i)::findVersion))
+        .toList();
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.weir.core.feed.ChangeCursor;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.store.Glob;
+import dev.weir.core.store.Origin;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -23,17 +24,26 @@ import dev.weir.sim.random.SeedRunner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeFeedTest {
   private static final ScanFilter ALL_KEYS =
       new ScanFilter(0, 16_383, new Glob(new byte[] {'*'}), false);
 
+  private static final int LIST_MESSAGE_ID = 120;
+  private static final int READ_MESSAGE_ID = 121;
+
   private RepairFixture fixture;
   private SimulatedCluster cluster;
   private SimulatedHost coordinator;
   private ChangeCursor cursor;
+  private ScanFilter filter = ALL_KEYS;
   private int maxKeyCount = 4;
+  private boolean startsWithScan;
 
   private void startCluster(SimulatedCluster.Builder builder) {
     fixture = new RepairFixture(builder.setting("tombstone.grace_ms", "5000"));
@@ -44,7 +54,7 @@ class ChangeFeedTest {
 
   private Response<ChangeResult> submitRead(long blockMs) {
     var response = new Response<ChangeResult>();
-    var query = new ChangeQuery(ALL_KEYS, cursor, false, maxKeyCount, blockMs);
+    var query = new ChangeQuery(filter, cursor, startsWithScan, maxKeyCount, blockMs);
     SimulatedHost host = coordinator;
     host.getLoop()
         .execute(
@@ -64,7 +74,7 @@ class ChangeFeedTest {
               it ->
                   entries.add(
                       it.key() + "=" + SimulatedCluster.decodeValues(it.result().siblings())));
-      cursor = ChangeCursor.parseToken(page.cursor().encodeToken().getBytes(UTF_8), ALL_KEYS);
+      cursor = ChangeCursor.parseToken(page.cursor().encodeToken().getBytes(UTF_8), filter);
     } while (cursor.hasBacklog());
     return entries;
   }
@@ -73,9 +83,37 @@ class ChangeFeedTest {
     var consumer = new ChangeFeedTest();
     consumer.cluster = cluster;
     consumer.coordinator = cluster.getHost(0);
+    consumer.startsWithScan = true;
+    consumer.maxKeyCount = 1_000;
     consumer.readEntries();
-    cluster.writeValue(consumer.coordinator, "changed", "1");
-    assertThat(consumer.readEntries()).contains("changed=[1]");
+    long nowMs = cluster.getSimulator().getWallClockMillis();
+    cluster
+        .getReplicas("changed")
+        .get(0)
+        .getStore()
+        .apply(
+            cluster.getPlacement("changed").partitionIndex(),
+            Key.of("changed"),
+            RepairFixture.createWrite("writer", 1, nowMs),
+            Origin.REPAIR,
+            result -> {});
+    cluster.runFor(Duration.ofMillis(5));
+    assertThat(consumer.readEntries()).contains("changed=[writer:1]");
+  }
+
+  /** Returns the entries of a new consumer that begins with {@code START}. */
+  static List<String> readFromStart(
+      SimulatedCluster cluster, SimulatedHost coordinator, String pattern) {
+    var consumer = new ChangeFeedTest();
+    consumer.filter = new ScanFilter(0, 16_383, new Glob(pattern.getBytes(UTF_8)), false);
+    consumer.cluster = cluster;
+    consumer.coordinator = coordinator;
+    consumer.startsWithScan = true;
+    return consumer.readEntries();
+  }
+
+  private ErrorCode readErrorCode() {
+    return cluster.waitForResponse(submitRead(0)).getErrorCode();
   }
 
   private void replaceDisk(SimulatedHost host, DiskImage image) {
@@ -222,6 +260,245 @@ class ChangeFeedTest {
 
     assertThat(cluster.waitForResponse(submitRead(0)).getResult().entries().size())
         .isGreaterThan(500);
+  }
+
+  @Test
+  void startOffersACursorThatSkipsOnlyAnOversizedKey() {
+    startCluster(RepairFixture.configureThreeNodes());
+    List<String> expected = ScanTest.writeKeysAroundOversizedKey(cluster);
+    cursor = null;
+    startsWithScan = true;
+    maxKeyCount = 1_000;
+
+    List<String> entries = new ArrayList<>();
+    Response<ChangeResult> response;
+    while ((response = cluster.waitForResponse(submitRead(0))).isSuccess()) {
+      response.getResult().entries().forEach(it -> entries.add(it.key() + "=[v]"));
+      cursor = response.getResult().cursor();
+      assertThat(cursor.isCaughtUp()).isFalse();
+    }
+    assertThat(response.getErrorCode()).isEqualTo(ErrorCode.TOOLARGE);
+    cursor = ChangeCursor.parseToken(ScanTest.getSkipToken(response), ALL_KEYS);
+    entries.addAll(readEntries());
+
+    assertThat(entries).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void startSkipsNoKeyWhoseDeleteACrashUndoes(int protocolVersion) {
+    SimulatedCluster.Builder builder = RepairFixture.configureThreeNodes();
+    startCluster(protocolVersion == 6 ? builder.previousRelease(6) : builder);
+    fixture.storeKeys("k", 1, fixture.first, fixture.second, fixture.third);
+    cluster.getHosts().forEach(host -> host.getStore().getChangeLog().sealBlock());
+    cluster.getHosts().forEach(host -> host.getDisk().setSyncLatency(Duration.ofSeconds(30)));
+    var delete = new WriteRequest(Key.of("k0"), null, "writer".getBytes(UTF_8), 2, null, 0);
+    cluster.submitWrite(coordinator, delete);
+    fixture.runSeconds(0.05);
+    cursor = null;
+    startsWithScan = true;
+    Response<ChangeResult> first = submitRead(0);
+    fixture.runSeconds(3);
+    cursor = first.isSuccess() ? first.getResult().cursor() : null;
+
+    for (SimulatedHost host : cluster.getHosts()) {
+      DiskImage synced = host.getDisk().getImage().copy();
+      host.cutPower();
+      host.getDisk().setImage(synced);
+      host.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY);
+    }
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+
+    assertThat(cluster.readValues(coordinator, "k0")).containsExactly("writer:1");
+    assertThat(readEntries()).containsExactly("k0=[writer:1]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, false", "7, false", "7, true"})
+  void deliveredWriteSurvivesTheLossOfItsFirstDisk(int protocolVersion, boolean usesScan) {
+    SimulatedCluster.Builder builder = RepairFixture.configureThreeNodes();
+    startCluster(protocolVersion == 6 ? builder.previousRelease(6) : builder);
+    fixture.disableExchange();
+    fixture.storeKeys("k", 1, fixture.first);
+
+    assertThat(usesScan ? readFromStart(cluster, coordinator, "*") : readEntries())
+        .containsOnly("k0=[writer:1]");
+    replaceDisk(fixture.first, new DiskImage());
+
+    assertThat(cluster.readValues(coordinator, "k0")).containsExactly("writer:1");
+  }
+
+  private void addSibling(String value) {
+    var write = new WriteRequest(Key.of("k"), value.getBytes(UTF_8), null, 0, null, 0);
+    cluster.waitForResponse(cluster.submitWrite(coordinator, write)).getResult();
+  }
+
+  @Test
+  void deliversTheCollectedDeleteOfASiblingAfterEveryDiskWasReplaced() {
+    startCluster(RepairFixture.configureThreeNodes());
+    addSibling("deleted");
+    byte[] context =
+        cluster.waitForResponse(cluster.submitRead(coordinator, "k", false)).getResult().context();
+    addSibling("kept");
+    fixture.waitUntilWatermarkPasses("k", fixture.getNowMs() + 2_000);
+    assertThat(readEntries()).containsOnly("k=[kept, deleted]");
+    var delete = new WriteRequest(Key.of("k"), null, null, 0, context, 0);
+    cluster.waitForResponse(cluster.submitWrite(fixture.second, delete)).getResult();
+    fixture.waitUntilWatermarkPasses("k", fixture.getNowMs() + 2 * RepairFixture.GRACE_MS);
+    fixture.runSeconds(10);
+
+    List.copyOf(cluster.getHosts()).forEach(host -> replaceDisk(host, new DiskImage()));
+
+    assertThat(readEntries()).containsOnly("k=[kept]");
+  }
+
+  /** After 40 s, the stamp clock has passed the cursor's resolved stamp again. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 40", "false, 0", "false, 40"})
+  void expiresACursorAfterAllDisksReturnToSnapshots(boolean restarts, int delaySeconds) {
+    startCluster(RepairFixture.configureThreeNodes());
+    List<DiskImage> snapshots =
+        cluster.getHosts().stream().map(host -> host.getDisk().getImage().copy()).toList();
+    if (restarts) {
+      cluster.getHosts().forEach(SimulatedHost::crash);
+      cluster.getHosts().forEach(SimulatedHost::start);
+    }
+    fixture.waitUntilWatermarkPasses("k", fixture.getNowMs() + 20_000);
+    assertThat(readEntries()).isEmpty();
+
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    for (int i = 0; i < snapshots.size(); i++) {
+      cluster.getHost(i).replaceDisk(snapshots.get(i));
+    }
+    cluster.forgetLostViews();
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    cluster.writeValue(coordinator, "k", "new");
+    fixture.runSeconds(delaySeconds);
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+    cursor = null;
+    assertThat(readEntries()).isEmpty();
+    cluster.writeValue(coordinator, "later", "1");
+    assertThat(readEntries()).containsOnly("later=[1]");
+  }
+
+  @Test
+  void resumesAfterALongOutageOfAllNodes() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.runSeconds(30);
+    assertThat(readEntries()).isEmpty();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(100);
+    cluster.getHosts().forEach(host -> host.startWithReplay(Duration.ofSeconds(20)));
+    fixture.runSeconds(21);
+    fixture.waitUntilCaughtUp();
+    cluster.writeValue(coordinator, "k", "1");
+
+    assertThat(readEntries()).containsOnly("k=[1]");
+  }
+
+  @Test
+  void expiresOnlyTheCursorsThatPrecedeADataLoss() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.third.crash();
+    cluster.writeValue(coordinator, "lost", "1");
+    assertThat(readEntries()).containsOnly("lost=[1]");
+    fixture.first.replaceDisk(new DiskImage());
+    fixture.second.replaceDisk(new DiskImage());
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    fixture.runSeconds(3);
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+    cursor = null;
+    assertThat(readEntries()).isEmpty();
+    cluster.writeValue(coordinator, "later", "1");
+    assertThat(readEntries()).containsOnly("later=[1]");
+  }
+
+  @Test
+  void passesANodeThatListsItsKeysButDoesNotReadThem() {
+    startCluster(RepairFixture.configureThreeNodes());
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != READ_MESSAGE_ID || !receiver.equals(fixture.third.getId()));
+    for (int i = 0; i < 40; i++) {
+      cluster.writeValue(coordinator, "k" + i, "v");
+    }
+
+    assertThat(Set.copyOf(readEntries())).hasSize(40);
+    assertThat(cursor.isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void catchesUpDuringARollingRestart() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.third.crash();
+    cursor = null;
+    assertThat(readEntries()).isEmpty();
+    fixture.third.start();
+    cluster.waitUntilConverged();
+    fixture.second.crash();
+    cluster.writeValue(coordinator, "k", "1");
+
+    assertThat(readEntries()).containsOnly("k=[1]");
+    assertThat(cursor.isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void catchesUpBesideADeadAndASlowNode() {
+    startCluster(SimulatedCluster.builder().nodeCount(6).partitionCount(16));
+    List<SimulatedHost> replicas = cluster.getReplicas("k0");
+    coordinator = cluster.getFallbacks("k0").get(0);
+    replicas.get(0).cutPower();
+    replicas.get(1).getDisk().setSyncLatency(Duration.ofMillis(100));
+    maxKeyCount = 16;
+    for (int i = 0; i < 200; i++) {
+      cluster.writeValue(coordinator, "k" + i, "v");
+    }
+    fixture.runSeconds(3);
+
+    for (int i = 0; i < 5; i++) {
+      readEntries();
+    }
+    assertThat(cursor.isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void resolvesWritesWhileANodeListsNothing() {
+    startCluster(RepairFixture.configureThreeNodes());
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != LIST_MESSAGE_ID || !receiver.equals(fixture.third.getId()));
+    long startMs = fixture.getNowMs();
+    fixture.waitUntilWatermarkPasses("k", startMs + 10_000);
+    readEntries();
+
+    assertThat(cursor.resolvedMs()).isGreaterThan(startMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsACursorThatHasReadEveryTrimmedEntry(boolean restarts) {
+    startCluster(RepairFixture.configureThreeNodes().setting("changes.retention_ms", "4000"));
+    cluster.writeValue(coordinator, "read", "1");
+    fixture.runSeconds(0.1);
+    assertThat(readEntries()).containsExactly("read=[1]");
+    fixture.runSeconds(2);
+    if (restarts) {
+      cluster.getHosts().forEach(SimulatedHost::crash);
+      cluster.getHosts().forEach(SimulatedHost::start);
+    }
+    fixture.runSeconds(20);
+    cluster.writeValue(coordinator, "unread", "2");
+
+    assertThat(readEntries()).containsOnly("unread=[2]");
   }
 
   @Test

@@ -41,6 +41,16 @@ class FullReplicaReadTest extends SingleKeyScenario {
   }
 
   @Test
+  void feedMergesAllThreeReplicas() {
+    cluster.writeValue(first, "replicated", "1");
+    fixture.runSeconds(1);
+    missWriteAndReboot();
+
+    assertThat(ChangeFeedTest.readFromStart(cluster, first, "replicated"))
+        .containsOnly("replicated=[1]");
+  }
+
+  @Test
   void twoFullReplicasFormNoQuorum() {
     missWriteAndReboot();
 

@@ -329,6 +329,16 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
+  void startOfTheFeedDeliversAnEarlyRestart() {
+    restartSequenceOnFallbacks();
+    third.crash();
+    cluster.getNetwork().heal();
+    fixture.runSeconds(5);
+
+    assertThat(ChangeFeedTest.readFromStart(cluster, first, KEY)).containsOnly(KEY + "=[writer:1]");
+  }
+
+  @Test
   void restartThatGotOkStaysVisibleAfterEachReplicaIsRefilled() {
     admitRestartOnOneWatermark();
     assertThat(putSequence(second, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScanTest {
@@ -110,6 +112,43 @@ class ScanTest {
           .isNotEmpty()
           .containsExactlyInAnyOrderElementsOf(expected);
     }
+  }
+
+  /** Makes the first key of the second partition too large, and returns the other entries. */
+  static List<String> writeKeysAroundOversizedKey(SimulatedCluster cluster) {
+    List<Key> keys = IntStream.range(0, 40).mapToObj(i -> Key.of("k" + i)).sorted().toList();
+    Key largeKey = keys.stream().filter(key -> key.getSlot() >= 8_192).findFirst().orElseThrow();
+    for (int i = 0; i < 9; i++) {
+      var write =
+          new WriteRequest(largeKey, new byte[1 << 20], ("w" + i).getBytes(UTF_8), 1, null, 0);
+      cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), write)).getResult();
+    }
+    List<String> names =
+        keys.stream().filter(it -> !it.equals(largeKey)).map(Key::toString).toList();
+    names.forEach(name -> cluster.writeValue(cluster.getHost(0), name, "v"));
+    cluster.waitUntilConverged();
+    return names.stream().map(name -> name + "=[v]").toList();
+  }
+
+  static byte[] getSkipToken(Response<?> refusal) {
+    String message = refusal.getErrorMessage();
+    return message.substring(message.lastIndexOf(' ') + 1).getBytes(UTF_8);
+  }
+
+  @Test
+  void skipsNoKeyAfterAnOversizedKeyThatStartsAPartition() {
+    SimulatedCluster cluster = new RepairFixture(RepairFixture.configureThreeNodes()).cluster;
+    List<String> expected = writeKeysAroundOversizedKey(cluster);
+
+    RangeResult first = readPage(cluster, 0, new ScanQuery(ALL_KEYS, null, 100)).getResult();
+    Response<RangeResult> refusal =
+        readPage(cluster, 0, new ScanQuery(ALL_KEYS, first.scanCursor(), 100));
+    assertThat(refusal.getErrorCode()).isEqualTo(ErrorCode.TOOLARGE);
+    ScanCursor cursor = ScanCursor.parseToken(getSkipToken(refusal), ALL_KEYS);
+    RangeResult last = readPage(cluster, 0, new ScanQuery(ALL_KEYS, cursor, 100)).getResult();
+
+    assertThat(Stream.of(first, last).flatMap(it -> RangeReadTest.describeEntries(it).stream()))
+        .containsExactlyInAnyOrderElementsOf(expected);
   }
 
   @Test

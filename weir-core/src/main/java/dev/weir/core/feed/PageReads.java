@@ -1,0 +1,287 @@
+package dev.weir.core.feed;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.feed.BatchRead.Merged;
+import dev.weir.core.feed.ChangeProtocol.Listing;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.range.FutureCallback;
+import dev.weir.core.range.RangeException;
+import dev.weir.core.replica.WriteBack;
+import dev.weir.core.ring.Absence;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.EarlyRestarts;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.StateParts;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.ReadSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the keys of one page, whether change logs or the scan of {@code START} have listed them.
+ *
+ * <p>Invariant: {@link #findRead} returns a state only if it has its values, and the writes that it
+ * has from caught-up replicas are durable on a quorum. Thread ownership: the event loop.
+ */
+final class PageReads {
+  /** A backup needs no {@code result}. */
+  record KeyRead(Key key, Merged merged, @Nullable ReadResult result) {
+    boolean isLoaded() {
+      return result == null ? merged.state().isLoaded() : result.isLoaded();
+    }
+
+    ReadResult requireResult() {
+      return Objects.requireNonNull(result);
+    }
+  }
+
+  /** What all pages of one poll share. */
+  record Dependencies(
+      NodeCalls.Scope scope, Coordinator coordinator, ClusterView view, boolean isBackup) {}
+
+  private final Dependencies dependencies;
+  private final NodeContext context;
+  private final Map<NodeId, Listing> listings;
+  private final Set<NodeId> requiredNodes;
+  private final Function<Key, ChangeCursor> skipCursors;
+  private final int suspensionCount;
+  private final Map<Key, KeyRead> reads = new HashMap<>();
+  private final Map<Key, Supplier<RangeException>> failures = new HashMap<>();
+  private final Set<NodeId> missingNodes = new HashSet<>();
+  private final List<CompletableFuture<?>> writeBacks = new ArrayList<>();
+  private @Nullable KeyRead oversizedRead;
+
+  /**
+   * @param listings their nodes are included in the reads of their keys
+   * @param requiredNodes the reads wait longer for them
+   * @param skipCursors gives the cursor that follows a key which is too large
+   */
+  PageReads(
+      Dependencies dependencies,
+      Map<NodeId, Listing> listings,
+      Set<NodeId> requiredNodes,
+      Function<Key, ChangeCursor> skipCursors) {
+    this.dependencies = dependencies;
+    this.context = dependencies.scope().context();
+    this.listings = listings;
+    this.requiredNodes = requiredNodes;
+    this.skipCursors = skipCursors;
+    suspensionCount = dependencies.scope().suspensionCount();
+  }
+
+  CompletableFuture<Void> readKeys(List<Key> keys) {
+    return readBatch(keys, /* needsAllValues= */ false)
+        .thenCompose(unloadedKeys -> readBatch(unloadedKeys, /* needsAllValues= */ true))
+        .thenCompose(unloadedKeys -> readOversizedKey())
+        .thenCompose(unused -> Futures.awaitAll(writeBacks))
+        .thenRun(this::checkSuspension);
+  }
+
+  @Nullable KeyRead findRead(Key key) {
+    return reads.get(key);
+  }
+
+  /** Returns the nodes that were asked, and have not answered in time. */
+  Set<NodeId> getMissingNodes() {
+    return missingNodes;
+  }
+
+  /** Throws the cause for which {@code key} has no read, unless it only had no room in the page. */
+  void throwFailure(Key key) {
+    Supplier<RangeException> failure = failures.get(key);
+    if (failure != null) {
+      throw failure.get();
+    }
+  }
+
+  private void checkSuspension() {
+    if (suspensionCount != context.stamps().getSuspensionCount()) {
+      throw new RangeException(
+          ErrorCode.UNAVAILABLE, "node " + context.selfId() + " was suspended; retry the request");
+    }
+  }
+
+  /** Returns the keys to read again, because their sender had another state or no room. */
+  private CompletableFuture<List<Key>> readBatch(List<Key> batch, boolean needsAllValues) {
+    if (batch.isEmpty()) {
+      return CompletableFuture.completedFuture(batch);
+    }
+    var read = new BatchRead(dependencies.scope(), dependencies.view(), batch, requiredNodes);
+    listings.forEach(read::addListing);
+    return read.readKeys(needsAllValues, dependencies.isBackup())
+        .thenApply(
+            states -> {
+              missingNodes.addAll(read.getMissingNodes());
+              ReadTime time = context.stamps().getReadTime();
+              List<Key> unloadedKeys = new ArrayList<>();
+              for (int i = 0; i < batch.size(); i++) {
+                Key key = batch.get(i);
+                Merged merged = states.get(key);
+                if (merged != null) {
+                  addRead(createRead(key, merged, time), unloadedKeys);
+                } else if (!needsAllValues && i < states.size()) {
+                  // A reply is truncated in partition order, but a page needs a prefix of its keys.
+                  unloadedKeys.add(key);
+                } else {
+                  failures.put(
+                      key,
+                      () ->
+                          CursorRule.createQuorumError(
+                              dependencies.view(), getPlacement(key), read.describeFailures()));
+                }
+              }
+              return unloadedKeys;
+            });
+  }
+
+  private Placement getPlacement(Key key) {
+    return dependencies.view().getPlacement(dependencies.view().getPartitionIndex(key.getSlot()));
+  }
+
+  private KeyRead createRead(Key key, Merged merged, ReadTime time) {
+    return new KeyRead(
+        key, merged, dependencies.isBackup() ? null : createResult(key, merged, time));
+  }
+
+  /** No later change would deliver an early restart, so it is shown as a stale read shows it. */
+  private ReadResult createResult(Key key, Merged merged, ReadTime time) {
+    if (merged.state().hasExpiringVersion() && !context.stamps().canDetectExpiry()) {
+      throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
+    }
+    long purgeDelayMs = Absence.getPurgeDelayMs(context.settings());
+    ReadSource source =
+        EarlyRestarts.hasEarlyRestart(merged.state(), merged.watermarkMs(), purgeDelayMs)
+            ? ReadSource.STALE
+            : ReadSource.QUORUM;
+    return ReadResult.of(
+        dependencies.coordinator().getContextIssuer(),
+        key,
+        merged.state(),
+        merged.watermarkMs(),
+        time,
+        source);
+  }
+
+  private void addRead(KeyRead read, List<Key> unloadedKeys) {
+    Merged merged = read.merged();
+    boolean isOnQuorum =
+        WriteBack.isOnQuorum(
+            getPlacement(read.key()), merged.countedState(), merged.countedCopies());
+    if (read.isLoaded() && isOnQuorum) {
+      reads.put(read.key(), read);
+    } else if (!isOversized(merged)) {
+      if (read.isLoaded() && merged.countedState().isLoaded()) {
+        writeBacks.add(writeBack(read));
+      } else {
+        unloadedKeys.add(read.key());
+      }
+    } else if (!isOnQuorum) {
+      recordFailure(read.key(), "only one replica has its latest write so far");
+    } else if (dependencies.isBackup()) {
+      reads.put(read.key(), read);
+    } else if (oversizedRead == null) {
+      oversizedRead = read;
+    }
+  }
+
+  private static boolean isOversized(Merged merged) {
+    return merged.state().getValueBytes() > ChangeProtocol.MAX_VALUE_BYTES
+        || merged.copies().stream()
+            .anyMatch(copy -> copy.state().getValueBytes() > ChangeProtocol.MAX_VALUE_BYTES);
+  }
+
+  /** Leaves half of the remaining time for a page without this key. */
+  private CompletableFuture<Void> writeBack(KeyRead read) {
+    long remainingNanos = dependencies.scope().deadlineNanos() - context.loop().getNanos();
+    return new WriteBack(context, Math.max(0, TimeUnit.NANOSECONDS.toMillis(remainingNanos / 2)))
+        .storeOnQuorum(
+            getPlacement(read.key()),
+            new KeyEntry(read.key(), read.merged().countedState()),
+            read.merged().countedCopies())
+        .thenAccept(
+            isStored -> {
+              if (isStored) {
+                reads.put(read.key(), read);
+              } else {
+                recordFailure(read.key(), "no second replica has stored its latest write");
+              }
+            });
+  }
+
+  /**
+   * A read of the key alone is subject to the node's budget for large values. It does not wait for
+   * durability, so it only supplies the values of the state that the batch has found.
+   */
+  private CompletableFuture<Void> readOversizedKey() {
+    KeyRead read = oversizedRead;
+    if (read == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var callback = new FutureCallback<ReadResult>();
+    dependencies.coordinator().read(read.key(), false, context.loop().getNanos(), callback);
+    return callback.future.handle(
+        (result, cause) -> {
+          if (cause instanceof RangeException error) {
+            failures.put(read.key(), () -> describeOversizedFailure(read.key(), error));
+          } else {
+            attachValues(read, result);
+          }
+          return null;
+        });
+  }
+
+  private void attachValues(KeyRead read, ReadResult values) {
+    KeyState state =
+        StateParts.attachValues(
+            read.merged().state(),
+            dot ->
+                values.siblings().stream()
+                    .filter(sibling -> sibling.dot().equals(dot))
+                    .findAny()
+                    .orElse(null));
+    KeyRead loaded =
+        createRead(read.key(), read.merged().withState(state), context.stamps().getReadTime());
+    if (loaded.isLoaded()) {
+      reads.put(read.key(), loaded);
+    } else {
+      recordFailure(read.key(), "it has changed during the read of its values");
+    }
+  }
+
+  private void recordFailure(Key key, String reason) {
+    failures.put(
+        key, () -> new RangeException(ErrorCode.UNAVAILABLE, describeKey(key) + ": " + reason));
+  }
+
+  private RangeException describeOversizedFailure(Key key, RangeException cause) {
+    return cause.getCode() == ErrorCode.TOOLARGE
+        ? new RangeException(
+            ErrorCode.TOOLARGE,
+            "%s: %s; to skip it, use the cursor %s"
+                .formatted(
+                    describeKey(key), cause.getMessage(), skipCursors.apply(key).encodeToken()))
+        : cause;
+  }
+
+  private static String describeKey(Key key) {
+    return "at the key with the bytes " + HexFormat.of().formatHex(key.getBytes());
+  }
+}
