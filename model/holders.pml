@@ -8,6 +8,10 @@
 
 #define WRITE_LISTED 1
 
+#ifndef WITHDRAWALS
+#define WITHDRAWALS 0
+#endif
+
 #define NODE_COUNT 4
 #include "common.pml"
 
@@ -18,18 +22,28 @@ byte holders[VIEW_CAPACITY] = ALL_NODES;
 byte newest_view;
 byte former_holders;
 byte reports;
+#ifdef MUTANT_WITHDRAWN_IS_UNLISTED
+#define LISTED ((holders[newest_view] & ~withdrawn_nodes) | former_holders)
+#else
 #define LISTED (holders[newest_view] | former_holders)
+#endif
 
 byte durable_view[NODE_COUNT];
 byte copies; /* The nodes that durably hold the write. */
 byte lost_disks;
 byte unconfirmed_nodes; /* Those that have not delivered their data since the disk loss. */
+bool is_loss_known; /* False for a rollback that looks like a reboot. */
+byte marked_nodes; /* Those that the view records as unconfirmed, so that their removal is refused. */
+#define PROTECTED (LISTED | (is_loss_known -> 0 : marked_nodes))
+
+/* A withdrawn node still acknowledges writes. Its withdrawal can be recorded at any time. */
+byte withdrawn_nodes;
 
 byte write_view, write_replies;
 #define IS_ACKNOWLEDGED HAS_TWO(write_replies)
 
 inline check_properties() {
-  assert(!CHECKS(WRITE_LISTED) || !IS_ACKNOWLEDGED || (lost_disks -> (copies & LISTED) != 0 : HAS_TWO(copies & LISTED)))
+  assert(!CHECKS(WRITE_LISTED) || !IS_ACKNOWLEDGED || (lost_disks -> (copies & PROTECTED) != 0 : HAS_TWO(copies & LISTED)))
 }
 
 inline save_view(new_view) {
@@ -38,7 +52,9 @@ inline save_view(new_view) {
 
 inline toggle_holder() {
   holders[newest_view + 1] = holders[newest_view] ^ BIT(node);
-#ifndef MUTANT_NO_FORMER_HOLDERS
+#ifdef MUTANT_WITHDRAWN_IS_RELEASED_ONCE
+  former_holders = (former_holders | (holders[newest_view] & ~withdrawn_nodes)) & ~holders[newest_view + 1];
+#elif !defined(MUTANT_NO_FORMER_HOLDERS)
   former_holders = (former_holders | holders[newest_view]) & ~holders[newest_view + 1];
 #endif
   newest_view++;
@@ -81,6 +97,19 @@ inline report_delivery() {
   ADD(reports, node)
 }
 
+#ifdef MUTANT_DEFER_AFTER_KNOWN_LOSS
+#define MAY_DEFER true
+#else
+#define MAY_DEFER (!is_loss_known)
+#endif
+
+inline defer_confirmation() {
+#ifndef MUTANT_DEFER_WITHOUT_MARK
+  ADD(marked_nodes, node);
+#endif
+  REMOVE(unconfirmed_nodes, node)
+}
+
 #ifdef MUTANT_COUNT_ANY_MEMBER
 #define IS_HOLDER true
 #else
@@ -112,6 +141,11 @@ end:
   STEP("stores the write of a coordinator with the view", CAN_STORE_WRITE,
     write_view = view; ADD(copies, node); ADD(write_replies, node))
   NODE_STEP("deletes its hint", HAS(copies & ~REPLICAS, node) && INCLUDES(copies, REPLICAS), REMOVE(copies, node))
+#endif
+#if WITHDRAWALS
+  NODE_STEP("is withdrawn", !withdrawn_nodes && !HAS(REPLICAS, node), ADD(withdrawn_nodes, node))
+  NODE_STEP("is not awaited after a reboot", HAS(withdrawn_nodes & unconfirmed_nodes, node) && MAY_DEFER, defer_confirmation())
+  LOG_STEP("the disk loss will be detected", !lost_disks && !is_loss_known, is_loss_known = true)
 #endif
 #if DISK_LOSS_COUNT
   NODE_STEP("loses its disk", !lost_disks,

@@ -33,7 +33,7 @@ class ReachablePairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 4, 2000", "40, 2, 200"})
+  @CsvSource({"12, 4, 2000", "120, 2, 200"})
   void minorityAcceptsWritesFromTheStartOfAPartition(
       int nodeCount, int healthyCount, int writesPerSecond) {
     checkWrites(

@@ -9,6 +9,7 @@ import dev.weir.core.ring.AbsenceState;
 import dev.weir.core.ring.AutomaticAction;
 import dev.weir.core.ring.AutomaticAction.Kind;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Holders;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
@@ -171,8 +172,7 @@ public final class AbsenceSupervisor {
         }
       }
       for (Absence absence : absences) {
-        Absence next =
-            advanceAbsence(absence, memberList, obstacle).withWithdrawn(shouldWithdraw(absence));
+        Absence next = advanceWithdrawal(advanceAbsence(absence, memberList, obstacle));
         updated.add(next);
         if (next.phase() != absence.phase()) {
           actions.add(createAction(next.node(), getActionKind(next.phase())));
@@ -189,7 +189,31 @@ public final class AbsenceSupervisor {
           ReleaseProof.listReleasablePlacements(view, reports));
     }
 
-    /** The nodes of a large outage may be cut off together, and then need each other's copies. */
+    private Absence advanceWithdrawal(Absence absence) {
+      boolean isWithdrawn = shouldWithdraw(absence);
+      return absence.withWithdrawal(
+          isWithdrawn,
+          isWithdrawn && isReplicated(absence),
+          absence.unconfirmed()
+              || reports.values().stream()
+                  .anyMatch(
+                      report -> report.holders().unconfirmedNodes().contains(absence.node())));
+    }
+
+    /** The result outlasts the second release, which follows the restoration. */
+    private boolean isReplicated(Absence absence) {
+      NodeId node = absence.node();
+      Holders holders = view.getHolders();
+      return absence.withdrawn()
+          && holders.findListingPlacements(node).stream()
+              .allMatch(
+                  placement ->
+                      holders.isWithdrawn(placement, node)
+                          && (absence.replicated()
+                              || !placement.formerHolders().nodes().contains(node)));
+    }
+
+    /** The nodes of a large outage may be cut off together, so none of them could be released. */
     private boolean shouldWithdraw(Absence absence) {
       MemberReport report = reports.get(absence.node());
       return (report == null || !report.working())

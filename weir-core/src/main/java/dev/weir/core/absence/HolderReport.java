@@ -12,11 +12,14 @@ import java.util.List;
  * @param partitions those with former holders for which it can vouch
  * @param upgradeDelivered whether it has delivered its hints from before the upgrade, and tracks no
  *     loss of a copy
+ * @param unconfirmedNodes the withdrawn nodes that may hold a last copy after such a loss
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record HolderReport(
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> partitions, boolean upgradeDelivered) {
-  public static final HolderReport EMPTY = new HolderReport(List.of(), false);
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> partitions,
+    boolean upgradeDelivered,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> unconfirmedNodes) {
+  public static final HolderReport EMPTY = new HolderReport(List.of(), false, List.of());
 
   /**
    * The node has saved the view of {@code viewEpoch}. It has since delivered its hints or, as a

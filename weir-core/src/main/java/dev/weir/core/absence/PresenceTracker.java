@@ -41,9 +41,7 @@ final class PresenceTracker {
           if (observation.isWorking()) {
             absences.remove(node);
           } else {
-            absences.putIfAbsent(
-                node,
-                new Absence(node, observation.sinceMs(), Absence.Phase.WAITING, null, 0, false));
+            absences.putIfAbsent(node, Absence.begin(node, observation.sinceMs()));
           }
         });
     return List.copyOf(absences.values());

@@ -8,6 +8,7 @@ import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.membership.QuorumStatus;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.HostMap;
 import dev.weir.core.ring.Member;
@@ -176,9 +177,10 @@ final class HealthRules {
       addCheck(
           HealthCode.NODE_ABSENT,
           "%1$s (%2$s) does not answer, and its copies have been restored on other nodes. Next:"
-              + " start it again, or if it will not return, `weir node remove %1$s --force`",
+              + " start it again, %3$s",
           member.id(),
-          formatAddress(member.descriptor()));
+          formatAddress(member.descriptor()),
+          describeForcedRemoval(member.id(), "it will not return"));
     } else if (report == null && !isDown(member.id())) {
       state = NodeState.UNKNOWN;
       unknownNodes.add(member.id());
@@ -187,11 +189,12 @@ final class HealthRules {
       addCheck(
           HealthCode.NODE_DOWN,
           "%1$s (%2$s) does not answer; it holds copies of %3$d partitions%4$s. Next: start it again,"
-              + " or if its disk is destroyed, `weir node remove %1$s --force`",
+              + " %5$s",
           member.id(),
           formatAddress(member.descriptor()),
           partitionCount,
-          AbsenceStatus.describeRestoration(view, member.id()));
+          AbsenceStatus.describeRestoration(view, member.id()),
+          describeForcedRemoval(member.id(), "its disk is destroyed"));
     } else {
       state = checkReport(member, report);
       if (state == NodeState.HEALTHY && view.getMemberList().isLeaving(member.id())) {
@@ -209,6 +212,13 @@ final class HealthRules {
       }
     }
     return createRow(member.descriptor(), view.getHostId(member), state, partitionCount, report);
+  }
+
+  private String describeForcedRemoval(NodeId node, String condition) {
+    return view.getControl().absence().findAbsence(node).filter(Absence::unconfirmed).isPresent()
+        ? ("because it may hold the last copy of a write; only if its disk is destroyed, `weir node remove %s --force --accept-data-loss`")
+            .formatted(node)
+        : "or if %s, `weir node remove %s --force`".formatted(condition, node);
   }
 
   /** A missing report may be a relay's fault, so the peers' heartbeats decide if any reported. */

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param sinceMs the leader's stamp clock when the member first failed to answer
  * @param obstacle null unless {@code phase} is {@link Phase#SUSPENDED}
  * @param watermarkMs in {@link Phase#FENCED}: a watermark that the member has reported for
- * @param withdrawn whether the member is no {@linkplain Holders holder} where no quorum needs it
+ * @param withdrawn see {@link Holders#isWithdrawn}
+ * @param replicated whether all that the member had acknowledged before its withdrawal is
+ *     replicated
+ * @param unconfirmed whether a related node may have lost its disk's data since then. The member
+ *     may have returned unobserved, and hold the last copy of a write of the two.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Absence(
@@ -23,7 +27,9 @@ public record Absence(
     Phase phase,
     @Nullable Obstacle obstacle,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkMs,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replicated,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
   public static final Setting<OptionalLong> TIMEOUT_MS =
       Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
 
@@ -62,19 +68,26 @@ public record Absence(
     return settings.get(TIMEOUT_MS).orElse(Long.MAX_VALUE);
   }
 
+  public static Absence begin(NodeId node, long sinceMs) {
+    return new Absence(node, sinceMs, Phase.WAITING, null, 0, false, false, false);
+  }
+
   public Absence withPhase(Phase newPhase) {
-    return new Absence(node, sinceMs, newPhase, null, 0, withdrawn);
+    return new Absence(node, sinceMs, newPhase, null, 0, withdrawn, replicated, unconfirmed);
   }
 
   public Absence withObstacle(Obstacle newObstacle) {
-    return new Absence(node, sinceMs, Phase.SUSPENDED, newObstacle, 0, withdrawn);
+    return new Absence(
+        node, sinceMs, Phase.SUSPENDED, newObstacle, 0, withdrawn, replicated, unconfirmed);
   }
 
   public Absence withFence(long currentWatermarkMs) {
-    return new Absence(node, sinceMs, Phase.FENCED, null, currentWatermarkMs, withdrawn);
+    return new Absence(
+        node, sinceMs, Phase.FENCED, null, currentWatermarkMs, withdrawn, replicated, unconfirmed);
   }
 
-  public Absence withWithdrawn(boolean isWithdrawn) {
-    return new Absence(node, sinceMs, phase, obstacle, watermarkMs, isWithdrawn);
+  public Absence withWithdrawal(boolean isWithdrawn, boolean isReplicated, boolean isUnconfirmed) {
+    return new Absence(
+        node, sinceMs, phase, obstacle, watermarkMs, isWithdrawn, isReplicated, isUnconfirmed);
   }
 }

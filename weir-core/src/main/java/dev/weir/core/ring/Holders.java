@@ -11,9 +11,9 @@ import java.util.stream.Stream;
  * Which nodes can have an acknowledged copy of a write, in one view. See
  * journal/bounded-holders.md.
  *
- * <p>The <em>holders</em> of a partition are its owners and fallbacks that are neither banned nor
- * {@linkplain #isWithdrawn withdrawn}. They and its {@link FormerHolders} are <em>listed</em>. Two
- * nodes that one partition lists are <em>related</em>.
+ * <p>The <em>holders</em> of a partition are its owners and fallbacks that are not banned. They and
+ * its {@link FormerHolders} are <em>listed</em>. Two nodes that one partition lists are
+ * <em>related</em>.
  *
  * <p>Invariant: once {@link #areBounded}, every acknowledged write is on two listed nodes of its
  * partition, or on one after a disk is lost.
@@ -37,13 +37,19 @@ public record Holders(ClusterView view) {
             || view.getLeavingFallbacks().contains(node)
             || !areEnforced())
         && !view.isBanned(node)
-        && !isWithdrawn(placement, node);
+        && (countsWithdrawnCopies() || !isWithdrawn(placement, node));
+  }
+
+  /** Release 0.4.0 does not list a withdrawn node, so it would miss such a copy. */
+  private boolean countsWithdrawnCopies() {
+    return view.getControl().protocol().isCurrent();
   }
 
   /**
-   * A silent member stops being a holder long before its copies are restored, so that the reboot of
-   * a related node does not prevent its fence. An owner stays one while an {@code OK} write may
-   * depend on it.
+   * A silent member is withdrawn long before its copies are restored. It becomes a former holder
+   * too, so that its release proves its earlier writes replicated. It stays a holder, since it may
+   * return while the metadata log has no quorum. An owner is not withdrawn while an {@code OK}
+   * write may depend on it.
    */
   public boolean isWithdrawn(Placement placement, NodeId node) {
     return !view.getWithdrawnNodes().isEmpty()
@@ -54,24 +60,35 @@ public record Holders(ClusterView view) {
 
   /** Returns the holders in order of preference. */
   public List<NodeId> listHolders(Placement placement) {
+    List<NodeId> present = listPresentHolders(placement);
+    return view.getWithdrawnNodes().isEmpty() || !countsWithdrawnCopies()
+        ? present
+        : Stream.concat(present.stream(), listAllHolders(placement).stream()).distinct().toList();
+  }
+
+  private List<NodeId> listPresentHolders(Placement placement) {
+    Set<NodeId> nodes = listAllHolders(placement);
+    nodes.removeIf(node -> isWithdrawn(placement, node));
+    return List.copyOf(nodes);
+  }
+
+  private Set<NodeId> listAllHolders(Placement placement) {
     Set<NodeId> nodes = new LinkedHashSet<>(placement.replicas());
     nodes.addAll(placement.fallbacks());
     nodes.addAll(placement.getNextReplicas());
     nodes.addAll(view.getLeavingFallbacks());
-    nodes.removeIf(node -> view.isBanned(node) || isWithdrawn(placement, node));
-    return List.copyOf(nodes);
+    nodes.removeIf(view::isBanned);
+    return nodes;
   }
 
   public List<NodeId> getListedNodes(Placement placement) {
     return Stream.concat(
-            listHolders(placement).stream(), placement.formerHolders().nodes().stream())
+            listAllHolders(placement).stream(), placement.formerHolders().nodes().stream())
+        .distinct()
         .toList();
   }
 
-  /**
-   * Returns the placements that list or have withdrawn {@code node}, which are all until {@link
-   * #areBounded}.
-   */
+  /** Returns the placements that list {@code node}, which are all until {@link #areBounded}. */
   public List<Placement> findListingPlacements(NodeId node) {
     if (!areBounded() || view.getLeavingFallbacks().contains(node)) {
       return view.getPlacements();
@@ -97,9 +114,16 @@ public record Holders(ClusterView view) {
     if (!previous.areEnforced()) {
       return placement.withFormerHolders(new FormerHolders(view.getEpoch(), List.of()));
     }
-    List<NodeId> holders = listHolders(placement);
+    Placement previousPlacement = previous.view.getPlacement(placement.partitionIndex());
+    List<NodeId> holders = listPresentHolders(placement);
+    // A withdrawn node may have acknowledged writes since its first release, so it needs a second
+    // one.
+    Set<NodeId> droppedHolders = previous.listAllHolders(previousPlacement);
+    droppedHolders.removeAll(listAllHolders(placement));
     List<NodeId> previousHolders =
-        previous.listHolders(previous.view.getPlacement(placement.partitionIndex()));
+        Stream.concat(
+                previous.listPresentHolders(previousPlacement).stream(), droppedHolders.stream())
+            .toList();
     FormerHolders former = placement.formerHolders();
     // A client pairs any direct votes of one placement epoch.
     boolean withdrawsReplica =
@@ -110,6 +134,7 @@ public record Holders(ClusterView view) {
             new FormerHolders(
                 holders.containsAll(previousHolders) ? former.viewEpoch() : view.getEpoch(),
                 Stream.concat(former.nodes().stream(), previousHolders.stream())
+                    .distinct()
                     .filter(node -> !holders.contains(node))
                     // A member that is deleted without a forced removal has handed off all its
                     // data.

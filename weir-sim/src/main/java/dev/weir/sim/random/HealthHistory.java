@@ -159,8 +159,10 @@ final class HealthHistory {
    */
   private static boolean isHolder(NodeId node, int partitionIndex, ClusterView view) {
     Placement placement = view.getPlacement(partitionIndex);
+    // During an upgrade from release 0.4.0, a withdrawn node is no copy.
     boolean isWithdrawn =
-        view.getControl().absence().findAbsence(node).filter(Absence::withdrawn).isPresent();
+        !view.getControl().protocol().isCurrent()
+            && view.getControl().absence().findAbsence(node).filter(Absence::withdrawn).isPresent();
     boolean isExcluded =
         placement.inSync().isExcluded(node) && placement.inSync().isExclusionComplete();
     return (placement.replicas().contains(node) && !(isWithdrawn && isExcluded))

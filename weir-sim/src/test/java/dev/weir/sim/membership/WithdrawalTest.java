@@ -1,5 +1,6 @@
 package dev.weir.sim.membership;
 
+import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -60,8 +62,84 @@ class WithdrawalTest {
     cluster.runUntil(
         () -> owner.getStore().getWatermarkMs(partitionIndex) > fenceTimeMs,
         Duration.ofSeconds(30));
-    fixture.driver.runOperation(it -> it.removeNode(dead.getId(), true, false));
+    // A reboot may hide a rollback, as in the next test.
+    fixture.driver.expectFailure(REFUSED, it -> it.removeNode(dead.getId(), true, false));
+    fixture.driver.runOperation(it -> it.removeNode(dead.getId(), true, true, false));
     fixture.driver.verifyKeys(20, "value");
+  }
+
+  /** To the other nodes, this history equals a reboot of the fallback beside a dead replica. */
+  @Test
+  void nodeThatWroteUnobservedIsNotRemovedAfterARollbackOfItsPartner() {
+    releaseHost(replica);
+    fixture.isolateHosts(List.of(replica, fallback));
+    replica.start();
+    cluster.runFor(Duration.ofSeconds(3));
+    DiskImage oldImage = fallback.getDisk().getImage().copy();
+    assertThat(cluster.writeValue(replica, KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+    List.of(replica, fallback).forEach(SimulatedHost::cutPower);
+    cluster.getNetwork().heal();
+    fallback.replaceDisk(oldImage);
+    fallback.start();
+
+    fixture.waitForPhase(replica, Phase.FENCED);
+
+    fixture.driver.expectFailure(REFUSED, it -> it.removeNode(replica.getId(), true, false));
+    replica.start();
+    cluster.runFor(Duration.ofSeconds(15));
+    fixture.driver.verifyKeys(1, "value");
+  }
+
+  @Test
+  void withdrawnNodeWithTheLastCopyIsNeitherRemovedNorFenced() {
+    var large = new AbsenceFixture(SimulatedCluster.builder().nodeCount(7), Duration.ofSeconds(45));
+    large.driver.writeKeys(1, "value");
+    large.cluster.runFor(Duration.ofSeconds(3));
+    List<SimulatedHost> replicas = large.cluster.getReplicas(KEY);
+    SimulatedHost stopped = replicas.get(0);
+    assertThat(large.cluster.getDurableValues(stopped, KEY)).containsExactly("value");
+    stopped.cutPower();
+    large.cluster.runFor(Duration.ofSeconds(20));
+    replicas.subList(1, 3).forEach(SimulatedHost::cutPower);
+    for (SimulatedHost host : replicas.subList(1, 3)) {
+      host.replaceDisk(new DiskImage());
+      host.start();
+    }
+    large.cluster.runFor(Duration.ofSeconds(20));
+
+    large.driver.expectFailure(REFUSED, it -> it.removeNode(stopped.getId(), true, false));
+    large.waitForPhase(stopped, Phase.RESTORED);
+    large.cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(large.cluster.getView().getFences().fencedNodes()).isEmpty();
+    large.driver.expectFailure(REFUSED, it -> it.removeNode(stopped.getId(), true, false));
+    assertThat(large.getStatus().health())
+        .anyMatch(check -> check.message().contains("may hold the last copy"));
+    stopped.start();
+    large.cluster.runFor(Duration.ofSeconds(5));
+    large.driver.verifyKeys(1, "value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withdrawnNodeWritesWithOneHolderWithoutAMetadataQuorum(boolean isReplica) {
+    SimulatedHost returning = isReplica ? replica : fallback;
+    SimulatedHost survivor = isReplica ? fallback : replica;
+    releaseHost(returning);
+    cluster.getHosts().stream().filter(host -> host != survivor).forEach(SimulatedHost::crash);
+    returning.start();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    for (SimulatedHost coordinator : List.of(survivor, returning)) {
+      assertThat(cluster.writeValue(coordinator, KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+    }
+  }
+
+  private void releaseHost(SimulatedHost host) {
+    host.cutPower();
+    waitForWithdrawal(host);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getPlacement(KEY).formerHolders().nodes()).isEmpty();
   }
 
   /** The hint's only other copy is on the dead replica. */

@@ -68,8 +68,10 @@ public final class HolderReporter {
       return HolderReport.EMPTY;
     }
     return view.getHolders().areBounded()
-        ? new HolderReport(reportPartitions(view), false)
-        : new HolderReport(List.of(), hasDeliveredSinceUpgrade() && !lastCopies.isTrackingLoss());
+        ? new HolderReport(
+            reportPartitions(view), false, lastCopies.listUnconfirmedWithdrawnNodes(view))
+        : new HolderReport(
+            List.of(), hasDeliveredSinceUpgrade() && !lastCopies.isTrackingLoss(), List.of());
   }
 
   private boolean hasDeliveredSinceUpgrade() {
@@ -105,7 +107,7 @@ public final class HolderReporter {
     return (placement.isReplica(context.selfId())
             && !repair.getCatchUp().isSynced(placement.partitionIndex()))
         || view.getHolders().getListedNodes(placement).stream()
-            .anyMatch(node -> !view.isBanned(node) && lastCopies.isUnconfirmed(node));
+            .anyMatch(node -> !view.isBanned(node) && lastCopies.awaitsConfirmation(view, node));
   }
 
   private void trackSavedViews(ClusterView view, List<Placement> placements) {

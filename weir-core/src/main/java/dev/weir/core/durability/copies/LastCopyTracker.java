@@ -17,6 +17,7 @@ import dev.weir.core.relay.FanOut;
 import dev.weir.core.relay.FanOut.Command;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  * until it is <em>confirmed</em>: it has delivered the hints that it had at the loss, and the other
  * replicas have synced from it past that moment. A node tracks the losses of its own disk. A banned
  * node stays a former holder; until the holders are bounded, the voters track its loss instead.
+ *
+ * <p>A reboot most likely loses nothing, so it does not wait for a node that was {@linkplain
+ * Absence#replicated replicated} before. The view marks that node as unconfirmed instead, which
+ * prevents only its removal.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -195,10 +200,39 @@ public final class LastCopyTracker implements DataLossCheck {
 
   /** Such a node must stay a member, since no other has its record of the loss. */
   public boolean isTrackingLoss() {
-    return loss != null;
+    return loss != null
+        && (membership.getView() == null
+            || countAwaitedNodes() > 0
+            || listUnconfirmedNodes().isEmpty());
   }
 
-  boolean isUnconfirmed(NodeId node) {
+  private int countAwaitedNodes() {
+    ClusterView view = membership.getView();
+    return view == null
+        ? 0
+        : (int)
+            listUnconfirmedNodes().stream().filter(node -> awaitsConfirmation(view, node)).count();
+  }
+
+  boolean awaitsConfirmation(ClusterView view, NodeId node) {
+    return isUnconfirmed(node)
+        && (hasLostDisk()
+            || view.getControl()
+                .absence()
+                .findAbsence(node)
+                .filter(absence -> absence.replicated() && absence.unconfirmed())
+                .isEmpty());
+  }
+
+  List<NodeId> listUnconfirmedWithdrawnNodes(ClusterView view) {
+    return listUnconfirmedNodes().stream().filter(node -> isWithdrawn(view, node)).toList();
+  }
+
+  private static boolean isWithdrawn(ClusterView view, NodeId node) {
+    return view.getControl().absence().findAbsence(node).filter(Absence::withdrawn).isPresent();
+  }
+
+  private boolean isUnconfirmed(NodeId node) {
     return loss != null
         && !loss.confirmedNodes.contains(node)
         && (loss.relatedNodes == null || loss.relatedNodes.contains(node));
@@ -216,7 +250,7 @@ public final class LastCopyTracker implements DataLossCheck {
         hintAgeMs == Long.MAX_VALUE ? null : hintAgeMs,
         syncAge.getLagMs(),
         syncAge.hasUnsyncedOutage(),
-        listUnconfirmedNodes().size()
+        countAwaitedNodes()
             + (view == null ? 0 : listRelatedBannedNodes(view, context.selfId()).size()));
   }
 
@@ -243,15 +277,8 @@ public final class LastCopyTracker implements DataLossCheck {
 
   @Override
   public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
-    return callMembers(view, listCheckedMembers(view, node), GET_RISKS, node)
+    return callMembers(view, listRelatedMembers(view, node), GET_RISKS, node)
         .thenApply(result -> describeRisks(view, node, result));
-  }
-
-  /** A withdrawn peer is not related, but is still one of the three replicas. */
-  private static List<NodeId> listCheckedMembers(ClusterView view, NodeId node) {
-    return Stream.concat(listRelatedMembers(view, node).stream(), view.getPeers(node).stream())
-        .distinct()
-        .toList();
   }
 
   private <Q, R> CompletableFuture<FanOut.Result<R>> callMembers(
@@ -265,7 +292,7 @@ public final class LastCopyTracker implements DataLossCheck {
   @Override
   public CompletableFuture<List<String>> listMoveRisks(ClusterView view, NodeDescriptor successor) {
     return callMembers(
-            view, listCheckedMembers(view, successor.id()), GET_POSITIONS, successor.id())
+            view, listRelatedMembers(view, successor.id()), GET_POSITIONS, successor.id())
         .thenCombine(
             listRisks(view, successor.id()),
             (positions, risks) ->
@@ -369,6 +396,12 @@ public final class LastCopyTracker implements DataLossCheck {
     addRisk.accept(
         new TreeSet<>(listRelatedBannedNodes(view, node)),
         "the forced removal of %s was a possible loss of copies, and the writes that it shared with %s are not known to be replicated yet");
+    if (tracking.isEmpty()
+        && view.getControl().absence().findAbsence(node).filter(Absence::unconfirmed).isPresent()) {
+      risks.add(
+          "a related node rebooted or lost data during the absence of %s, and the two may have acknowledged writes while they reached no other member"
+              .formatted(node));
+    }
     return risks;
   }
 
@@ -493,7 +526,11 @@ public final class LastCopyTracker implements DataLossCheck {
             .containsAll(view.getFences().requiredNodes())) {
       return readCommittedEpoch.get().thenAccept(epoch -> recordCommittedEpoch(tracked, epoch));
     }
-    List<NodeId> nodes = listRelatedMembers(view, selfId);
+    // A withdrawn node would delay each query until its timeout.
+    List<NodeId> nodes =
+        listRelatedMembers(view, selfId).stream()
+            .filter(node -> node.equals(selfId) || !isWithdrawn(view, node))
+            .toList();
     CompletableFuture<FanOut.Result<Unreplicated>> query =
         view.getHolders().areBounded()
             ? callMembers(view, nodes, LIST_UNREPLICATED, new LossQuery(tracked.id, selfId))
