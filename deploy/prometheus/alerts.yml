@@ -160,11 +160,18 @@ groups:
           summary: "{{ $labels.instance }} refuses peer handshakes. Its log has the cause."
           runbook: docs/security.md#monitoring
       - alert: WeirHealthCheckFailing
-        expr: max by (code) (weir_cluster_failed_checks{code=~"NOT_JOINED|NODE_UNKNOWN|HANDOFF_FAILING|KEY_ERROR|CLOCK_SKEW|CLOCK_NOT_STARTED"}) > 0
+        expr: max by (code) (weir_cluster_failed_checks{code=~"NOT_JOINED|NODE_UNKNOWN|READS_FAILING|DISK_ERROR|DISK_FULL|HANDOFF_FAILING|KEY_ERROR|CLOCK_SKEW|CLOCK_NOT_STARTED"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The health check {{ $labels.code }} fails."
+          runbook: docs/runbook.md#first-steps
+      - alert: WeirNodeCatchingUp
+        expr: max(weir_cluster_failed_checks{code="CATCHING_UP"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node does not count for all of its quorums. Do not stop another node."
           runbook: docs/runbook.md#first-steps
       - alert: WeirScrapeFailing
         expr: up{job="weir"} == 0

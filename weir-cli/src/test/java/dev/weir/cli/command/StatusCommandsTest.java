@@ -16,6 +16,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +36,7 @@ class StatusCommandsTest {
             "copies",
             new ObjectMapper()
                 .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                .valueToTree(new CopyStatus(hintAgeMs, syncLagMs, false, 0)));
+                .valueToTree(new CopyStatus(hintAgeMs, syncLagMs, false, 0, List.of())));
 
     assertThat(StatusCommands.Status.listBlockingCodes(status, 2_000))
         .containsExactly("COPIES_MISSING");

@@ -25,7 +25,7 @@ final class PresenceTracker {
   /** Returns the absences of {@code view} that continue, and the new ones. */
   List<Absence> updateAbsences(ClusterView view, MemberPoll.Result poll, long nowMs) {
     poll.failedNodes().forEach(node -> recordObservation(node, false, nowMs));
-    poll.reports().forEach((node, report) -> recordObservation(node, report.working(), nowMs));
+    poll.reports().forEach((node, report) -> recordObservation(node, report.isPresent(), nowMs));
     observations.keySet().removeIf(view::isBanned);
     Map<NodeId, Absence> absences = new TreeMap<>();
     view.getControl()

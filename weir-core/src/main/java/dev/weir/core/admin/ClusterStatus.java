@@ -69,7 +69,7 @@ public record ClusterStatus(
     CATCHING_UP,
     /** Answers, but its disk is slow or most of its peers avoid it. */
     SLOW,
-    /** Answers, but cannot write to its disk. */
+    /** Answers, but cannot write to its disk or read from it. */
     FAILING,
     LEAVING,
     /** Does not answer, and most of its peers do not hear from it. */

@@ -1,7 +1,9 @@
 package dev.weir.core.admin;
 
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.durability.copies.CopyStatus;
 import dev.weir.core.durability.copies.DataLossSummary;
+import dev.weir.core.health.DiskCondition;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import java.util.ArrayList;
@@ -11,17 +13,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The health checks that fail until every write has its 3 copies, so that a node can be stopped.
  */
 final class CopyChecks {
-  /**
-   * Under load, the exchange needs up to 3 rounds of 1 s to compare a write, and a sample as many
-   * again.
-   */
-  private static final long MAX_LAG_MS = 10_000;
 
   private final Collection<NodeReport> reports;
   private final List<HealthCheck> checks = new ArrayList<>();
@@ -55,11 +51,11 @@ final class CopyChecks {
     List<String> causes = new ArrayList<>();
     checkNodes(
         causes,
-        it -> it.copies().unsyncedOutage() || isLagging(it.copies().syncLagMs()),
+        it -> it.copies().unsyncedOutage() || CopyStatus.isLagging(it.copies().syncLagMs()),
         "%s may lack writes that other replicas have");
     checkNodes(
         causes,
-        it -> isLagging(it.copies().hintAgeMs()),
+        it -> CopyStatus.isLagging(it.copies().hintAgeMs()),
         "the hints on %s have not reached all replicas");
     checkNodes(
         causes,
@@ -79,7 +75,7 @@ final class CopyChecks {
       if (syncLagMs == null
           || hintAgeMs == null
           || report.problem() != null
-          || report.store().error() != null
+          || DiskCondition.of(report.store()) != DiskCondition.WORKING
           || report.copies().unconfirmedNodeCount() > 0
           || report.repair().notCaughtUpPartitionCount() > 0
           || !report.dataLosses().isEmpty()) {
@@ -90,10 +86,6 @@ final class CopyChecks {
     Set<NodeId> coveredNodes = new HashSet<>(view.getFences().fencedNodes());
     reports.forEach(report -> coveredNodes.add(new NodeId(report.name())));
     return coveredNodes.size() == view.getMembers().size() ? Optional.of(lagMs) : Optional.empty();
-  }
-
-  private static boolean isLagging(@Nullable Long ageMs) {
-    return ageMs == null || ageMs > MAX_LAG_MS;
   }
 
   private void checkNodes(List<String> causes, Predicate<NodeReport> fails, String causeFormat) {

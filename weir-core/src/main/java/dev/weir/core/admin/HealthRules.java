@@ -4,6 +4,7 @@ import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.ClusterStatus.NodeRow;
 import dev.weir.core.admin.ClusterStatus.NodeState;
 import dev.weir.core.durability.copies.DataLossSummary;
+import dev.weir.core.health.DiskCondition;
 import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.membership.QuorumStatus;
 import dev.weir.core.net.NodeDescriptor;
@@ -325,6 +326,9 @@ final class HealthRules {
           report.store().error(),
           describeRemoval(member));
     }
+    if (DiskCondition.of(report.store()) == DiskCondition.UNRELIABLE) {
+      state = NodeState.FAILING;
+    }
     if (report.epoch() == 0) {
       state = NodeState.UNJOINED;
       addCheck(
@@ -352,7 +356,7 @@ final class HealthRules {
   /** Returns whether the node is slow. */
   private boolean checkSpeed(Member member, NodeReport report) {
     int coolingCount = coolingPeerCounts.getOrDefault(report.name(), 0);
-    if (report.diskSlow()) {
+    if (report.diskSlow() || DiskCondition.of(report.store()) == DiskCondition.STALLED) {
       addCheck(
           HealthCode.DISK_SLOW,
           "the disk of %1$s is slow (oldest pending sync: %2$d ms); %3$d nodes write around it."

@@ -5,6 +5,7 @@ import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.absence.MemberReport;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.durability.copies.HolderReporter;
+import dev.weir.core.health.DiskCondition;
 import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.ring.ClusterView;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class MemberPoller implements MemberPoll {
   private static final long TIMEOUT_MS = 5_000;
-  private static final long STALLED_SYNC_MS = 5_000;
+
   private static final FanOut.Command<Boolean, MemberReport> POLL =
       FanOut.Command.ofJson("poll", Boolean.class, MemberReport.class);
 
@@ -60,19 +61,18 @@ public final class MemberPoller implements MemberPoll {
   /** See {@link MemberReport#working}. */
   public boolean isWorking() {
     ClusterView view = topology.getView();
-    StoreStatus store = context.store().getStatus();
     return view != null
         && !view.hasAddressConflict(context.self())
-        && (store.error() == null || store.hasFullDisk())
-        && store.oldestPendingSyncMs() < STALLED_SYNC_MS;
+        && DiskCondition.of(context.store().getStatus()).completesSyncs();
   }
 
   private MemberReport createReport() {
     ClusterView view = topology.getView();
     ClusterView durableView = topology.getDurableView();
-    StoreStatus store = context.store().getStatus();
+    StoreStatus store = DiskCondition.readStatus(context);
     return new MemberReport(
         isWorking(),
+        !DiskCondition.of(store).holdsCopies(),
         store.diskBytes(),
         store.freeDiskBytes(),
         store.diskLow(),

@@ -3,6 +3,7 @@ package dev.weir.core.admin;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.durability.copies.LastCopyTracker;
+import dev.weir.core.health.DiskCondition;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.Handoff;
@@ -12,7 +13,6 @@ import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
-import dev.weir.core.store.StoreStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -90,7 +90,7 @@ final class NodeInspector {
             ? context.loop().getWallClockMillis() - context.clock().getMillis()
             : 0,
         context.stamps().isStarted(),
-        getStoreStatus(),
+        DiskCondition.readStatus(context),
         context.store().findRecentKeyError(),
         repairStatus,
         repairStatus.watermarkLagMillis() > maxWatermarkLagMs,
@@ -99,12 +99,6 @@ final class NodeInspector {
         credentialSource.get(),
         RELEASE_VERSION,
         context.network().getProtocolVersions().max());
-  }
-
-  private StoreStatus getStoreStatus() {
-    StoreStatus status = context.store().getStatus();
-    String blobError = context.blobs().getError();
-    return blobError == null || status.diskLow() ? status : status.withFault(blobError);
   }
 
   /** Returns whether this node counts for every quorum, and uses all of its peers. */

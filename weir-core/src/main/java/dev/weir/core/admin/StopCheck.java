@@ -3,12 +3,14 @@ package dev.weir.core.admin;
 import dev.weir.core.admin.ClusterStatus.NodeRow;
 import dev.weir.core.admin.ClusterStatus.NodeState;
 import dev.weir.core.durability.copies.DataLossSummary;
+import dev.weir.core.health.DiskCondition;
 import dev.weir.core.membership.Hosts;
 import dev.weir.core.membership.QuorumStatus;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +49,7 @@ public record StopCheck(boolean canStop, String message, List<String> reasons) {
       reasons.add("the ring changed during the check");
     } else {
       reasons.addAll(checkPartitions(view, rows, hostNodes));
-      checkVoters(status.metadata(), hostNodes).ifPresent(reasons::add);
+      checkVoters(status.metadata(), rows, hostNodes).ifPresent(reasons::add);
     }
     return new StopCheck(
         reasons.isEmpty(),
@@ -102,7 +104,7 @@ public record StopCheck(boolean canStop, String message, List<String> reasons) {
           "%d partitions would have no healthy quorum, because %s"
               .formatted(blockedCount, DataLossSummary.formatList(causes)));
     }
-    // Copies lag as a consequence of an impaired host, and its restart may be the remedy.
+
     return hostNodes.stream().allMatch(isServing)
         ? new CopyChecks(
                 relatedNodes.stream()
@@ -111,23 +113,61 @@ public record StopCheck(boolean canStop, String message, List<String> reasons) {
                     .filter(Objects::nonNull)
                     .toList())
             .listLagCauses()
-        : List.of();
+        : listPeerLagCauses(view, getRow, hostNodes, isServing);
+  }
+
+  /**
+   * Copies lag as a consequence of an impaired node, and its restart may be the remedy. So only the
+   * lag between the other replicas counts.
+   */
+  private static List<String> listPeerLagCauses(
+      ClusterView view,
+      Function<NodeId, NodeRow> getRow,
+      Set<NodeId> hostNodes,
+      Predicate<NodeId> isServing) {
+    Set<String> pairs = new TreeSet<>();
+    for (Placement placement : view.getPlacements()) {
+      List<NodeId> members = placement.listQuorumMembers();
+      if (Collections.disjoint(members, hostNodes)) {
+        continue;
+      }
+      List<NodeId> serving = members.stream().filter(isServing).toList();
+      for (NodeId node : serving) {
+        NodeReport report = Objects.requireNonNull(getRow.apply(node).report());
+        serving.stream()
+            .filter(
+                peer ->
+                    report.copies().laggingPeers().contains(peer)
+                        || report.unreachablePeers().contains(peer))
+            .forEach(peer -> pairs.add(node + " from " + peer));
+      }
+    }
+    return pairs.isEmpty()
+        ? List.of()
+        : List.of(
+            "replicas may lack writes that others have: " + DataLossSummary.formatList(pairs));
   }
 
   private static Optional<String> checkVoters(
-      @Nullable QuorumStatus quorum, Set<NodeId> hostNodes) {
+      @Nullable QuorumStatus quorum, Map<NodeId, NodeRow> rows, Set<NodeId> hostNodes) {
     if (quorum == null || !quorum.available()) {
       return Optional.of("the metadata log has no leader, so the ring may be outdated");
     }
     long remainingCount =
         quorum.voters().stream()
             .filter(voter -> VOTING_ROLES.contains(voter.role()))
-            .filter(voter -> !hostNodes.contains(new NodeId(voter.name())))
+            .map(voter -> new NodeId(voter.name()))
+            .filter(node -> !hostNodes.contains(node) && completesSyncs(rows.get(node)))
             .count();
     return 2 * remainingCount > quorum.voters().size()
         ? Optional.empty()
         : Optional.of(
             "only %d of the metadata log's %d voters would remain"
                 .formatted(remainingCount, quorum.voters().size()));
+  }
+
+  private static boolean completesSyncs(@Nullable NodeRow row) {
+    NodeReport report = row == null ? null : row.report();
+    return report != null && DiskCondition.of(report.store()).completesSyncs();
   }
 }

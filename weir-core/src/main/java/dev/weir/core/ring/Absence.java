@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member that does not answer the metadata leader, or whose disk has failed.
+ * A member that does not answer the metadata leader, or whose disk fails.
  *
  * @param sinceMs the leader's stamp clock when the member first failed to answer
  * @param obstacle null unless {@code phase} is {@link Phase#SUSPENDED}

@@ -86,7 +86,7 @@ class HealthRulesTest {
             repair,
             false,
             new NodeActivity(0, 0, 0, 0, 0, 0, 0, NodeActivity.RequestCounts.NONE),
-            new CopyStatus(0L, 0L, false, 0),
+            new CopyStatus(0L, 0L, false, 0, List.of()),
             name.equals("b") ? credentialsOfB : CredentialStatus.NONE,
             "1.0",
             VersionRange.SUPPORTED.max()));
@@ -229,7 +229,7 @@ class HealthRulesTest {
     var store =
         new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, null, 0, null, false, "cannot write blob ring");
     putReport("b", false, List.of(), store, 0);
-    assertOnlyCheck(HealthCode.DISK_ERROR, NodeState.HEALTHY, "b cannot write blob ring");
+    assertOnlyCheck(HealthCode.DISK_ERROR, NodeState.FAILING, "b cannot write blob ring");
   }
 
   @Test
@@ -237,7 +237,7 @@ class HealthRulesTest {
     var store =
         new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, null, 1, "cannot read 2.log", false, null);
     putReport("b", false, List.of(), store, 0);
-    assertOnlyCheck(HealthCode.DISK_ERROR, NodeState.HEALTHY, "b cannot read 2.log");
+    assertOnlyCheck(HealthCode.DISK_ERROR, NodeState.FAILING, "b cannot read 2.log");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.weir.server.health;
 
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.NodeReport;
+import dev.weir.core.health.DiskCondition;
 import dev.weir.core.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
@@ -27,7 +28,7 @@ public final class CatchUpProbe {
       NodeReport report = admin.getNodeReport();
       wasCaughtUp =
           report.problem() == null
-              && report.store().error() == null
+              && DiskCondition.of(report.store()) == DiskCondition.WORKING
               && report.stampClockStarted()
               && report.repair().notCaughtUpPartitionCount() == 0
               && !report.copies().unsyncedOutage();

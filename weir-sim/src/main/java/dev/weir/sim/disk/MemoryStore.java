@@ -546,7 +546,7 @@ public final class MemoryStore implements Store {
         0,
         null,
         freeBytes == 0,
-        null);
+        disk.fault);
   }
 
   private @Nullable String getError() {

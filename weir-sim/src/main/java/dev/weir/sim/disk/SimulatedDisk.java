@@ -53,6 +53,7 @@ public final class SimulatedDisk {
   private DiskImage image = new DiskImage();
   private KeyLimits keyLimits = KeyLimits.DEFAULT;
   private @Nullable String stalledBlobPrefix;
+  @Nullable String fault;
   long usedBytes;
   long freeBytes = 1L << 40;
   private Condition condition = Condition.HEALTHY;
@@ -94,6 +95,11 @@ public final class SimulatedDisk {
     List<Runnable> resumedOperations = List.copyOf(stalledOperations);
     stalledOperations.clear();
     resumedOperations.forEach(Runnable::run);
+  }
+
+  /** Sets the fault that the store reports although appends succeed, or none if it is null. */
+  public void setFault(@Nullable String newFault) {
+    fault = newFault;
   }
 
   public void enableAnomaly(Anomaly anomaly) {

@@ -1,9 +1,9 @@
 package dev.weir.core.durability.copies;
 
+import dev.weir.core.health.DiskCondition;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.Store;
-import dev.weir.core.store.StoreStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,13 +32,7 @@ final class DiskProbe {
     Futures.handleOutcome(
         loop,
         Futures.awaitAll(operations),
-        unused -> {
-          StoreStatus status = store.getStatus();
-          isWorking.complete(
-              status.fault() == null
-                  && status.recentReadError() == null
-                  && (status.error() == null || status.hasFullDisk()));
-        },
+        unused -> isWorking.complete(DiskCondition.of(store.getStatus()).holdsCopies()),
         failure -> isWorking.complete(false));
     return isWorking;
   }

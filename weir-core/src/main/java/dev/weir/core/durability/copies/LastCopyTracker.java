@@ -251,7 +251,8 @@ public final class LastCopyTracker implements DataLossCheck {
         syncAge.getLagMs(),
         syncAge.hasUnsyncedOutage(),
         countAwaitedNodes()
-            + (view == null ? 0 : listRelatedBannedNodes(view, context.selfId()).size()));
+            + (view == null ? 0 : listRelatedBannedNodes(view, context.selfId()).size()),
+        syncAge.listLaggingPeers());
   }
 
   /**

@@ -3,8 +3,12 @@ package dev.weir.core.durability.copies;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.membership.Membership;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.ring.ClusterView;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,9 @@ final class SyncAge {
   private @Nullable Long syncedNanos;
   private @Nullable Long lastOutageNanos;
   private long lastSampleNanos;
+
+  /** By peer: when writes may last have reached it and bypassed this node. */
+  private final Map<NodeId, Long> peerOutageTimesNanos = new HashMap<>();
 
   SyncAge(NodeContext context, Membership membership, PeerHealth health, Repair repair) {
     this.context = context;
@@ -53,6 +60,22 @@ final class SyncAge {
     return lastOutageNanos != null && (syncedNanos == null || lastOutageNanos - syncedNanos > 0);
   }
 
+  List<NodeId> listLaggingPeers() {
+    Map<NodeId, Long> lagsMs = repair.getSyncLagsMs();
+    peerOutageTimesNanos.keySet().retainAll(lagsMs.keySet());
+    return lagsMs.entrySet().stream()
+        .filter(entry -> isLagging(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean isLagging(NodeId peer, long lagMs) {
+    Long outageNanos = peerOutageTimesNanos.get(peer);
+    return CopyStatus.isLagging(lagMs)
+        || (outageNanos != null
+            && lagMs >= TimeUnit.NANOSECONDS.toMillis(lastSampleNanos - outageNanos));
+  }
+
   private void detectOutage() {
     long nowNanos = context.loop().getNanos();
     boolean wasPaused = nowNanos - lastSampleNanos > PAUSE_NANOS;
@@ -61,10 +84,15 @@ final class SyncAge {
     if (view == null) {
       return;
     }
-    if (wasPaused
-        || health.isLocalDiskSlow()
-        || !view.getPeers(context.selfId()).stream().allMatch(health::isReachable)) {
+    boolean hasLocalOutage = wasPaused || health.isLocalDiskSlow();
+    if (hasLocalOutage) {
       lastOutageNanos = nowNanos;
+    }
+    for (NodeId peer : view.getPeers(context.selfId())) {
+      if (hasLocalOutage || !health.isReachable(peer)) {
+        lastOutageNanos = nowNanos;
+        peerOutageTimesNanos.put(peer, nowNanos);
+      }
     }
   }
 
