@@ -2,6 +2,7 @@ package dev.weir.core.backup;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -123,7 +124,7 @@ final class BackupProtocol {
               input ->
                   new PartResponse(
                       KeyStateCodec.WITH_LOADED_VALUES.decode(input),
-                      input.isReadable() && input.readBoolean())));
+                      FrameTrailer.hasSuffix(input) && input.readBoolean())));
 
   static final RpcMethod<RestoreRequest, RestoreReply> RESTORE =
       new RpcMethod<>(

@@ -2,6 +2,7 @@ package dev.weir.core.range;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -88,7 +89,7 @@ final class RangeProtocol {
   }
 
   private static KeyRange decodeTagKey(KeyRange range, ByteBuf input) {
-    return range.withTagKey(input.isReadable() ? Key.CODEC.decode(input) : null);
+    return range.withTagKey(FrameTrailer.hasSuffix(input) ? Key.CODEC.decode(input) : null);
   }
 
   /** A request ends with a suffix, which holds a component that {@link KeyRange#CODEC} omits. */

@@ -14,6 +14,8 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyTransfer;
+import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
@@ -98,6 +100,18 @@ class LaggingStampTest extends SingleKeyScenario {
                     || READ_AND_STAMP_MESSAGE_IDS.contains(id));
 
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void backupReadsAPartOfAKeyAfterALag() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(20);
+
+    PartRequest request = new KeyTransfer(Key.of(KEY)).createRequest(KeyState.EMPTY);
+    assertThat(cluster.callNode(third, node -> node.getBackup().readPart(request)).versions())
+        .hasSize(1);
   }
 
   @Test
