@@ -88,7 +88,7 @@ Each was compiled over the product alone, and run from seed 0 until 5 seeds had 
   sequence, and a later context replaced the put alone. Collecting the tombstone dropped the vector entry that recorded this, before
   the third replica had it. `5b2f1b5` had introduced that rule and passed 1,200 seeds. A review found the same bug during this run;
   the three seeds pass with its fix, `2e78a68`, and `CollectionLagTest.contextOutlivesCollectedTombstoneOfTheSameSequence` covers it.
-- **Open, reasoned only: the removal of a hint is not logged.** A replay can put a removed hint back over a later hint with a lower
+- **Reasoned only, and [since refuted](bugs/ST-43.md): the removal of a hint is not logged.** A replay could put a removed hint back over a later hint with a lower
   sequence of the same writer. That needs a checkpoint interval above the grace period; the defaults are 30 s and 10 minutes.
 
 ## The runs after the TTL invariant

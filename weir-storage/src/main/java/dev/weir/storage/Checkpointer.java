@@ -105,6 +105,26 @@ final class Checkpointer {
    */
   private volatile boolean isCacheFilling;
 
+  /** {@link CommitLog#getAppendedBytes}, for the checkpoint thread. */
+  private volatile long appendedLogBytes;
+
+  private final class FlushPressure implements RunFlush.Pressure {
+    @Override
+    public boolean isUrgent() {
+      return isUrgent;
+    }
+
+    @Override
+    public boolean mustFinish() {
+      return isCacheFilling || resources.checkpointThread.isClosed();
+    }
+
+    @Override
+    public double getLogProgress() {
+      return (double) appendedLogBytes / maxLogBytes;
+    }
+  }
+
   Checkpointer(
       StoreResources resources,
       Recovery recovery,
@@ -177,6 +197,7 @@ final class Checkpointer {
   void startIfLarge() {
     double backlog = getBacklog();
     if (running != null) {
+      appendedLogBytes = log.getAppendedBytes();
       isCacheFilling = index.cache.getActiveBytes() > maxRepairedBytes;
       isUrgent = backlog > URGENT_BACKLOG || !diskSpace.hasQuota(SpaceUse.CLIENT_VALUE);
     } else if (backlog >= 1
@@ -266,6 +287,7 @@ final class Checkpointer {
     index.valueLog.flush();
     long loggedBytes = log.getAppendedBytes() - snapshotLogBytes;
     snapshotLogBytes = log.getAppendedBytes();
+    appendedLogBytes = snapshotLogBytes;
     snapshotNanos = System.nanoTime();
     isUrgent = false;
     isCacheFilling = false;
@@ -338,12 +360,15 @@ final class Checkpointer {
   /** Returns {@code checkpoint} with as much of its new history in runs as is possible now. */
   private CompletableFuture<Checkpoint> flushRuns(Checkpoint checkpoint) {
     RunCandidates candidates = checkpoint.generation().runCandidates;
+    int[] partitionIndexes =
+        Arrays.stream(candidates.listPartitionIndexes())
+            .filter(partitionIndex -> !hasUnmergedRuns(partitionIndex, MAX_UNMERGED_RUN_COUNT))
+            .toArray();
     if (candidates.selectWindows().isEmpty()
         || diskSpace.getQuotaBytes(SpaceUse.BACKGROUND_VALUE) < candidates.getByteCount()
-        || Arrays.stream(candidates.listPartitionIndexes()).anyMatch(this::hasMergeBacklog)) {
+        || partitionIndexes.length == 0) {
       return CompletableFuture.completedFuture(checkpoint);
     }
-    diskSpace.chargeBytes(candidates.getByteCount());
     var pages =
         new PageReader(
             resources.files,
@@ -358,25 +383,33 @@ final class Checkpointer {
             checkpoint,
             pages,
             createPacer(ROWS_PER_SLICE),
-            () -> isCacheFilling || resources.checkpointThread.isClosed(),
+            new FlushPressure(),
+            partitionIndexes,
             expiryTime.wallMs());
+    diskSpace.setUnwrittenFlushBytes(flush::estimateUnwrittenBytes);
     return CompletableFuture.allOf(
             awaitCommits(resources.logWriter), awaitCommits(resources.valueWriter))
         .thenCompose(unused -> resources.checkpointThread.call(flush::flushRuns))
         .handle(
             (flushed, failure) -> {
               resources.pages.returnPages();
+              diskSpace.setUnwrittenFlushBytes(() -> 0);
               return failure == null ? flushed : checkpoint;
             });
   }
 
-  private boolean hasMergeBacklog(int partitionIndex) {
+  /** Imports stop before flushes do, so that a refill leaves new history its compression. */
+  boolean hasRoomForImport(int partitionIndex) {
+    return !hasUnmergedRuns(partitionIndex, MAX_UNMERGED_RUN_COUNT * 3 / 4);
+  }
+
+  private boolean hasUnmergedRuns(int partitionIndex, int minCount) {
     List<StoredRun> runs = resources.runs.listActiveRuns(partitionIndex);
-    return runs.size() >= MAX_UNMERGED_RUN_COUNT
+    return runs.size() >= minCount
         && runs.stream()
                 .filter(stored -> mergePlanner.awaitsValueMerge(stored, expiryTime.wallMs()))
                 .count()
-            >= MAX_UNMERGED_RUN_COUNT;
+            >= minCount;
   }
 
   /** Returns the segments that the last checkpoint lists as empty, and that still are. */

@@ -51,7 +51,12 @@ public final class DataDirectory implements AutoCloseable {
    */
   public static DataDirectory open(Path path, String nodeName) throws IOException {
     try {
-      DurableFiles.createDirectories(path);
+      // An existing directory may be a mount point, or hold files of others.
+      if (Files.exists(path)) {
+        DurableFiles.createDirectories(path);
+      } else {
+        DurableFiles.createPrivateDirectory(path);
+      }
       DataDirectory directory = lockDirectory(path.toRealPath());
       try {
         directory.checkIdentity(nodeName);

@@ -129,12 +129,15 @@ final class DeltaWriter {
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {
-    // A value may be copied to a value segment, and each of its frames repeats the key.
+    KeyState located =
+        resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isNewKey);
+    // A value that stays loaded is copied to a value segment. Each of its frames repeats the key.
     diskSpace.chargeBytes(
-        2 * RecordFormat.getLoadedBytes(delta)
+        RecordFormat.getLoadedBytes(delta)
+            + RecordFormat.getLoadedBytes(located)
             + 3L * key.key().getBytes().length
             + (long) RECORD_OVERHEAD_BYTES * delta.vector().countEntries());
-    return resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isNewKey);
+    return located;
   }
 
   void answerWhenDurable(long sequence, ApplyResult result, Consumer<ApplyResult> callback) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +60,7 @@ final class DiskSpace {
 
   private long runningCompactionBytes;
   private long unwrittenMergeBytes;
+  private LongSupplier unwrittenFlushBytes = () -> 0;
   private long extraDeletionBytes;
   private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
   private boolean isPrewriting;
@@ -244,7 +246,16 @@ final class DiskSpace {
   }
 
   private long getUnwrittenBytes() {
-    return log.getUnsyncedBytes() + index.valueLog.getUnsyncedBytes() + unwrittenMergeBytes;
+    return log.getUnsyncedBytes()
+        + index.valueLog.getUnsyncedBytes()
+        + unwrittenMergeBytes
+        + unwrittenFlushBytes.getAsLong();
+  }
+
+  /** Keeps room for the rest of a flush through all measurements, until the next call. */
+  void setUnwrittenFlushBytes(LongSupplier byteCount) {
+    chargeBytes(byteCount.getAsLong());
+    unwrittenFlushBytes = byteCount;
   }
 
   /** Keeps room for the rest of a merge. The next measurement takes it from the reserve file. */

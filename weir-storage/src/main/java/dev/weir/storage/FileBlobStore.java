@@ -56,7 +56,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   /** Reads all blobs. Blocks, so it must not run on {@code loop}. */
   public static FileBlobStore open(Path directory, EventLoop loop, DiskFaults faults)
       throws IOException {
-    DurableFiles.createDirectories(directory);
+    DurableFiles.createPrivateDirectory(directory);
     // The previous process may have renamed a file without syncing the directory.
     DurableFiles.syncDirectory(directory);
     var contents = new HashMap<String, byte[]>();

@@ -148,6 +148,7 @@ public final class LogStore implements Store, AutoCloseable {
             new Scrubber(resources, recovery, scanner, relocator, checkpointer, diskSpace, log),
             merger,
             runCollector,
+            new RunGarbageScan(resources, dataLoss),
             relocator);
     runner = new OperationRunner(resources, clientWrites, remover);
     reads =

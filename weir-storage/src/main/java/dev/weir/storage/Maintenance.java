@@ -21,6 +21,7 @@ final class Maintenance {
   private final DataLossTracker dataLoss;
   private final SegmentCleaner cleaner;
   final RunMerger merger;
+  private final RunGarbageScan garbageScan;
   private final Checkpointer checkpointer;
   private final TombstoneCollector collector;
   private final List<LongFunction<CompletableFuture<Long>>> jobs;
@@ -40,8 +41,10 @@ final class Maintenance {
       Scrubber scrubber,
       RunMerger merger,
       RunCollector runCollector,
+      RunGarbageScan garbageScan,
       ValueRelocator relocator) {
     this.merger = merger;
+    this.garbageScan = garbageScan;
     this.checkpointer = checkpointer;
     this.filters = filters;
     this.writer = writer;
@@ -58,6 +61,7 @@ final class Maintenance {
                 diskSpace.hasQuota(SpaceUse.DELETION)
                     ? collector.runStep(maxBytes)
                     : CompletableFuture.completedFuture(0L),
+            garbageScan::runStep,
             merger::runStep,
             runCollector::runStep,
             relocator::runUnpinStep,
@@ -105,7 +109,7 @@ final class Maintenance {
   double getBacklog() {
     double backlog = Math.max(getUrgentBacklog(), merger.getBacklog());
     backlog = Math.max(backlog, needsFilterRebuild ? FILTER_BACKLOG : 0);
-    boolean hasWork = backlog > 0 || !dataLoss.damagedSegmentIds.isEmpty();
+    boolean hasWork = backlog > 0 || garbageScan.hasWork() || !dataLoss.damagedSegmentIds.isEmpty();
     return hasWork ? Math.min(1, Math.max(PENDING_BACKLOG, backlog)) : 0;
   }
 }

@@ -54,11 +54,12 @@ final class MergePlanner {
       var copiedIds = new IntOpenHashSet();
       long outputBytes = 0;
       for (StoredRun input : inputs) {
-        outputBytes += estimateLiveBytes(input, input.getLayout().keyShare());
-        for (RunLayout.Share share : input.getLayout().valueShares()) {
-          if (isCopied.test(share.segmentId())) {
-            copiedIds.add(share.segmentId());
-            outputBytes += estimateLiveBytes(input, share);
+        outputBytes += estimateLiveKeyBytes(input);
+        List<RunLayout.Share> shares = input.getLayout().valueShares();
+        for (int i = 0; i < shares.size(); i++) {
+          if (isCopied.test(shares.get(i).segmentId())) {
+            copiedIds.add(shares.get(i).segmentId());
+            outputBytes += input.getLiveBytes(i);
           }
         }
       }
@@ -222,21 +223,30 @@ final class MergePlanner {
         .toList();
   }
 
-  private static long estimateLiveBytes(StoredRun stored, RunLayout.Share share) {
-    return share.byteCount() * stored.getLiveCount() / stored.getLayout().entryCount();
+  private static long estimateLiveKeyBytes(StoredRun stored) {
+    RunLayout layout = stored.getLayout();
+    return Math.max(1, layout.keyShare().byteCount() * stored.getLiveCount() / layout.entryCount());
   }
 
-  /** Returns the rewrites that free the emptiest segment, if there is too much garbage. */
+  /**
+   * Returns the rewrites that free the segments without a live value, which copy only keys. Without
+   * those, they free the emptiest segment if there is too much garbage.
+   */
   List<Merge> planCleaning(boolean isDiskLow, long clientQuotaBytes) {
     var liveBytesById = new Int2LongOpenHashMap();
     for (StoredRun stored : runs.listRuns()) {
       if (!stored.isRetired()) {
-        stored
-            .getLayout()
-            .listShares()
-            .forEach(
-                share -> liveBytesById.addTo(share.segmentId(), estimateLiveBytes(stored, share)));
+        liveBytesById.addTo(
+            stored.getLayout().keyShare().segmentId(), estimateLiveKeyBytes(stored));
+        List<RunLayout.Share> shares = stored.getLayout().valueShares();
+        for (int i = 0; i < shares.size(); i++) {
+          liveBytesById.addTo(shares.get(i).segmentId(), stored.getLiveBytes(i));
+        }
       }
+    }
+    liveBytesById.keySet().removeIf((int segmentId) -> !segments.hasSegment(segmentId));
+    if (liveBytesById.containsValue(0)) {
+      return planRewrites(segmentId -> liveBytesById.getOrDefault(segmentId, 1) == 0);
     }
     double minFraction = isDiskLow ? LOW_DISK_MAX_LIVE_FRACTION : MAX_LIVE_FRACTION;
     long garbageBytes = 0;

@@ -26,7 +26,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,11 +52,24 @@ final class RunFlush {
     }
   }
 
+  /** What the writes that arrive meanwhile demand of a flush. Any thread. */
+  interface Pressure {
+    /** The flush then syncs less often. */
+    boolean isUrgent();
+
+    /** No further pass starts while this holds. */
+    boolean mustFinish();
+
+    /** Returns the log's growth in checkpoint sizes. The flush ends once it has risen by 1. */
+    double getLogProgress();
+  }
+
   private final StoreResources resources;
   private final Checkpoint checkpoint;
   private final PageReader pages;
   private final Runnable pacer;
-  private final BooleanSupplier mustFinish;
+  private final Pressure pressure;
+  private final int[] partitionIndexes;
   private final long nowMs;
   private final LongSet selectedWindows;
   private final IntSet sourceIds = new IntOpenHashSet();
@@ -68,30 +81,44 @@ final class RunFlush {
   private final FlushedRuns result = new FlushedRuns();
   private final byte[] frame = new byte[2 * RunWriter.MAX_KEY_BYTES + RunWriter.MAX_VALUE_BYTES];
 
-  /** No further pass of {@code pages} starts while {@code mustFinish} holds. */
+  private double endLogProgress;
+  private final AtomicLong syncedBytes = new AtomicLong();
+
   RunFlush(
       StoreResources resources,
       Checkpoint checkpoint,
       PageReader pages,
       Runnable pacer,
-      BooleanSupplier mustFinish,
+      Pressure pressure,
+      int[] partitionIndexes,
       long nowMs) {
     this.resources = resources;
     this.checkpoint = checkpoint;
     this.pages = pages;
     this.pacer = pacer;
-    this.mustFinish = mustFinish;
+    this.pressure = pressure;
+    this.partitionIndexes = partitionIndexes;
     this.nowMs = nowMs;
     selectedWindows = checkpoint.generation().runCandidates.selectWindows();
     checkpoint.manifest().segments().forEach(segment -> sourceIds.add(segment.id()));
   }
 
+  /** Returns an upper bound for the disk space that the flush will still take. Any thread. */
+  long estimateUnwrittenBytes() {
+    return Math.max(0, checkpoint.generation().runCandidates.getByteCount() - syncedBytes.get());
+  }
+
+  private boolean isOverdue() {
+    return pressure.getLogProgress() >= endLogProgress;
+  }
+
   /** Returns the checkpoint with durable runs, or unchanged after an I/O error. */
   Checkpoint flushRuns() throws IOException {
+    endLogProgress = pressure.getLogProgress() + 1;
     try {
       runFirstPass();
       for (Int2ObjectMap<IntList> pass : laterPasses.values()) {
-        if (!mustFinish.getAsBoolean()) {
+        if (!pressure.mustFinish() && !isOverdue()) {
           runLaterPass(pass);
         }
       }
@@ -110,7 +137,7 @@ final class RunFlush {
 
   private void runFirstPass() throws IOException {
     Generation generation = checkpoint.generation();
-    for (int partitionIndex : generation.runCandidates.listPartitionIndexes()) {
+    for (int partitionIndex : partitionIndexes) {
       generation.visitSorted(
           partitionIndex,
           flags -> (flags & Generation.RUN_CANDIDATE) != 0,
@@ -158,14 +185,18 @@ final class RunFlush {
       throws IOException {
     Version version = state.versions().get(0);
     int frameBytes = RecordFormat.getValueFrameBytes(key, version);
-    if (!pages.tryReadFrame(version.location(), frameBytes, frame)) {
+    if (isOverdue() || !pages.tryReadFrame(version.location(), frameBytes, frame)) {
       return;
     }
     RunScope scope = RunScope.of(partitionIndex, state);
     Window window =
         windows.computeIfAbsent(
             scope.window(),
-            unused -> new Window(new RunOutput(resources.files, resources.format, resources.runs)));
+            unused ->
+                new Window(
+                    new RunOutput(
+                        resources.files, resources.format, resources.runs, pressure::isUrgent)));
+    long earlierBytes = window.output.getSyncedBytes();
     window.output.writer.addEntry(
         key, state, frame, frameBytes - version.valueLength(), version.valueLength());
     window.output.addExpiry(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
@@ -177,6 +208,9 @@ final class RunFlush {
       finishRun(window);
       result.newSegments.addAll(window.output.finishSegments());
       windows.remove(scope.window());
+    }
+    if (window.output.getSyncedBytes() > earlierBytes) {
+      syncedBytes.addAndGet(window.output.getSyncedBytes() - earlierBytes);
     }
     for (int pacedBytes = 0; pacedBytes < frameBytes; pacedBytes += BYTES_PER_PACER_UNIT) {
       pacer.run();

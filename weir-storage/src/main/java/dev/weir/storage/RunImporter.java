@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +37,12 @@ final class RunImporter {
   private static final Logger LOG = LoggerFactory.getLogger(RunImporter.class);
   private static final long IDLE_TIMEOUT_MS = 5_000;
   private static final long CHECKPOINT_POLL_MS = 20;
+
+  /**
+   * A waiting page holds a scheduler slot and its source's window. After this many polls, which is
+   * well below the timeout of a step, pages are declined until the checkpoint ends.
+   */
+  private static final int MAX_POLL_COUNT = 200;
 
   /** Each has two write buffers of about 1 MiB. */
   private static final int MAX_OPEN_OUTPUT_COUNT = 12;
@@ -73,6 +78,7 @@ final class RunImporter {
   private final Map<Long, Output> outputsByWindow = new LinkedHashMap<>();
   private Cancellable idleTimer = () -> {};
   private boolean isRunning;
+  private int pollCount;
 
   RunImporter(
       StoreResources resources,
@@ -107,22 +113,35 @@ final class RunImporter {
   private void startBatch() {
     idleTimer.cancel();
     isRunning = true;
-    while (!queue.isEmpty() && (!writer.acceptsAnyRepair() || checkpointer.getError() != null)) {
+    boolean awaitsCheckpoint = checkpointer.getImportBacklog() >= 1;
+    pollCount = awaitsCheckpoint ? Math.min(MAX_POLL_COUNT, pollCount + 1) : 0;
+    while (!queue.isEmpty()
+        && (!writer.acceptsAnyRepair()
+            || checkpointer.getError() != null
+            || pollCount == MAX_POLL_COUNT
+            || !checkpointer.hasRoomForImport(queue.element().partitionIndex()))) {
       queue.remove().result().complete(new BitSet());
     }
     if (queue.isEmpty()) {
       isRunning = false;
       idleTimer =
           resources.loop.scheduleMillis(IDLE_TIMEOUT_MS, () -> closeOutputs(output -> true));
-    } else if (checkpointer.getImportBacklog() >= 1) {
+    } else if (awaitsCheckpoint) {
       checkpointer.startIfLarge();
       resources.loop.scheduleMillis(CHECKPOINT_POLL_MS, this::startBatch);
     } else {
-      runBatch(
-          Stream.generate(queue::remove)
-              .limit(Math.min(queue.size(), MAX_BATCH_PAGE_COUNT))
-              .toList());
+      runBatch(takeBatch());
     }
+  }
+
+  private List<Request> takeBatch() {
+    var batch = new ArrayList<Request>();
+    do {
+      batch.add(queue.remove());
+    } while (batch.size() < MAX_BATCH_PAGE_COUNT
+        && !queue.isEmpty()
+        && checkpointer.hasRoomForImport(queue.element().partitionIndex()));
+    return batch;
   }
 
   private void runBatch(List<Request> batch) {

@@ -122,6 +122,7 @@ final class StoreResources implements AutoCloseable {
     mailbox = new Mailbox(loop::runWithCachedTime);
     backgroundMailbox = new Mailbox(loop::executeBackground);
     Path segmentDirectory = directory.resolve("segments");
+    DurableFiles.createPrivateDirectory(directory);
     DurableFiles.createDirectories(segmentDirectory);
     files =
         new SegmentFiles(

@@ -1,11 +1,14 @@
 package dev.weir.storage;
 
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,5 +52,23 @@ class DataDirectoryTest {
     Path file = Files.createFile(root.resolve("file"));
     assertThatThrownBy(() -> DataDirectory.open(file, "n0"))
         .hasMessageContaining("cannot use " + file);
+  }
+
+  @Test
+  void otherUsersCannotReachStoredData() throws IOException {
+    Path path = root.resolve("new");
+    try (var directory = DataDirectory.open(path, "n0")) {
+      assertThat(Files.getPosixFilePermissions(path)).doesNotContain(OTHERS_READ, OTHERS_EXECUTE);
+      Files.setPosixFilePermissions(
+          Files.createDirectory(directory.getStoreDirectory()),
+          PosixFilePermissions.fromString("rwxr-xr-x"));
+
+      try (var fixture = new StoreFixture(directory.getStoreDirectory(), 1)) {
+        fixture.restart();
+      }
+
+      assertThat(Files.getPosixFilePermissions(directory.getStoreDirectory()))
+          .isEqualTo(PosixFilePermissions.fromString("rwxr-x---"));
+    }
   }
 }

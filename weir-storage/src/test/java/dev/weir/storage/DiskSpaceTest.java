@@ -258,4 +258,20 @@ class DiskSpaceTest extends StoreTestBase {
           return fixture.loop.get(() -> space.getQuotaBytes(SpaceUse.CLIENT_VALUE)) > 5 << 20;
         });
   }
+
+  @Test
+  void burstWithinTheRoomForValuesNeedsNoMeasurement() {
+    measureDisk(2);
+    long quotaBytes =
+        fixture.loop.get(() -> fixture.store.diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE));
+    KeyState put =
+        Writes.createPut(
+            Writes.createDot("writer", 1), Writes.START_MS, Version.NEVER_EXPIRES, 10_000);
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.fileThread, 2);
+    try {
+      fixture.writeKeysInBursts(0, (int) (quotaBytes * 3 / 4 / 10_000), 10, number -> put);
+    } finally {
+      release.complete(null);
+    }
+  }
 }

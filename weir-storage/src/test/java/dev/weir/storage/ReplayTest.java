@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A replay must reach the values of the running store. Writers here reuse low sequences, and
@@ -210,5 +211,25 @@ class ReplayTest extends StoreTestBase {
                 refusedVectors.merge(key, delta.vector(), VersionVector::merge);
               }
             });
+  }
+
+  /** The removal of a delivered hint is not logged, so a replay merges the next hint into it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedHintReplacesNoLaterHintOfRestartedSequence(boolean isCheckpointed)
+      throws IOException {
+    fixture.apply(KEY, Writes.createPut(Writes.createDot("writer", 100), nowMs, nowMs + 1000, 10));
+    if (isCheckpointed) {
+      emptyCaches();
+    }
+    fixture.removeAllKeys();
+    KeyState restarted =
+        Writes.createPut(
+            Writes.createDot("writer", 1), nowMs + ROUND_MS, Version.NEVER_EXPIRES, 10);
+    assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
+
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY).versions()).containsAll(restarted.versions());
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -265,6 +266,9 @@ class RunFaultTest extends RunTestBase {
 
     StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && Files.notExists(file));
     assertThat(fixture.getStatus().corruptionCount()).isPositive();
+    // A timed checkpoint would move the repaired keys to a run during the verification.
+    fixture.settings.put("storage.checkpoint_interval_ms", "3600000");
+    fixture.restart();
     repairStore();
     verifyStore();
   }
@@ -377,5 +381,65 @@ class RunFaultTest extends RunTestBase {
     assertThat(countRows()).isZero();
     assertThat(listRuns()).hasSizeGreaterThan(6);
     verifyAcrossPowerLoss();
+  }
+
+  /** Starts a checkpoint whose flush of 6,000 keys blocks in its first read until the release. */
+  private CompletableFuture<Void> startBlockedFlush(CompletableFuture<Void> release) {
+    CompletableFuture<Void> threadRelease =
+        blockThreads(fixture.store.resources.checkpointThread, 1);
+    CompletableFuture<Void> firstCheckpoint = fixture.loop.start(fixture.store::writeCheckpoint);
+    for (int i = 0; i < 60; i++) {
+      applyDeltas(createReports());
+    }
+    var isReading = new CompletableFuture<Void>();
+    fixture.disk.readFault =
+        () -> {
+          if (isReading.complete(null)) {
+            release.join();
+          }
+          return false;
+        };
+    threadRelease.complete(null);
+    fixture.loop.await(firstCheckpoint);
+    CompletableFuture<Void> checkpoint = fixture.loop.start(fixture.store::writeCheckpoint);
+    fixture.loop.await(isReading);
+    return checkpoint;
+  }
+
+  @Test
+  void flushEndsOnceTheNextCheckpointIsDue() throws IOException {
+    fixture.settings.put("storage.checkpoint_kib", "1024");
+    fixture.restart();
+    var release = new CompletableFuture<Void>();
+    CompletableFuture<Void> checkpoint = startBlockedFlush(release);
+    fixture.writeKeysInBursts(0, 1500, 100, StoreTestBase::createFirstPut);
+
+    release.complete(null);
+    fixture.loop.await(checkpoint);
+
+    assertThat(listRuns().stream().mapToInt(StoredRun::getLiveCount).sum())
+        .isLessThan(VEHICLE_COUNT);
+    IntStream.range(0, 1500)
+        .forEach(number -> expected.put(StoreFixture.getKey(number), createFirstPut(number)));
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
+  void runningFlushKeepsItsDiskSpace() throws IOException {
+    fixture.volume = new BoundedVolume(fixture.directory, 400 << 20);
+    fixture.restart();
+    var release = new CompletableFuture<Void>();
+    CompletableFuture<Void> checkpoint = startBlockedFlush(release);
+    try {
+      fixture.loop.call(fixture.store.diskSpace::awaitMeasurement);
+      long freeBytes = fixture.volume.getFreeBytes();
+      fixture.loop.call(fixture.store.diskSpace::awaitMeasurement);
+
+      assertThat(fixture.loop.get(fixture.store.diskSpace::getFreeBytes))
+          .isLessThan(freeBytes - 500L * expected.size());
+    } finally {
+      release.complete(null);
+    }
+    fixture.loop.await(checkpoint);
   }
 }

@@ -342,4 +342,41 @@ class RunShippingTest extends RunTestBase {
     expected.clear();
     verifyAcrossPowerLoss();
   }
+
+  @Test
+  void importDeclinesPagesWhileItsCheckpointIsStalled() throws IOException {
+    fixture.settings.put("storage.checkpoint_kib", "64");
+    fixture.restart();
+    List<RunPage> pages = readPages();
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.checkpointThread, 1);
+    try {
+      List<Integer> importedCounts =
+          pages.stream().map(page -> fixture.loop.await(startImport(page)).cardinality()).toList();
+
+      assertThat(importedCounts.get(0)).isPositive();
+      assertThat(importedCounts).last().isEqualTo(0);
+    } finally {
+      release.complete(null);
+    }
+    shipRuns();
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
+  void importsLeaveFlushesRoomBelowTheLimitOfUnmergedRuns() {
+    RunPage page = readPages().get(0);
+    LogStore store = fixture.store;
+    var imports = new ArrayList<CompletableFuture<BitSet>>();
+    for (int i = 0; i < 300; i++) {
+      var indexes = new BitSet();
+      indexes.set(i);
+      imports.add(fixture.loop.start(() -> store.getRuns().importPage(0, page, indexes)));
+    }
+    imports.forEach(fixture.loop::await);
+    assertThat(listRuns()).hasSizeBetween(128, 255);
+
+    flushReports(1, 1);
+
+    assertThat(countRows()).isZero();
+  }
 }

@@ -20,10 +20,13 @@ import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.run.RunWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,6 +355,74 @@ class SortedRunsTest extends RunTestBase {
     fixture.restart();
     mergeAndFreeRuns();
 
+    verifyAcrossPowerLoss();
+  }
+
+  private void deleteKeys(Predicate<Key> isSelected) {
+    var deletes = new HashMap<Key, KeyState>();
+    expected.forEach(
+        (key, state) -> {
+          if (isSelected.test(key)) {
+            deletes.put(
+                key,
+                Writes.createDelete(
+                    Writes.createDot("cleaner", 1), FIRST_MS + 400_000, state.vector()));
+          }
+        });
+    applyDeltas(deletes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void garbageOfFewLargeValuesIsMeasuredInBytes(boolean isRestarted) throws IOException {
+    var photos = new HashMap<Key, KeyState>();
+    for (int vehicleId = 0; vehicleId < 50; vehicleId++) {
+      photos.put(
+          Key.of("vehicle:{%d}:photo".formatted(vehicleId)),
+          Writes.createPut(
+              Writes.createDot("camera-" + vehicleId, 1), FIRST_MS, FIRST_MS + TTL_MS, 30_000));
+    }
+    applyDeltas(photos);
+    flushReports(1, 20);
+    long runBytes = sumRunFileBytes();
+    fixture.settings.put("storage.checkpoint_kib", "256");
+    emptyCaches();
+    deleteKeys(photos::containsKey);
+    if (isRestarted) {
+      emptyCaches();
+    }
+
+    mergeAndFreeRuns();
+    mergeAndFreeRuns();
+
+    assertThat(sumRunFileBytes()).isLessThan(runBytes / 3);
+    verifyAcrossPowerLoss();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void segmentOfMergedRunIsRemovedWithItsLastLiveValue(boolean isRestarted) throws IOException {
+    fixture.settings.put("storage.segment_kib", "512");
+    fixture.restart();
+    flushReports(1, 20);
+    Set<Key> firstKeys = Set.copyOf(expected.keySet());
+    int segmentId = listRuns().get(0).getLayout().valueShares().get(0).segmentId();
+    Path file = fixture.directory.resolve("segments").resolve(segmentId + ".runs");
+    flushReports(4, 20);
+    mergeAndFreeRuns();
+    assertThat(listRuns()).hasSize(1);
+    Key lastKey = getReportKey(7, 7);
+    deleteKeys(key -> firstKeys.contains(key) && !key.equals(lastKey));
+    mergeAndFreeRuns();
+    assertThat(file).exists();
+
+    deleteKeys(lastKey::equals);
+    if (isRestarted) {
+      emptyCaches();
+    }
+    mergeAndFreeRuns();
+
+    assertThat(file).doesNotExist();
     verifyAcrossPowerLoss();
   }
 

@@ -9,13 +9,22 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** File system operations whose effect survives a power loss once they return. */
 public final class DurableFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(DurableFiles.class);
+
   /** Suffix of the file that an interrupted {@link #replaceFile} leaves behind. */
   public static final String TEMPORARY_SUFFIX = ".tmp";
 
@@ -47,6 +56,26 @@ public final class DurableFiles {
       syncNewEntry(Files.createDirectories(directory));
     } else if (Files.isReadable(parent) && Files.isWritable(parent)) {
       syncDirectory(parent); // In any other parent, this method did not create it.
+    }
+  }
+
+  /**
+   * As {@link #createDirectories}, and denies other users access to {@code directory}, and so to
+   * everything in it. The owner's and the group's permissions stay.
+   */
+  public static void createPrivateDirectory(Path directory) throws IOException {
+    createDirectories(directory);
+    var view = Files.getFileAttributeView(directory, PosixFileAttributeView.class);
+    if (view == null) {
+      return;
+    }
+    Set<PosixFilePermission> permissions = view.readAttributes().permissions();
+    if (permissions.removeAll(PosixFilePermissions.fromString("------rwx"))) {
+      try {
+        view.setPermissions(permissions);
+      } catch (FileSystemException e) { // Another user owns it, or its file system has fixed modes.
+        LOG.warn("other users keep their access to {}: {}", directory, e.getReason());
+      }
     }
   }
 

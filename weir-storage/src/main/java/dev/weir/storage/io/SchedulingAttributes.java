@@ -55,7 +55,10 @@ final class SchedulingAttributes {
     updateAttributes(threadId, attributes -> attributes.putInt(POLICY_OFFSET, SCHED_BATCH));
   }
 
-  /** Keeps the nice value, and a policy that an operator has set. New threads inherit no change. */
+  /**
+   * Keeps the nice value, and a policy that an operator has set. A new thread inherits the batch
+   * policy, but not the slice, so a batch thread must start no thread of the write path.
+   */
   private static void updateAttributes(long threadId, Consumer<ByteBuffer> update) {
     var attributes = ByteBuffer.allocateDirect(ATTRIBUTES_BYTES).order(ByteOrder.nativeOrder());
     if (CALL_NUMBERS != null

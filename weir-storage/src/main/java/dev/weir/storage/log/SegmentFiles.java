@@ -218,6 +218,11 @@ public final class SegmentFiles implements AutoCloseable {
 
   /** Writes and syncs {@code commit}. The first commit of a segment creates its file. */
   void writeCommit(Commit commit) throws IOException {
+    writeUnsyncedCommit(commit);
+    syncCommits(Addresses.getSegmentId(commit.address()));
+  }
+
+  void writeUnsyncedCommit(Commit commit) throws IOException {
     int segmentId = Addresses.getSegmentId(commit.address());
     long position = Addresses.getOffset(commit.address());
     if (position == 0) {
@@ -236,6 +241,10 @@ public final class SegmentFiles implements AutoCloseable {
         channel.write(slices);
       }
     }
+  }
+
+  /** Syncs a segment that this process has created. */
+  void syncCommits(int segmentId) throws IOException {
     syncSegment(segmentId);
     Objects.requireNonNull(createdFiles.get(segmentId)).verifyPath();
   }

@@ -5,15 +5,18 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
  * Writes the frames of one new segment past the page cache, in commits that it syncs one by one, so
- * that the log never queues behind much. Blocking; one thread at a time.
+ * that the log never queues behind much. An urgent writer syncs less often, because a slow sync
+ * would otherwise limit it to less than the log accepts. Blocking; one thread at a time.
  */
 public final class SegmentWriter {
   private static final int COMMIT_BYTES = 512 << 10;
+  private static final int URGENT_SYNC_BYTES = 8 << 20;
   private static final ThreadLocal<ByteBuffer> WRITE_BUFFERS =
       ThreadLocal.withInitial(() -> SegmentFiles.allocateAligned(Addresses.BLOCK_BYTES));
 
@@ -22,10 +25,18 @@ public final class SegmentWriter {
   private final int segmentId;
   private final CRC32C crc = new CRC32C();
   private final ByteBuf commit = Wire.createBuffer(Addresses.BLOCK_BYTES);
+  private final BooleanSupplier isUrgent;
   private int commitOffset;
+  private int syncedBytes;
   private long commitCount;
 
   public SegmentWriter(SegmentFiles files, FrameFormat format, int segmentId) {
+    this(files, format, segmentId, () -> false);
+  }
+
+  public SegmentWriter(
+      SegmentFiles files, FrameFormat format, int segmentId, BooleanSupplier isUrgent) {
+    this.isUrgent = isUrgent;
     this.files = files;
     this.format = format;
     this.segmentId = segmentId;
@@ -41,13 +52,16 @@ public final class SegmentWriter {
   }
 
   public int getSyncedBytes() {
-    return commitOffset;
+    return syncedBytes;
   }
 
   /** Appends a frame whose payload {@code encoder} writes, and returns its address. */
   public long appendFrame(Consumer<ByteBuf> encoder) throws IOException {
     if (commit.writerIndex() >= COMMIT_BYTES) {
-      syncFrames();
+      writeCommit();
+      if (!isUrgent.getAsBoolean() || commitOffset - syncedBytes >= URGENT_SYNC_BYTES) {
+        syncFrames();
+      }
     }
     if (!commit.isReadable()) {
       commit.writeZero(FrameFormat.COMMIT_HEADER_BYTES);
@@ -67,9 +81,16 @@ public final class SegmentWriter {
 
   /** Makes every appended frame durable. */
   public void syncFrames() throws IOException {
-    if (!commit.isReadable()) {
-      return;
+    if (commit.isReadable()) {
+      writeCommit();
     }
+    if (syncedBytes < commitOffset) {
+      files.syncCommits(segmentId);
+      syncedBytes = commitOffset;
+    }
+  }
+
+  private void writeCommit() throws IOException {
     int usedBytes = commit.writerIndex();
     commit.writerIndex(FrameFormat.FRAME_HEADER_BYTES);
     commit.writeByte(FrameFormat.FORMAT_VERSION).writeLong(++commitCount).writeInt(usedBytes);
@@ -81,7 +102,8 @@ public final class SegmentWriter {
     }
     ByteBuffer bytes = WRITE_BUFFERS.get().clear().put(commit.array(), 0, byteCount).flip();
     long address = Addresses.of(segmentId, commitOffset);
-    files.writeCommit(new Commit(commitCount, address, byteCount, List.of(), List.of(bytes)));
+    files.writeUnsyncedCommit(
+        new Commit(commitCount, address, byteCount, List.of(), List.of(bytes)));
     commitOffset += byteCount;
     commit.clear();
   }

@@ -157,7 +157,7 @@ public final class RunCursor {
     return getMetadata().mapVersions(version -> version.withLocation(location));
   }
 
-  private int getShareIndex() {
+  int getShareIndex() {
     int segmentId = getValue().block().getSegmentId();
     int shareIndex = 0;
     while (run.getLayout().valueShares().get(shareIndex).segmentId() != segmentId) {

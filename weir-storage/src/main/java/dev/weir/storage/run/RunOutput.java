@@ -8,6 +8,7 @@ import dev.weir.storage.log.SegmentTable;
 import dev.weir.storage.log.SegmentWriter;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The two new segments of a {@link RunWriter}. Blocking; one thread at a time. */
@@ -24,10 +25,16 @@ public final class RunOutput {
   private ExpiryRange expiry = ExpiryRange.EMPTY;
 
   public RunOutput(SegmentFiles files, FrameFormat format, RunTable table) {
+    this(files, format, table, () -> false);
+  }
+
+  /** While {@code isUrgent} holds, values are synced less often. */
+  public RunOutput(
+      SegmentFiles files, FrameFormat format, RunTable table, BooleanSupplier isUrgent) {
     this.files = files;
     this.table = table;
     keySegment = new SegmentWriter(files, format, table.allocateSegmentId());
-    valueSegment = new SegmentWriter(files, format, table.allocateSegmentId());
+    valueSegment = new SegmentWriter(files, format, table.allocateSegmentId(), isUrgent);
     writer = new RunWriter(keySegment, valueSegment);
   }
 

@@ -6,6 +6,7 @@ import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -40,6 +41,7 @@ public final class RunTable {
   private final Map<Integer, List<StoredRun>> activeRuns = new ConcurrentHashMap<>();
   private final Set<StoredRun> changedRuns = new LinkedHashSet<>();
   private final Set<StoredRun> pinnedRuns = new LinkedHashSet<>();
+  private final Set<StoredRun> unmeasuredRuns = new LinkedHashSet<>();
   private final AtomicLong lastRunId = new AtomicLong();
   private final AtomicInteger lastSegmentId = new AtomicInteger(Addresses.MIN_RUN_SEGMENT_ID);
   private long liveCount;
@@ -92,7 +94,7 @@ public final class RunTable {
     return liveCount;
   }
 
-  /** Rises when runs are added or retired, and when a checkpoint takes other changes. */
+  /** Rises when runs are added, retired or measured, and when a checkpoint takes other changes. */
   public long getRevision() {
     return revision;
   }
@@ -103,6 +105,9 @@ public final class RunTable {
     skipRunId(stored.run.getId());
     stored.getLayout().listShares().forEach(share -> skipSegmentId(share.segmentId()));
     liveCount += stored.getLiveCount();
+    // The shares of the entries that are dead already are unknown.
+    Arrays.fill(stored.deathCounts, stored.getLayout().entryCount() - stored.liveCount);
+    measureIfOutdated(stored);
     if (!stored.pinnedEntries.isEmpty()) {
       pinnedRuns.add(stored);
     }
@@ -133,6 +138,41 @@ public final class RunTable {
   private void markRetired(StoredRun stored) {
     liveCount -= stored.getLiveCount();
     stored.isRetired = true;
+    unmeasuredRuns.remove(stored);
+  }
+
+  private void measureIfOutdated(StoredRun stored) {
+    if (stored.needsMeasurement()) {
+      requestMeasurement(stored);
+    }
+  }
+
+  public void requestMeasurement(StoredRun stored) {
+    if (!stored.isRetired) {
+      unmeasuredRuns.add(stored);
+    }
+  }
+
+  public boolean hasUnmeasuredRun() {
+    return !unmeasuredRuns.isEmpty();
+  }
+
+  /** Returns the next run whose {@link ShareUsage} may be outdated, for a scan that starts now. */
+  public @Nullable StoredRun startMeasurement() {
+    if (unmeasuredRuns.isEmpty()) {
+      return null;
+    }
+    StoredRun stored = unmeasuredRuns.iterator().next();
+    unmeasuredRuns.remove(stored);
+    Arrays.fill(stored.deathCounts, 0);
+    return stored;
+  }
+
+  public void finishMeasurement(StoredRun stored, ShareUsage usage) {
+    stored.usage = usage;
+    measureIfOutdated(stored);
+    // A plan visits every run, so a series of scans causes only one.
+    revision += unmeasuredRuns.isEmpty() ? 1 : 0;
   }
 
   private void publishRuns(int partitionIndex, List<StoredRun> added) {
@@ -165,8 +205,23 @@ public final class RunTable {
 
   /** Returns whether the entry was live. */
   public boolean markDead(StoredRun stored, int entryIndex) {
+    return markDead(stored, entryIndex, /* firstShareIndex= */ 0, stored.deathCounts.length);
+  }
+
+  /**
+   * The entry's value is in a share from {@code firstShareIndex} to {@code endShareIndex},
+   * exclusive.
+   */
+  private boolean markDead(
+      StoredRun stored, int entryIndex, int firstShareIndex, int endShareIndex) {
     boolean wasLive = stored.markDead(entryIndex);
-    liveCount -= wasLive ? 1 : 0;
+    if (wasLive) {
+      liveCount--;
+      for (int i = firstShareIndex; i < endShareIndex; i++) {
+        stored.deathCounts[i]++;
+      }
+      measureIfOutdated(stored);
+    }
     recordChange(stored);
     return wasLive;
   }
@@ -179,7 +234,8 @@ public final class RunTable {
     StoredRun stored = Objects.requireNonNull(findRun(RunLocations.getRunId(location)));
     int entryIndex = RunLocations.getEntryIndex(location);
     stored.pinnedEntries.set(entryIndex, isValueRetained);
-    return markDead(stored, entryIndex);
+    int shareIndex = RunLocations.getShareIndex(location);
+    return markDead(stored, entryIndex, shareIndex, shareIndex + 1);
   }
 
   public @Nullable StoredRun findRun(long runId) {

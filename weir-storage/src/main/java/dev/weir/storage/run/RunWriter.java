@@ -96,10 +96,7 @@ public final class RunWriter {
   void addEntry(Key key, Consumer<ByteBuf> state, ValueReference value) throws IOException {
     startEntry(key, 0);
     keyBlock.addEntry(key, state, value);
-    BlockAddress block = value.block();
-    run.bytesByValueSegment.addTo(
-        block.getSegmentId(),
-        (double) block.frameBytes() * value.length() / Math.max(1, block.contentBytes()));
+    run.bytesByValueSegment.addTo(value.block().getSegmentId(), value.estimateStoredBytes());
   }
 
   private void startEntry(Key key, int valueBytes) throws IOException {

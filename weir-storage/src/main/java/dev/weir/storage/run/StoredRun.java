@@ -12,11 +12,18 @@ import java.util.function.IntPredicate;
  * serves only pinned values. Event loop only, except for the final fields.
  */
 public final class StoredRun {
+  /** Up to this fraction of a share can be garbage that no scan has measured. */
+  private static final double MAX_UNMEASURED_FRACTION = 0.02;
+
   public final Run run;
   public final RunScope scope;
   final BitSet pinnedEntries = new BitSet();
   int liveCount;
   boolean isRetired;
+  ShareUsage usage;
+
+  /** By value share: the entries that have died since the last scan began. */
+  final int[] deathCounts;
 
   /** The size of its row, or somewhat more. */
   long estimateRowBytes() {
@@ -29,6 +36,22 @@ public final class StoredRun {
     this.run = run;
     this.scope = scope;
     liveCount = run.getLayout().entryCount();
+    usage = ShareUsage.ofLayout(run.getLayout());
+    deathCounts = new int[run.getLayout().valueShares().size()];
+  }
+
+  /** Returns an upper bound for the live values of a share, which is 0 only if there is none. */
+  public long getLiveBytes(int shareIndex) {
+    return usage.getLiveBytes(shareIndex);
+  }
+
+  boolean needsMeasurement() {
+    for (int i = 0; i < deathCounts.length && !isRetired; i++) {
+      if (usage.isOutdated(i, deathCounts[i], MAX_UNMEASURED_FRACTION)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static StoredRun decode(byte[] row) {
