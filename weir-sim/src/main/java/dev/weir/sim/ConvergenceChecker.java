@@ -8,13 +8,16 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Marker;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.WriterCoverage;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Inspects every member's store directly, so that the check triggers no read repair. */
 public final class ConvergenceChecker {
@@ -23,7 +26,7 @@ public final class ConvergenceChecker {
   /**
    * Returns a reason why the cluster has not converged, if there is one. In a converged cluster all
    * members run and are caught up, no ring change is unfinished, no hint is left, and the replicas
-   * of each selected key hold the same live versions.
+   * of each selected key hold the same live versions and markers.
    */
   public static Optional<String> findDivergence(
       SimulatedCluster cluster, Predicate<Key> isSelected) {
@@ -103,8 +106,28 @@ public final class ConvergenceChecker {
       if (!copies.stream().allMatch(copies.get(0)::equals)) {
         return Optional.of("key " + key + " differs on " + placement.replicas() + ": " + copies);
       }
+      List<List<Marker>> markers =
+          placement.replicas().stream()
+              .map(replica -> cluster.getHost(replica).getStore().getState(partitionIndex, key))
+              .map(state -> listCurrentMarkers(state, nowMs))
+              .toList();
+      if (!markers.stream().allMatch(markers.get(0)::equals)) {
+        return Optional.of(
+            "the markers of key " + key + " differ on " + placement.replicas() + ": " + markers);
+      }
     }
     return Optional.empty();
+  }
+
+  /** Returns the dots and bounds that decide the answer to a new write. */
+  private static List<Marker> listCurrentMarkers(KeyState state, long nowMs) {
+    return state.vector().getCoverages().stream()
+        .flatMap(
+            it ->
+                it instanceof WriterCoverage writer ? writer.getMarkers().stream() : Stream.empty())
+        .filter(it -> it.localBoundMs() >= nowMs && it.coverBoundMs() >= nowMs)
+        .map(it -> new Marker(it.dot(), /* timestampMs= */ 0, it.coverBoundMs()))
+        .toList();
   }
 
   /** Includes a value that was written under fast or slow clocks. */

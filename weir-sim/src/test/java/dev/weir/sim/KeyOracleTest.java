@@ -248,18 +248,19 @@ class KeyOracleTest {
   }
 
   @Test
-  void acceptsValueWithoutItsWriterOnlyBelowAnEarlierWriteOfAnOldDisk() {
+  void acceptsPreservedValueOnlyBelowAnEarlierWriteOfAnOldDisk() {
     acknowledgeWrite(sendPut("earlier", "first", 1, Set.of(), 0), WriteOutcome.OK);
     sendPut("orphan", "first", 9, Set.of(), 0);
     acknowledgeWrite(sendPut("later", "first", 2, Set.of(), 0), WriteOutcome.OK);
-    assertThat(oracle.checkValueWithoutWriter("later")).isPresent();
+    assertThat(oracle.checkPreservedValue("later")).isPresent();
 
     oracle.recordOldDisk(Set.of("orphan"));
 
-    assertThat(oracle.checkValueWithoutWriter("earlier")).isPresent();
+    assertThat(oracle.checkPreservedValue("earlier")).isPresent();
     assertThat(checkRead("orphan", "later")).isPresent();
-    assertThat(oracle.checkValueWithoutWriter("later")).isEmpty();
+    assertThat(oracle.checkPreservedValue("later")).isEmpty();
     assertThat(checkRead("orphan", "later")).isEmpty();
+    assertThat(oracle.checkValueWithoutWriter("later")).isPresent();
 
     acknowledgeWrite(sendPut("merged", "second", 1, Set.of("orphan", "later"), 0), WriteOutcome.OK);
     assertThat(checkRead("merged")).isEmpty();

@@ -231,7 +231,7 @@ public final class LogStore implements Store, AutoCloseable {
     var owner = new PartitionKey(partitionIndex, key);
     remover.cancelRemoval(owner);
 
-    if (origin == Origin.REPAIR || origin == Origin.REPLICA_COPY) {
+    if (origin == Origin.REPAIR) {
       repairWrites.applyPage(partitionIndex, List.of(new KeyEntry(key, delta)), origin, callback);
     } else if (origin == Origin.CLIENT && (diskSpace.isLow() || deferredDeletes.hasDeletes())) {
       deferredDeletes.applyWrite(owner, delta, callback);

@@ -10,7 +10,6 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Bounds;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -93,25 +92,23 @@ class BulkWritesTest extends StoreTestBase {
   }
 
   @Test
-  void replicaCopyKeepsItsRestartVisibleAcrossAPowerLoss() throws IOException {
-    fixture.writeKeys(0, 200, number -> createDatedPut(100, NOW_MS - 2 * HOUR_MS));
+  void laterBoundOfARetryKeepsItsStampAcrossAPowerLoss() throws IOException {
+    fixture.writeKeys(0, 200, number -> createDatedPut(100, NOW_MS - HOUR_MS / 2));
     List<KeyEntry> page =
         IntStream.range(0, 200)
-            .mapToObj(number -> new KeyEntry(getKey(number), createDatedPut(2, NOW_MS)))
+            .mapToObj(number -> new KeyEntry(getKey(number), createDatedPut(100, NOW_MS)))
             .toList();
     var result = new CompletableFuture<ApplyResult>();
     fixture.loop.execute(
-        () -> fixture.store.applyRepairs(0, page, Origin.REPLICA_COPY, result::complete));
+        () -> fixture.store.applyRepairs(0, page, Origin.REPAIR, result::complete));
     assertResults(List.of(result), ApplyResult.DURABLE);
     KeyState stored = fixture.read(0, getKey(7));
 
     fixture.restartAfterPowerLoss();
 
     StoreFixture.verifyValues(stored);
-    assertThat(
-            EarlyRestarts.hideValues(stored, 0, Long.MAX_VALUE)
-                .hasVersion(Writes.createDot("writer", 2)))
-        .isTrue();
+    assertThat(stored.versions().stream().map(Version::timestampMs))
+        .containsExactlyInAnyOrder(NOW_MS - HOUR_MS / 2, NOW_MS);
     assertThat(fixture.read(0, getKey(7))).isEqualTo(stored);
   }
 

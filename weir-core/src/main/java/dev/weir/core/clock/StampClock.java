@@ -90,8 +90,10 @@ public final class StampClock {
   private long horizonMs;
   private long horizonFloorMs;
 
-  /** The horizon of new writes. It passes {@link #horizonMs} while a member is overdue. */
+  /** The horizon of new writes. It can pass {@link #horizonMs}. */
   private long writeHorizonMs;
+
+  private boolean hasTrailingHorizon;
 
   private boolean hasHeardFromPeer;
   private boolean hasSteppedForward;
@@ -342,7 +344,23 @@ public final class StampClock {
     return suspensionCount;
   }
 
+  /**
+   * Makes the horizon of new writes follow the stamp clock. The cluster's horizon stalls while a
+   * member is unreachable, and a marker would then cover the writes that follow its period.
+   */
+  public void enableTrailingHorizon() {
+    hasTrailingHorizon = true;
+  }
+
+  /** Returns a time below the stamps of all nodes whose lag is known. */
+  public long getTrailingHorizonMs() {
+    return getMillis() - getLag().lagMs() - FLOOR_LAG_MS;
+  }
+
   public WriteTime getWriteTime() {
+    if (hasTrailingHorizon) {
+      raiseWriteHorizon(getTrailingHorizonMs());
+    }
     return new WriteTime(getMillis(), writeHorizonMs, wallClock.getWriteMillis());
   }
 

@@ -1,8 +1,8 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.StateSummaries;
 import dev.weir.core.version.Version;
@@ -90,15 +90,10 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     } else if (service.votes.getVote(partitionIndex) != startVote
         || !context.clock().isConfirmed()) {
       succeed(UNCOUNTED);
-    } else if (EarlyRestarts.hasEarlyRestart(state, startWatermarkMs, dispatcher.purgeDelayMs)) {
-      succeed(UNCOUNTED); // A coordinator also knows the other replica's complete time.
     } else if (reservation != null) {
       // A coordinator answers for a key that is too large, or has outgrown the reservation.
       ReadResult result = createResult(state);
-      succeed(
-          result.isLoaded()
-              ? new DirectReply<>(replyVote, StateSummaries.summarizeState(key, state), result)
-              : UNCOUNTED);
+      succeed(result.isLoaded() ? createReply(state, result) : UNCOUNTED);
     } else if (state.getCostBytes() > maxValueBytes && role == DirectRole.PRIMARY) {
       reservation =
           service.coordinator.readBudget.reserve(
@@ -107,8 +102,22 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
               () -> fail(ErrorCode.OVERLOADED, ReadBudget.OVERLOAD_MESSAGE));
     } else {
       ReadResult result = state.getCostBytes() > maxValueBytes ? null : createResult(state);
-      succeed(new DirectReply<>(replyVote, StateSummaries.summarizeState(key, state), result));
+      succeed(createReply(state, result));
     }
+  }
+
+  /**
+   * A summary beside a result includes no lower sequence if its marker may be late for the other
+   * replica, whose complete time is at most this node's horizon floor.
+   */
+  private DirectReply<ReadResult> createReply(KeyState state, @Nullable ReadResult result) {
+    StateSummary summary = StateSummaries.summarizeState(key, state);
+    boolean mayBeLate =
+        result != null
+            && summary.writerHash() != 0
+            && LateMarkers.hasMarkerBefore(state, context.stamps().getState().horizonFloorMs());
+    return new DirectReply<>(
+        replyVote, mayBeLate ? new StateSummary(summary.digest(), 0, 0, 0) : summary, result);
   }
 
   private ReadResult createResult(KeyState state) {

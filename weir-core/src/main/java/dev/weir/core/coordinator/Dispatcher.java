@@ -10,7 +10,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
-import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.store.ApplyResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -33,7 +32,7 @@ final class Dispatcher {
   final NodeContext context;
   final Topology topology;
   final ContextIssuer contextIssuer;
-  final long purgeDelayMs;
+
   final PeerHealth health;
   final FallbackSelector fallbacks;
   final OwnCopyQueue ownCopies;
@@ -54,7 +53,7 @@ final class Dispatcher {
     this.topology = topology;
     this.contextIssuer = new ContextIssuer(context, topology);
     this.health = health;
-    this.purgeDelayMs = Absence.getPurgeDelayMs(context.settings());
+
     this.fallbacks = new FallbackSelector(context, health);
     this.ownCopies = new OwnCopyQueue(context, health);
     this.margin =

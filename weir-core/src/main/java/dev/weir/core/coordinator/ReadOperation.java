@@ -14,7 +14,6 @@ import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.version.Dot;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
 import dev.weir.protocol.ErrorCode;
@@ -320,10 +319,7 @@ final class ReadOperation extends Operation<ReadResult> {
     resources.repair().repairCopies(key, merged, countedCopies);
     long watermarkMs = ReplicaCopy.getWatermarkMs(countedCopies);
     if (!lacksClock) {
-      succeedWith(
-          EarlyRestarts.hideValues(merged, watermarkMs, dispatcher.purgeDelayMs),
-          watermarkMs,
-          ReadSource.QUORUM);
+      succeedWith(merged, watermarkMs, ReadSource.QUORUM);
     } else if (allowsStale) {
       succeedWith(merged, watermarkMs, ReadSource.STALE);
     } else {

@@ -9,12 +9,10 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeException;
 import dev.weir.core.replica.WriteBack;
-import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -161,23 +159,17 @@ final class PageReads {
         key, merged, dependencies.isBackup() ? null : createResult(key, merged, time));
   }
 
-  /** No later change would deliver an early restart, so it is shown as a stale read shows it. */
   private ReadResult createResult(Key key, Merged merged, ReadTime time) {
     if (merged.state().hasExpiringVersion() && !context.stamps().canDetectExpiry()) {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
-    long purgeDelayMs = Absence.getPurgeDelayMs(context.settings());
-    ReadSource source =
-        EarlyRestarts.hasEarlyRestart(merged.state(), merged.watermarkMs(), purgeDelayMs)
-            ? ReadSource.STALE
-            : ReadSource.QUORUM;
     return ReadResult.of(
         dependencies.coordinator().getContextIssuer(),
         key,
         merged.state(),
         merged.watermarkMs(),
         time,
-        source);
+        ReadSource.QUORUM);
   }
 
   private void addRead(KeyRead read, List<Key> unloadedKeys) {

@@ -4,12 +4,10 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -133,9 +131,7 @@ final class RangeOperation {
         : scanAfter(lastKey);
   }
 
-  private void addEntry(Key key, KeyState merged, long watermarkMs) {
-    KeyState state =
-        EarlyRestarts.hideValues(merged, watermarkMs, Absence.getPurgeDelayMs(context.settings()));
+  private void addEntry(Key key, KeyState state, long watermarkMs) {
     if (!isClockConfirmed && state.hasExpiringVersion()) {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }

@@ -3,7 +3,6 @@ package dev.weir.core.replica;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
@@ -19,28 +18,35 @@ import java.util.TreeMap;
  * because {@link KeyState#merge} alone lets a late marker remove an acknowledged value.
  *
  * @param nowMs the stamp clock's time
+ * @param keepsWriter see {@link LateMarkers#preserveValues}
  */
-public record CopyMerger(long nowMs) {
+public record CopyMerger(long nowMs, boolean keepsWriter) {
   /** The result is valid for one merge. */
   public static CopyMerger of(NodeContext context) {
-    return new CopyMerger(context.stamps().getMillis());
+    return new CopyMerger(context.stamps().getMillis(), context.protocol7Features().isOpen());
   }
 
+  /** Returns what a replica stores once it has pulled from all of {@code copies}. */
   public KeyState mergeCopies(List<ReplicaCopy> copies) {
-    KeyState merged = KeyState.EMPTY;
-    for (int i = 0; i < copies.size(); i++) {
-      merged = EarlyRestarts.mergeCopies(merged, copies.get(i).state());
-    }
-    KeyState result = merged;
+    KeyState merged = joinCopies(copies, /* skippedIndex= */ -1);
     for (int i = 0; i < copies.size(); i++) {
       ReplicaCopy copy = copies.get(i);
       KeyState preserved =
-          LateMarkers.preserveValues(copy.state(), copy.watermarkMs(), nowMs, merged);
+          LateMarkers.preserveValues(
+              copy.state(), copy.watermarkMs(), nowMs, joinCopies(copies, i), keepsWriter);
       if (!preserved.isEmpty()) {
-        result = StateParts.attachValues(result.merge(preserved), preserved::findVersion);
+        merged = StateParts.attachValues(merged.merge(preserved), preserved::findVersion);
       }
     }
-    return result;
+    return merged;
+  }
+
+  private static KeyState joinCopies(List<ReplicaCopy> copies, int skippedIndex) {
+    KeyState joined = KeyState.EMPTY;
+    for (int i = 0; i < copies.size(); i++) {
+      joined = i == skippedIndex ? joined : joined.merge(copies.get(i).state());
+    }
+    return joined;
   }
 
   /**

@@ -11,7 +11,6 @@ import dev.weir.core.version.CoverExtensions;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Floor;
 import dev.weir.core.version.Floors;
 import dev.weir.core.version.KeyState;
@@ -169,8 +168,7 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
 
   private KeyState addDerivedTombstones(KeyState delta, KeyState current) {
     KeyState merged = WriteRule.mergeUnchecked(current, delta);
-    KeyState flags = EarlyRestarts.createRestoreFlags(current, merged);
-    return addRepairTombstone(flags.isEmpty() ? delta : delta.merge(flags), current, merged);
+    return addRepairTombstone(delta, current, merged);
   }
 
   /** Repair finds a change only through a version above the watermark. */

@@ -3,7 +3,6 @@ package dev.weir.core.ring;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Setting;
-import dev.weir.core.runtime.Settings;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +60,6 @@ public record Absence(
     public String getDescription() {
       return description;
     }
-  }
-
-  /** Returns the least time from the last bound of a key to its purge. */
-  public static long getPurgeDelayMs(Settings settings) {
-    return settings.get(TIMEOUT_MS).orElse(Long.MAX_VALUE);
   }
 
   public static Absence begin(NodeId node, long sinceMs) {

@@ -7,7 +7,5 @@ public enum Origin {
   /** One client write, on a node that holds it as a hint. */
   HINT,
   /** Another node's state, from repair, handoff or transfer. Never delays a client write. */
-  REPAIR,
-  /** As {@link #REPAIR}, for the whole state of a replica, whose restarts must stay visible. */
-  REPLICA_COPY
+  REPAIR
 }

@@ -50,8 +50,8 @@ public interface Store {
       int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback);
 
   /**
-   * As {@link #apply} with {@link Origin#REPAIR} or {@link Origin#REPLICA_COPY}, for a page of one
-   * or more deltas. After {@link ApplyResult#FAILED}, any of them may be stored.
+   * As {@link #apply} with {@link Origin#REPAIR}, for a page of one or more deltas. After {@link
+   * ApplyResult#FAILED}, any of them may be stored.
    */
   default void applyRepairs(
       int partitionIndex, List<KeyEntry> deltas, Origin origin, Consumer<ApplyResult> callback) {

@@ -4,9 +4,9 @@ import dev.weir.core.version.Bounds;
 import dev.weir.core.version.CrossOriginRule;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.Marker;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
@@ -49,72 +49,65 @@ public final class WriteRule {
     if (origin == Origin.REPAIR) {
       return acceptDelta(current, delta, mergeUnchecked(current, delta));
     }
-    if (origin == Origin.REPLICA_COPY) {
-      return acceptCopy(current, delta, watermarkMs);
-    }
     KeyState write = WriterBranches.routeWrite(current, delta);
     return decideClientWrite(current, write, origin, watermarkMs, limits, readTime);
-  }
-
-  /** The flags that {@code copy} calls for are logged with it, because a replay has no origin. */
-  private static Decision acceptCopy(KeyState current, KeyState copy, long watermarkMs) {
-    KeyState merged = mergeUnchecked(current, copy);
-    KeyState flags = EarlyRestarts.createFlags(copy, merged, watermarkMs);
-    if (flags.isEmpty()) {
-      return acceptDelta(current, copy, merged);
-    }
-    KeyState delta = copy.merge(flags);
-    return acceptDelta(current, delta, mergeUnchecked(current, delta));
   }
 
   /**
    * Merges a delta that cannot be refused: a repair, or a logged write that was never decided.
    *
-   * <p>Invariant: a write that replaces a value leaves a version at its timestamp or later, because
-   * repair finds a change only through a version above the watermark. A superseded write keeps its
-   * context but not its version, so it leaves a tombstone until the watermark passes it. Every node
-   * and every replay derives the same one.
-   *
    * @return {@code current} if {@code delta} adds nothing
    */
   public static KeyState mergeUnchecked(KeyState current, KeyState delta) {
-    KeyState merged =
-        EarlyRestarts.addFlags(current, CrossOriginRule.freeVersions(current.merge(delta)));
-    Version superseded = findSupersededWrite(delta, current, merged);
-    if (superseded == null) {
-      superseded = findSupersededWrite(current, delta, merged);
+    return completeMerge(current, delta, current.merge(delta));
+  }
+
+  /**
+   * Invariant: a write that changes a key leaves a version at its timestamp or later, because
+   * repair finds a change only through a version above the watermark. A superseded write can keep
+   * its context or its marker but not its version, and a retry its bound but not its stamp. Each
+   * then leaves a tombstone until the watermark passes it. Every node and every replay derives the
+   * same one.
+   */
+  private static KeyState completeMerge(KeyState current, KeyState delta, KeyState joined) {
+    KeyState merged = CrossOriginRule.freeVersions(joined);
+    Version absorbed = findAbsorbedWrite(delta, current, merged);
+    if (absorbed == null) {
+      absorbed = findAbsorbedWrite(current, delta, merged);
     }
-    if (superseded == null) {
+    if (absorbed == null) {
       return merged;
     }
     long horizonMs =
-        superseded.dot().actor().origin().isForeign()
-            ? superseded.timestampMs()
-            : superseded.horizonMs();
+        absorbed.dot().actor().origin().isForeign() ? absorbed.timestampMs() : absorbed.horizonMs();
     Version tombstone =
-        Version.ofTombstone(DotGenerator.deriveDot(superseded), superseded.writtenAtMs())
-            .withStamp(superseded.timestampMs(), horizonMs);
+        Version.ofTombstone(DotGenerator.deriveDot(absorbed), absorbed.writtenAtMs())
+            .withStamp(absorbed.timestampMs(), horizonMs);
     return merged.merge(KeyState.ofWrite(tombstone, tombstone.timestampMs(), VersionVector.EMPTY));
   }
 
   /**
    * Returns the latest version of {@code source}, if it is later than all of {@code merged} and
-   * {@code source} replaced a value of {@code target}.
+   * {@code source} has brought its marker to {@code target}, or replaced a value there.
    */
-  private static @Nullable Version findSupersededWrite(
+  private static @Nullable Version findAbsorbedWrite(
       KeyState source, KeyState target, KeyState merged) {
     Version latest = findLatestVersion(source);
-    if (latest == null || merged.findVersion(latest.dot()) != null) {
+    Version latestMerged = findLatestVersion(merged);
+    if (latest == null
+        || (latestMerged != null && latestMerged.timestampMs() >= latest.timestampMs())) {
       return null;
     }
-    Version latestMerged = findLatestVersion(merged);
-    if (latestMerged != null && latestMerged.timestampMs() >= latest.timestampMs()) {
-      return null;
+    Marker marker = merged.vector().findMarker(latest.dot());
+    Marker known = target.vector().findMarker(latest.dot());
+    if (marker != null && (known == null || known.coverBoundMs() < marker.coverBoundMs())) {
+      return latest;
     }
     boolean hasReplacedValue =
-        target.versions().stream()
-            .filter(version -> version.kind() != Version.Kind.TOMBSTONE)
-            .anyMatch(version -> merged.findVersion(version.dot()) == null);
+        !merged.hasVersion(latest.dot())
+            && target.versions().stream()
+                .filter(version -> version.kind() != Version.Kind.TOMBSTONE)
+                .anyMatch(version -> merged.findVersion(version.dot()) == null);
     return hasReplacedValue ? latest : null;
   }
 
@@ -203,17 +196,21 @@ public final class WriteRule {
     if (crossOriginRefusal != null) {
       return new Decision(crossOriginRefusal, current, null);
     }
-    Decision decision =
-        acceptDelta(
-            base, write, EarlyRestarts.addFlags(base, CrossOriginRule.freeVersions(joined)));
+    Decision decision = acceptDelta(base, write, completeMerge(base, write, joined));
     KeyState merged = decision.state();
     Dot coveringDot =
         merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;
     if (coveringDot != null) {
       ApplyResult refusal = createRefusal(current, version, coveringDot);
+      // Another node's copy also has an effect if that node would preserve it.
       boolean isOutlasted =
-          current.vector().findCoveringDot(version.dot(), write.getBoundMs(version)) == null;
+          current.vector().findCoveringDot(version.dot(), write.getBoundMs(version)) == null
+              || LateMarkers.mayPreserveWrite(current.collect(watermarkMs), version);
       return new Decision(isOutlasted ? refusal.toOutlasted() : refusal, current, null);
+    }
+    // Only repair can preserve a value, so a context with a late marker must arrive that way.
+    if (LateMarkers.coversValue(current, watermarkMs, watermarkMs, write)) {
+      return new Decision(ApplyResult.FAILED, current, null);
     }
     ApplyResult restartRefusal =
         origin == Origin.CLIENT ? findRestartRefusal(current, version, watermarkMs) : null;

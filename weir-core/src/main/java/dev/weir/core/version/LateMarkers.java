@@ -4,29 +4,37 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Keeps the writes of an old disk from replacing a sequence that restarted while it was away.
+ * Keeps old writes from replacing a sequence that restarted before they arrived.
  *
- * <p>A marker is <em>late</em> for a copy that lacks it, although the copy is complete beyond its
- * stamp. Only a disk that was out of service can bring one. The key may have accepted lower
- * sequences meanwhile, which the marker would have refused and now covers.
+ * <p>A marker is <em>late</em> for a version that a copy holds if it was stamped before that
+ * version's horizon, and the copy had reason to accept the version without it:
  *
- * <p>Invariant: a late marker removes no value that was written after it. The merge is unchanged:
- * whoever merges such a marker adds one more write with that value. It has no writer, and every
- * node derives the same one.
+ * <ul>
+ *   <li>The copy is complete beyond the marker's stamp. Only a disk that was out of service, or a
+ *       fenced node, can bring such a marker.
+ *   <li>The copy has a higher sequence that replaces the marker's write, and whose period ended
+ *       before the version was written.
+ * </ul>
+ *
+ * <p>Invariant: late markers remove no version. The merge is unchanged: whoever merges them writes
+ * the version again, under its writer and position in one of the {@link WriterBranches}. Every node
+ * derives the same write, and each higher sequence that was stamped later replaces it.
  *
  * <p>A copy also lacks the markers that it has purged. A value that such a marker covers arrives
  * below the copy's purge time, which proves that it never got {@code OK}. The copy flags it, and no
  * marker whose bound has passed is late for a flagged value.
  */
 public final class LateMarkers {
+  private static final ClusterOrigin BRANCH = ClusterOrigin.LOCAL.withBranch(1);
+
   private LateMarkers() {}
 
-  /** Returns false if no marker of {@code state} is late for a copy with {@code completeMs}. */
-  public static boolean hasMarkerBefore(KeyState state, long completeMs) {
+  /** Returns false if no marker of {@code state} is late for a horizon up to {@code horizonMs}. */
+  public static boolean hasMarkerBefore(KeyState state, long horizonMs) {
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer && writer.actor().origin().isLocal()) {
         for (Marker marker : writer.markers) {
-          if (getStampMs(state, marker) < completeMs) {
+          if (marker.timestampMs() < horizonMs) {
             return true;
           }
         }
@@ -36,20 +44,22 @@ public final class LateMarkers {
   }
 
   /**
-   * Returns the writes that keep the values of {@code copy}, which is complete to {@code
+   * Returns the writes that keep the versions of {@code copy}, which is complete to {@code
    * completeMs}, from the late markers of {@code other}. They are loaded where {@code copy} is.
+   *
+   * @param keepsWriter false while a member runs 0.4.0 or 0.3.0, which derive a write without a
+   *     writer
    */
   public static KeyState preserveValues(
-      KeyState copy, long completeMs, long nowMs, KeyState other) {
+      KeyState copy, long completeMs, long nowMs, KeyState other, boolean keepsWriter) {
     KeyState writes = KeyState.EMPTY;
     List<Version> versions = copy.versions();
     for (int i = 0; i < versions.size(); i++) {
       Version version = versions.get(i);
-      if (isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other)) {
+      if ((keepsWriter || version.kind() == Version.Kind.VALUE)
+          && isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other)) {
         writes =
-            writes.merge(
-                KeyState.ofWrite(
-                    removeWriter(version), copy.getBoundMs(version), VersionVector.EMPTY));
+            writes.merge(keepsWriter ? moveToBranch(copy, version) : removeWriter(copy, version));
       }
     }
     return writes;
@@ -57,8 +67,8 @@ public final class LateMarkers {
 
   /** Returns whether {@link #preserveValues} has a write to return. */
   public static boolean coversValue(KeyState copy, long completeMs, long nowMs, KeyState other) {
-    for (Version version : copy.versions()) {
-      if (isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other)) {
+    for (int i = 0; i < copy.versions().size(); i++) {
+      if (isCoveredOnlyByLateMarkers(copy, copy.versions().get(i), completeMs, nowMs, other)) {
         return true;
       }
     }
@@ -72,27 +82,69 @@ public final class LateMarkers {
         version -> isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other));
   }
 
-  /** Returns whether higher sequences cover {@code version}, and all are late and precede it. */
   private static boolean isCoveredOnlyByLateMarkers(
       KeyState copy, Version version, long completeMs, long nowMs, KeyState other) {
-    if (version.kind() != Version.Kind.VALUE
-        || !version.dot().actor().origin().isLocal()
-        || other.findVersion(version.dot()) != null
-        || !(other.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer)) {
+    Dot dot = version.dot();
+    if (!dot.actor().origin().isLocal()
+        || !(other.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer)) {
       return false;
     }
-    boolean isCovered = false;
-    for (Marker marker : writer.markers) {
-      if (marker.dot().comparePosition(version.dot()) > 0
-          && marker.boundMs() >= version.horizonMs()) {
-        if (getStampMs(other, marker) >= Math.min(completeMs, version.horizonMs())
-            || (marker.boundMs() < nowMs && (hasFlag(copy, version) || hasFlag(other, version)))) {
+    boolean hasHigherMarker = false;
+    for (int i = 0; i < writer.markers.size(); i++) {
+      Marker marker = writer.markers.get(i);
+      if (marker.dot().comparePosition(dot) > 0 && marker.coverBoundMs() >= version.horizonMs()) {
+        if (!isMissedByCompleteCopy(marker, copy, version, completeMs, nowMs, other)
+            && !isReplacedInEndedPeriod(marker, copy, version)) {
           return false;
         }
-        isCovered = true;
+        hasHigherMarker = true;
       }
     }
-    return isCovered;
+    Marker earlierAttempt = other.vector().findMarker(dot);
+    return (hasHigherMarker
+            || (earlierAttempt != null && isReplacedInEndedPeriod(earlierAttempt, copy, version)))
+        && !copy.merge(other).hasVersion(dot)
+        // A replica that had the late marker may have routed the write to the branch itself.
+        && other.vector().findMarker(dot.withOrigin(BRANCH)) == null;
+  }
+
+  private static boolean isMissedByCompleteCopy(
+      Marker marker, KeyState copy, Version version, long completeMs, long nowMs, KeyState other) {
+    return getStampMs(other, marker) < Math.min(completeMs, getStartMs(copy, version))
+        && !(marker.boundMs() < nowMs && (hasFlag(copy, version) || hasFlag(other, version)));
+  }
+
+  private static boolean isReplacedInEndedPeriod(Marker marker, KeyState copy, Version version) {
+    return marker.timestampMs() < version.horizonMs()
+        && hasEndedSuccessor(copy, marker, getStartMs(copy, version));
+  }
+
+  private static boolean hasEndedSuccessor(KeyState state, Marker marker, long timeMs) {
+    return state.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer
+        && writer.markers.stream()
+            .anyMatch(
+                higher ->
+                    higher.dot().comparePosition(marker.dot()) > 0
+                        && marker.timestampMs() <= higher.coverBoundMs()
+                        && higher.coverBoundMs() < timeMs);
+  }
+
+  /**
+   * Returns whether a copy could preserve {@code write}, which {@code state} refuses, if it has the
+   * ended markers of {@code state} but not the others.
+   */
+  public static boolean mayPreserveWrite(KeyState state, Version write) {
+    Dot coveringDot = state.vector().findCoveringDot(write);
+    Marker marker = coveringDot == null ? null : state.vector().findMarker(coveringDot);
+    return marker != null && hasEndedSuccessor(state, marker, write.horizonMs());
+  }
+
+  /**
+   * Returns a time that precedes the write. A restore can raise a horizon, but no marker's stamp.
+   */
+  private static long getStartMs(KeyState copy, Version version) {
+    Marker own = copy.vector().findMarker(version.dot());
+    return own == null ? version.horizonMs() : Math.min(version.horizonMs(), own.timestampMs());
   }
 
   /**
@@ -120,25 +172,46 @@ public final class LateMarkers {
     return state.hasVersion(DotGenerator.deriveDot(version));
   }
 
-  /** A retry or a restore gives a version a later stamp than its marker has. */
+  /** A retry can stamp a marker again, and a retry or a restore its version. */
   private static long getStampMs(KeyState state, Marker marker) {
     Version version = state.findVersion(marker.dot());
-    return version == null ? marker.timestampMs() : version.timestampMs();
+    return Math.max(marker.timestampMs(), version == null ? 0 : version.timestampMs());
   }
 
-  private static Version removeWriter(Version version) {
+  /**
+   * The digest changes, because the version's own marker can stay in branch 0. The new marker's
+   * stamp separates the late markers from the successors.
+   */
+  private static KeyState moveToBranch(KeyState copy, Version version) {
+    Dot dot = version.dot();
+    var movedDot =
+        new Dot(dot.actor().withOrigin(BRANCH), dot.epoch(), dot.sequence(), ~dot.digest());
+    long boundMs = copy.getBoundMs(version);
+    boolean hasTtl = version.expiresAtMs() != Version.NEVER_EXPIRES;
+    var marker =
+        new Marker(
+            movedDot,
+            getStartMs(copy, version),
+            boundMs,
+            boundMs,
+            hasTtl ? version.expiresAtMs() : Marker.NO_EXPIRY_TIME);
+    Version moved =
+        version
+            .withDot(movedDot)
+            .withPayload(version.valueLength(), version.value(), /* newLocation= */ 0)
+            .withTimelineTag(version.timelineTag())
+            .withArrivals(version.arrival(), version.forwardedArrival());
+    return new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of(moved));
+  }
+
+  private static KeyState removeWriter(KeyState copy, Version version) {
     Dot dot = version.dot();
     long hash = Key.HASHER.hashLongLongToLong(dot.actor().getHash(), dot.getHash());
     var actor = new Actor(false, ByteBuffer.allocate(Long.BYTES).putLong(hash).array());
-    return new Version(
-        new Dot(actor, 0, 0),
-        version.timestampMs(),
-        version.horizonMs(),
-        version.writtenAtMs(),
-        version.expiresAtMs(),
-        version.kind(),
-        version.valueLength(),
-        version.value(),
-        /* location= */ 0);
+    Version moved =
+        version
+            .withDot(new Dot(actor, 0, 0))
+            .withPayload(version.valueLength(), version.value(), /* newLocation= */ 0);
+    return KeyState.ofWrite(moved, copy.getBoundMs(version), VersionVector.EMPTY);
   }
 }

@@ -42,6 +42,9 @@ public final class KeyOracle {
    */
   private static final long WATERMARK_LAG_NANOS = SECONDS.toNanos(12);
 
+  /** A horizon trails its node's clock by 2.5 s, and a client may use it for as long again. */
+  private static final long HORIZON_LAG_NANOS = SECONDS.toNanos(5);
+
   /** A restarted sequence that got {@code OK}, and the first quorum read that then returned it. */
   private record ShownWrite(WriteRecord write, RequestInterval read) {}
 
@@ -70,10 +73,10 @@ public final class KeyOracle {
   /** The end of the last period in which a replica may have known of an overdue member. */
   private long purgeEndNanos;
 
-  /** The values of writers that Weir has returned without their writer. */
+  /** The values that Weir has written again, to keep them from a late higher sequence. */
   private final Set<String> preservedValues = new HashSet<>();
 
-  private final Set<String> valuesSeenWithWriter = new HashSet<>();
+  private final Set<String> valuesSeenAsOriginal = new HashSet<>();
 
   /** {@code hasPermanentDeletes} is false for the deletes of release 0.2.0. */
   public KeyOracle(Duration gracePeriod, Duration absenceTimeout, boolean hasPermanentDeletes) {
@@ -100,24 +103,32 @@ public final class KeyOracle {
     values.stream().filter(orphanCandidates::contains).forEach(orphans::add);
   }
 
-  public void recordValuesWithWriter(Set<String> values) {
-    valuesSeenWithWriter.addAll(values);
+  public void recordOriginalValues(Set<String> values) {
+    valuesSeenAsOriginal.addAll(values);
   }
 
-  /** A value loses its writer only if an old disk has brought an earlier, higher sequence. */
+  /** No value loses its writer. */
   public Optional<String> checkValueWithoutWriter(String value) {
+    return getAttempts(value).isEmpty() || getWrite(value).writer() == null
+        ? Optional.empty()
+        : Optional.of("value " + value + " has lost its writer");
+  }
+
+  /**
+   * Weir keeps a value beside a higher sequence only if an old disk has brought that sequence, or
+   * if the period of an expiring one had ended.
+   */
+  public Optional<String> checkPreservedValue(String value) {
     List<WriteAttempt> sends = getAttempts(value);
-    if (sends.isEmpty() || getWrite(value).writer() == null) {
-      return Optional.empty();
-    }
-    long lastSendNanos = sends.get(sends.size() - 1).interval.startNanos;
+    WriteAttempt last = sends.get(sends.size() - 1);
     if (attempts.stream()
-        .filter(it -> orphanCandidates.contains(it.write.name()))
+        .filter(it -> it.write.followsInSequence(last.write))
+        .filter(it -> it.interval.startNanos < last.interval.startNanos)
         .noneMatch(
             it ->
-                it.write.followsInSequence(getWrite(value))
-                    && it.interval.startNanos < lastSendNanos)) {
-      return Optional.of("value " + value + " has lost its writer");
+                orphanCandidates.contains(it.write.name())
+                    || !mustBeRemembered(it.write, last, last.interval))) {
+      return Optional.of("value " + value + " was preserved without a late sequence");
     }
     preservedValues.add(value);
     return Optional.empty();
@@ -243,13 +254,17 @@ public final class KeyOracle {
   /** A value that remains was never replaced, except by an unacknowledged write that was lost. */
   private Optional<String> checkEarlierMiss(String value) {
     RequestInterval miss = firstMisses.get(value);
-    if (miss == null || preservedValues.contains(value) || getAttempts(value).size() > 1) {
+    if (miss == null || getAttempts(value).size() > 1) {
       return Optional.empty();
     }
     WriteAttempt attempt = getAttempts(value).get(0);
     return attempts.stream()
             .filter(it -> it.outcome == null && it.interval.startNanos <= miss.endNanos)
-            .anyMatch(it -> mayReplace(it, attempt))
+            .filter(
+                it ->
+                    !preservedValues.contains(value)
+                        || it.interval.endNanos > attempt.interval.startNanos)
+            .anyMatch(it -> mayRemove(it, attempt))
         ? Optional.empty()
         : Optional.of("a quorum read with %s hid (%s)".formatted(miss, attempt));
   }
@@ -413,10 +428,15 @@ public final class KeyOracle {
   private boolean mustReplace(WriteAttempt replacer, WriteAttempt attempt, RequestInterval read) {
     WriteRecord write = attempt.write;
     if (preservedValues.contains(write.name())) {
-      // Only a context that has seen it without its writer replaces it.
-      return !valuesSeenWithWriter.contains(write.name())
-          && getAttempts(write.name()).size() == 1
-          && replacer.write.contextValues().contains(write.name());
+      // A context that has seen the original does not replace it.
+      return getAttempts(write.name()).size() == 1
+          && ((!valuesSeenAsOriginal.contains(write.name())
+                  && replacer.write.contextValues().contains(write.name()))
+              || (replacer.write.followsInSequence(write)
+                  && replacer.outcome == WriteOutcome.OK
+                  && attempt.interval.endNanos < replacer.interval.startNanos
+                  && !mayOutlast(attempt, replacer.write, read)
+                  && replacer.interval.pairDowntimeNanos == 0));
     }
     if (replacer.write.followsInSequence(write)
         && !mayOutlast(attempt, replacer.write, read)
@@ -455,11 +475,21 @@ public final class KeyOracle {
         && mayBeRemembered(replacer, attempt);
   }
 
+  /** A fault can prolong the refusal of a lower sequence, but not the removal of a stored one. */
+  private boolean mayRemove(WriteAttempt replacer, WriteAttempt attempt) {
+    return (mayReplace(replacer, attempt) && isWithinPeriod(replacer, attempt, HORIZON_LAG_NANOS))
+        || mayReplaceByContext(replacer, attempt);
+  }
+
   private boolean mayReplace(WriteAttempt replacer, WriteAttempt attempt) {
     return (mayReplaceBySequence(replacer, attempt)
             && !wasShownAfter(attempt, replacer)
             && !followsShownRestart(attempt, replacer))
-        || (!replacer.isSuperseded && replacer.write.contextValues().contains(attempt.write.name()))
+        || mayReplaceByContext(replacer, attempt);
+  }
+
+  private static boolean mayReplaceByContext(WriteAttempt replacer, WriteAttempt attempt) {
+    return (!replacer.isSuperseded && replacer.write.contextValues().contains(attempt.write.name()))
         // A context also covers the deletes that its read saw, which the read does not return.
         || (attempt.write.isDelete()
             && replacer.write.hasContext()
@@ -488,14 +518,16 @@ public final class KeyOracle {
 
   /** Only a cluster whose members are all healthy has to forget a write in time. */
   private boolean mayBeRemembered(WriteAttempt replacer, WriteAttempt attempt) {
-    long maxAgeNanos =
-        getRetentionNanos(replacer.write) * 9 / 8
-            + WATERMARK_LAG_NANOS
-            + attempt.interval.maxLagNanos;
-    return isPermanent(replacer.write)
-        || attempt.interval.startNanos - replacer.interval.endNanos <= maxAgeNanos
+    return isWithinPeriod(replacer, attempt, WATERMARK_LAG_NANOS)
         || attempt.interval.clusterHealthySinceNanos
             > replacer.interval.startNanos - 2 * CLOCK_TOLERANCE_NANOS;
+  }
+
+  private boolean isWithinPeriod(WriteAttempt replacer, WriteAttempt attempt, long delayNanos) {
+    long maxAgeNanos =
+        getRetentionNanos(replacer.write) * 9 / 8 + delayNanos + attempt.interval.maxLagNanos;
+    return isPermanent(replacer.write)
+        || attempt.interval.startNanos - replacer.interval.endNanos <= maxAgeNanos;
   }
 
   /** Returns whether Weir must remember {@code write} for ever, also after its replacement. */
@@ -586,7 +618,7 @@ public final class KeyOracle {
         for (int i = attempts.size() - 1; i >= 0; i--) {
           WriteAttempt replacer = attempts.get(i);
           if (mayTakeEffect(replacer)
-              && mayReplace(replacer, attempt)
+              && mayRemove(replacer, attempt)
               && isAccountedFor(replacer, visited)) {
             accountedAttempts.add(attempt);
             return true;

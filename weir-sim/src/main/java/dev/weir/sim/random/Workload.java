@@ -8,7 +8,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyRange;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -122,8 +120,15 @@ final class Workload {
         getValueNames(versions.stream().filter(it -> !it.dot().actor().isWriter()).toList())) {
       reportViolation(tracked, versions::toString, tracked.oracle.checkValueWithoutWriter(value));
     }
-    tracked.oracle.recordValuesWithWriter(
-        getValueNames(versions.stream().filter(it -> it.dot().actor().isWriter()).toList()));
+    for (String value :
+        getValueNames(
+            versions.stream().filter(it -> it.dot().actor().origin().branch() != 0).toList())) {
+      faults.counters().increment("observation of a preserved value");
+      reportViolation(tracked, versions::toString, tracked.oracle.checkPreservedValue(value));
+    }
+    tracked.oracle.recordOriginalValues(
+        getValueNames(
+            versions.stream().filter(it -> it.dot().actor().origin().branch() == 0).toList()));
     return getValueNames(versions);
   }
 
@@ -165,29 +170,12 @@ final class Workload {
             "converged replica " + replica + " holds ",
             observeValues(tracked, ConvergenceChecker.getLiveVersions(replica, state)));
       }
-      waitForEarlyRestarts(tracked, replicas);
+
       checkConvergedValues(
           tracked,
           replicas.get(0),
           "read after convergence returned ",
           readValues(tracked, replicas.get(0)));
-    }
-  }
-
-  /** Until the key forgets a higher sequence, reads may hide a restart unless it got OK. */
-  private void waitForEarlyRestarts(TrackedKey tracked, List<SimulatedHost> replicas) {
-    BooleanSupplier hasNoEarlyRestart =
-        () -> replicas.stream().noneMatch(replica -> hasEarlyRestart(tracked, replica));
-    if (hasNoEarlyRestart.getAsBoolean()) {
-      return;
-    }
-    Set<String> values = readValues(tracked, replicas.get(0));
-    reportViolation(
-        tracked,
-        () -> "read of an early restart returned " + values,
-        tracked.oracle.checkQuorumRead(values, sender.createInstant(replicas.get(0))));
-    if (!simulator.tryRunUntil(hasNoEarlyRestart, Duration.ofSeconds(30))) {
-      throw new AssertionError("the watermark does not pass a restart of key " + tracked.key);
     }
   }
 
@@ -235,8 +223,6 @@ final class Workload {
         faults.counters().increment("feed key equal to its read");
       } else if (differsOnlyByExpiry(tracked, host, values, expected)) {
         faults.counters().increment("feed key with an expired value");
-      } else if (showsEarlyRestart(tracked, host, values)) {
-        faults.counters().increment("feed key with an early restart");
       } else if (tracked.oracle.hasUnacknowledgedWriteBefore(lossNanos)) {
         faults.counters().increment("feed key with a lost unacknowledged write");
       } else {
@@ -253,21 +239,6 @@ final class Workload {
     return Stream.concat(values.stream(), expected.stream())
         .filter(value -> values.contains(value) != expected.contains(value))
         .allMatch(value -> tracked.oracle.mayValueHaveExpired(value, sender.createInstant(host)));
-  }
-
-  /** Returns whether a read will return {@code values} once the watermark has advanced. */
-  private static boolean showsEarlyRestart(
-      TrackedKey tracked, SimulatedHost replica, Set<String> values) {
-    KeyState state = replica.getStore().getState(tracked.partitionIndex, tracked.key);
-    return hasEarlyRestart(tracked, replica)
-        && values.equals(getValueNames(ConvergenceChecker.getLiveVersions(replica, state)));
-  }
-
-  private static boolean hasEarlyRestart(TrackedKey tracked, SimulatedHost replica) {
-    return EarlyRestarts.hasEarlyRestart(
-        replica.getStore().getState(tracked.partitionIndex, tracked.key),
-        replica.getStore().getWatermarkMs(tracked.partitionIndex),
-        /* purgeDelayMs= */ Long.MAX_VALUE);
   }
 
   /** Runs until no replica holds anything of the keys that had only short TTLs and deletes. */

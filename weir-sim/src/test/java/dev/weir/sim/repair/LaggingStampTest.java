@@ -458,12 +458,13 @@ class LaggingStampTest extends SingleKeyScenario {
     checkLagUnderClocksThatAreSlowByTheStop();
   }
 
+  /** The retry follows after 30 s, between the expiry and the end of the grace period. */
   @Test
   void retryWithATimelineTagRevivesNoExpiredValue() {
-    putSequence(first, 1, 2).getResult();
+    putSequence(first, 1, 27).getResult();
     rebootAllHostsExceptOneFallback();
 
-    putSequence(first, 1, 2).getResult();
+    putSequence(first, 1, 27).getResult();
 
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }

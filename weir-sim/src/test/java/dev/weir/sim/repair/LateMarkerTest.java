@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.repair.sync.SyncSource;
+import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
@@ -12,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk returns with the only copy of sequence 50, after the writer has restarted below it. */
@@ -58,7 +60,56 @@ class LateMarkerTest extends SingleKeyScenario {
     assertReplicasHold("merged");
   }
 
-  /** Range reads and backups merge copies as they are. */
+  @ParameterizedTest
+  @EnumSource
+  void higherSequenceOfTheWriterReplacesThePreservedValue(Orphan orphan) {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, orphan);
+    putSequence(second, 1, 0).getResult();
+    restored.replaceDisk(oldImage);
+    restored.start();
+    cluster.waitUntilConverged();
+
+    assertThat(
+            cluster.waitForResponse(cluster.submitRead(second, KEY, false)).getResult().siblings())
+        .allMatch(it -> it.dot().actor().isWriter())
+        .anyMatch(it -> it.dot().sequence() == 1);
+    assertThat(putSequence(second, 61, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    assertReplicasHold("writer:61");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyReadPathKeepsTheRestartWhileOneReplicaHasTheOrphan(ReadPath path) {
+    storeOrphanOnFirstReplica();
+    third.crash();
+
+    assertThat(readValues(path, List.of(first, second)))
+        .containsExactlyInAnyOrder("writer:1", "writer:50");
+  }
+
+  @Test
+  void contextThatHasSeenOnlyTheOrphanKeepsTheRestart() {
+    storeOrphanOnFirstReplica();
+    byte[] context =
+        ContextToken.encode(
+            cluster.getView().getClusterId(), Key.of(KEY), getState(first).vector());
+
+    writeKey(second, null, 0, "other", context, 0).getResult();
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1", "other");
+  }
+
+  /** The other replicas have acknowledged sequence 1, and fetch nothing. */
+  private void storeOrphanOnFirstReplica() {
+    DiskImage oldImage = createOrphan(fallbacks.get(0), Orphan.VALUE);
+    dropMessages(RepairFixture.FETCH_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
+    fixture.storeState(KEY, oldImage.getState(fixture.getPartitionIndex(KEY), Key.of(KEY)), first);
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  /** Range reads and backups of release 0.4.0 merge copies as they are. */
   @Test
   void oldReplicaCountsOnlyOnceTheOthersHavePreservedTheValue() {
     DiskImage oldImage = createOrphan(first, Orphan.VALUE);

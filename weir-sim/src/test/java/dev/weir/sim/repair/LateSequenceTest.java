@@ -84,11 +84,23 @@ class LateSequenceTest extends SingleKeyScenario {
     assertRefilledReplicaShowsRestart();
   }
 
-  /** No period ends while a member is cut off, so the lower sequence is a late write. */
+  /** The cluster's horizon stalls while the fallbacks are cut off. */
   @Test
-  void higherSequenceReplacesALowerOneThatWasWrittenDuringTheSamePartition() {
+  void expiredHigherSequenceKeepsALowerOneThatWasWrittenDuringTheSamePartition() {
     writeHigherSequenceToFallbacks();
     fixture.runSeconds(20);
+    assertThat(putSequence(first, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    deliverHigherSequence();
+
+    assertReadsReturn("writer:2", replicas);
+    putSequence(first, 3, 0).getResult();
+    assertReadsReturn("writer:3", replicas);
+  }
+
+  @Test
+  void higherSequenceReplacesALowerOneThatWasWrittenWithinItsPeriod() {
+    writeHigherSequenceToFallbacks();
+    fixture.runSeconds(5);
     assertThat(putSequence(first, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
     deliverHigherSequence();
 

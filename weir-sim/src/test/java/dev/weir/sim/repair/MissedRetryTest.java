@@ -3,13 +3,15 @@ package dev.weir.sim.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.repair.VerifyResult;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.protocol.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A retry raises the bound of its marker, which repair by write time does not deliver. */
+/** A replica misses a write that changes a marker, but leaves no version with its stamp. */
 class MissedRetryTest extends SingleKeyScenario {
   private static final long TTL_SECONDS = 40;
 
@@ -18,18 +20,62 @@ class MissedRetryTest extends SingleKeyScenario {
   }
 
   @Test
-  void replicaThatHasCollectedAnExpiredWritePassesTheVerification() {
-    putSequence(first, 1, TTL_SECONDS).getResult();
+  void replicaThatMissedARetryGetsItsBound() {
+    putSequence(first, 10, TTL_SECONDS).getResult();
+    long firstBoundMs = getState(first).getCollectionTimeMs();
     fixture.runSeconds(25);
+    runWithoutThirdReplica(() -> putSequence(first, 10, TTL_SECONDS).getResult());
+    fixture.waitUntilWatermarkPasses(KEY, firstBoundMs);
+
+    assertThat(getState(third)).isEqualTo(getState(first));
+    assertThat(verifyThirdReplica()).isEmpty();
+    assertThat(putSequence(third, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertReplicasHold();
+  }
+
+  @Test
+  void replicaThatMissedThePermanentMarkerOfALowerSequenceGetsIt() {
+    putSequence(first, 100, 20).getResult();
+    long boundMs = getState(first).getCollectionTimeMs();
+    waitUntilWatermarkPassesNow();
+    runWithoutThirdReplica(
+        () ->
+            fixture.storeState(
+                KEY, RepairFixture.createWrite("writer", 99, fixture.getNowMs()), first, second));
+    fixture.waitUntilWatermarkPasses(KEY, boundMs);
+    fixture.runSeconds(2);
+
+    assertThat(putSequence(third, 50, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertReplicasHold();
+  }
+
+  /** Release 0.4.0 left such copies. */
+  @Test
+  void fullRepairDeliversABoundThatHasNoVersion() {
+    putSequence(first, 10, TTL_SECONDS).getResult();
+    KeyState firstAttempt = getState(first);
+    waitUntilWatermarkPassesNow();
+    Version retry =
+        firstAttempt.versions().get(0).withStamp(fixture.getNowMs(), fixture.getNowMs());
+    long boundMs = Bounds.computeNewWriteBoundMs(retry, RepairFixture.GRACE_MS);
+    KeyState merged =
+        firstAttempt.merge(KeyState.ofDatedWrite(retry, boundMs, VersionVector.EMPTY));
+    fixture.storeState(KEY, merged, first, second);
+    waitUntilWatermarkPassesNow();
+    assertThat(getState(third)).isEqualTo(firstAttempt);
+
+    third.getNode().getRepair().startRepair(/* isFull= */ true);
+    fixture.runSeconds(5);
+
+    assertThat(getState(third)).isEqualTo(merged);
+  }
+
+  private void runWithoutThirdReplica(Runnable write) {
     third.crash();
-    putSequence(first, 1, TTL_SECONDS).getResult();
+    write.run();
     fixture.runSeconds(3);
     third.start();
     fixture.runSeconds(1);
-    waitUntilCollected(List.of(third));
-
-    assertThat(verifyThirdReplica()).isEmpty();
-    assertThat(getState(first).versions()).hasSize(1);
   }
 
   @Test

@@ -90,12 +90,14 @@ class OldWriteTest extends SingleKeyScenario {
     assertReplicasHold("other:1", "writer:1");
   }
 
-  @Test
-  void oldDiskDoesNotReturnWriteThatArrivedAfterItsDelete() {
+  /** After the grace period of the delete, the lower sequence is a new write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oldDiskDoesNotReturnWriteThatArrivedAfterItsDelete(boolean isWithinPeriod) {
     fixture.runSeconds(15);
     cluster.isolateHost(first);
     fixture.storeExpiringDelete(KEY, 2, List.of(second, third));
-    fixture.runSeconds(20);
+    fixture.runSeconds(isWithinPeriod ? 7 : 20);
     assertThat(putSequence(first, 1, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(cluster.getDurableValues(first, KEY)).containsExactly("writer:1");
     DiskImage oldImage = first.getDisk().getImage().copy();
@@ -104,7 +106,7 @@ class OldWriteTest extends SingleKeyScenario {
     first.replaceDisk(oldImage);
     first.start();
 
-    assertReplicasHold();
+    assertReplicasHold(isWithinPeriod ? new String[0] : new String[] {"writer:1"});
   }
 
   /**
@@ -188,13 +190,29 @@ class OldWriteTest extends SingleKeyScenario {
     assertThat(readValues(path, replicas)).isEqualTo(returnedValues);
   }
 
+  /** Sequence 100 has replaced sequence 50, whose permanent marker is on a fallback. */
+  @Test
+  void markerOfAReplacedSequenceKeepsARestartThatReadsShow() {
+    fixture.storeState(KEY, createWrite("writer", 50, fixture.getNowMs()), fallbacks.get(0));
+
+    waitUntilHorizonPassesHighSequence(RepairFixture.HINT_OFFER_MESSAGE_ID);
+    storeUncheckedRestart(first, second, third);
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1");
+    putSequence(first, 101, 0).getResult();
+    assertReplicasHold("writer:101");
+  }
+
   @Test
   void restartGetsNoOkWhileAnEarlierAttemptCanStillReplaceIt() {
     assertThat(retryRestartBesideItsEarlierAttempt()).isEqualTo(WriteOutcome.HINTED);
 
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
-    assertReplicasHold();
+    assertReplicasHold("writer:2");
     assertThat(putSequence(first, 3, 0).getResult()).isEqualTo(WriteOutcome.OK);
     assertReplicasHold("writer:3");
   }
@@ -313,19 +331,21 @@ class OldWriteTest extends SingleKeyScenario {
     return boundMs;
   }
 
-  @Test
-  void earlyRestartFailsNoReadAndAppearsWhenTheKeyForgetsTheHigherSequence() {
+  @ParameterizedTest
+  @EnumSource
+  void hintedRestartIsReadableWhileAMemberIsDown(ReadPath path) {
     restartSequenceOnFallbacks();
     third.crash();
     cluster.getNetwork().heal();
     fixture.runSeconds(60);
 
-    assertThat(cluster.readValues(first, KEY)).isEmpty();
-    writeKey(first, null, 0, "other", readContext(first), 0).getResult();
+    assertThat(readValues(path, List.of(first, second))).containsExactly("writer:1");
+    putSequence(first, 2, 0).getResult();
+    assertThat(readValues(path, List.of(first, second))).containsExactly("writer:2");
     third.start();
     waitUntilWatermarkPassesNow();
 
-    assertReplicasHold("writer:1", "other");
+    assertReplicasHold("writer:2");
   }
 
   @Test

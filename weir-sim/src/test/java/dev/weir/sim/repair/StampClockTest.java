@@ -107,17 +107,19 @@ class StampClockTest extends SingleKeyScenario {
     assertReplicasHold("writer:1");
   }
 
+  /** A delete of release 0.2.0 that lags by more than its period looks as if it had ended. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage(boolean isPermanent) {
+  @CsvSource({"true, 60, true", "false, 7, true", "false, 60, false"})
+  void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage(
+      boolean isPermanent, long outageSeconds, boolean isReplaced) {
     fallbacks.forEach(SimulatedHost::cutPower);
-    fixture.runSeconds(60);
+    fixture.runSeconds(outageSeconds);
     putSequence(first, 8, 0).getResult();
     separateFallbacks();
     fallbacks.forEach(SimulatedHost::start);
     fixture.runSeconds(3);
     assertThat(getStamps(first).getMillis() - getStamps(fallbacks.get(0)).getMillis())
-        .isBetween(59_000L, 62_000L);
+        .isBetween(1_000 * outageSeconds - 1_000, 1_000 * outageSeconds + 2_000);
     if (isPermanent) {
       fixture.deleteKey(fallbacks.get(0), KEY, 9);
     } else {
@@ -130,7 +132,7 @@ class StampClockTest extends SingleKeyScenario {
     }
     cluster.getNetwork().heal();
 
-    assertReplicasHold();
+    assertReplicasHold(isReplaced ? new String[0] : new String[] {"writer:8"});
   }
 
   @Test

@@ -56,7 +56,7 @@ class WatermarkTest extends SingleKeyScenario {
     fallback.getDisk().setStalledBlobPrefix("stamp-clock");
     fixture.runSeconds(30);
 
-    assertThat(getStamps(second).getWriteTime().horizonMs()).isBetween(1L, stallMs);
+    assertThat(getStamps(second).getState().horizonMs()).isBetween(1L, stallMs);
   }
 
   @Test

@@ -55,7 +55,6 @@ class WriteHorizonTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("CK-1: a marker that one replica has collected looks late when another offers it")
   void unacknowledgedValueOfAnOldDiskKeepsItsWriter() {
     SimulatedHost restored = fallbacks.get(0);
     putSequence(first, 100, 1).getResult();

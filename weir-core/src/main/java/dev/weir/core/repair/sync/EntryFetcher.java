@@ -19,7 +19,6 @@ import dev.weir.core.store.RunPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
-import dev.weir.core.version.EarlyRestarts;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyTransfer;
@@ -38,12 +37,7 @@ import java.util.function.BiConsumer;
  */
 final class EntryFetcher {
   /** One partition on one source. */
-  record Target(SourceClient source, int partitionIndex, WorkClass workClass) {
-    /** Returns the origin of the source's whole states. */
-    Origin getOrigin() {
-      return workClass == WorkClass.HANDOFF ? Origin.REPAIR : Origin.REPLICA_COPY;
-    }
-  }
+  record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
 
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
@@ -103,41 +97,13 @@ final class EntryFetcher {
                     (local, i) -> visitor.accept(entries.get(i), local)));
   }
 
-  /**
-   * As {@link #visitLocalStates}, and stores the flags of {@link EarlyRestarts} that a replica's
-   * entries call for. An entry that adds nothing can call for one, because of what it lacks.
-   */
-  CompletableFuture<Void> compareEntries(
-      Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> visitor) {
-    if (target.getOrigin() != Origin.REPLICA_COPY) {
-      return visitLocalStates(target, entries, visitor);
-    }
-    List<KeyEntry> deltas = new ArrayList<>();
-    BiConsumer<KeyEntry, KeyState> collectFlags =
-        (entry, local) -> {
-          if (local.isEmpty() || local.equals(entry.state())) {
-            return;
-          }
-          KeyState flags =
-              EarlyRestarts.createFlags(
-                  entry.state(),
-                  local.merge(entry.state()),
-                  store.getWatermarkMs(target.partitionIndex()));
-          if (!flags.isEmpty()) {
-            deltas.add(new KeyEntry(entry.key(), flags));
-          }
-        };
-    return visitLocalStates(target, entries, visitor.andThen(collectFlags))
-        .thenCompose(visited -> applyDeltas(target, deltas, Origin.REPAIR));
-  }
-
   /** Completes when all the deltas are durable. */
-  private CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas, Origin origin) {
+  private CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas) {
     var durable = new CompletableFuture<Void>();
     store.applyRepairs(
         target.partitionIndex(),
         deltas,
-        origin,
+        Origin.REPAIR,
         result -> {
           if (result.status() == ApplyResult.Status.DURABLE) {
             durable.complete(null);
@@ -169,7 +135,7 @@ final class EntryFetcher {
   private CompletableFuture<List<KeyEntry>> findMissing(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
     List<KeyEntry> missing = new ArrayList<>();
-    return compareEntries(
+    return visitLocalStates(
             target,
             entries,
             (entry, local) -> {
@@ -281,8 +247,6 @@ final class EntryFetcher {
                     .readMetadata(target.partitionIndex(), List.of(entry.key()))
                     .thenCompose(local -> fetchPart(target, transfer, local.get(0)))
                     .thenApply(durable -> transfer.isComplete()))
-        // A part omits markers, so only the whole entry shows which of them the source lacks.
-        .thenCompose(stored -> compareEntries(target, List.of(entry), (remote, local) -> {}))
         .thenApply(unused -> 1);
   }
 
@@ -297,19 +261,14 @@ final class EntryFetcher {
             ValueBudget.MAX_PART_BYTES,
             part -> {
               KeyState delta = transfer.acceptPart(part);
-              return applyDeltas(
+              return applyEntries(
                   target,
-                  delta.isEmpty() ? List.of() : List.of(new KeyEntry(request.key(), delta)),
-                  Origin.REPAIR);
+                  delta.isEmpty() ? List.of() : List.of(new KeyEntry(request.key(), delta)));
             });
   }
 
-  /** Completes when {@code entries}, the source's whole states with their values, are durable. */
-  CompletableFuture<Void> applyEntries(Target target, List<KeyEntry> entries) {
-    return applyDeltas(target, entries, target.getOrigin());
-  }
-
-  private CompletableFuture<Void> applyDeltas(Target target, List<KeyEntry> deltas, Origin origin) {
+  /** Completes when {@code deltas}, which have their values, are durable. */
+  CompletableFuture<Void> applyEntries(Target target, List<KeyEntry> deltas) {
     if (deltas.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -323,7 +282,7 @@ final class EntryFetcher {
     CompletableFuture<Void> durable =
         lateMarkers
             .addPreservedValues(target.partitionIndex(), deltas)
-            .thenCompose(complete -> storeDeltas(target, complete, origin));
+            .thenCompose(complete -> storeDeltas(target, complete));
     return chargeStorage(target, costBytes, durable)
         .thenRun(() -> recordRepair(target.partitionIndex(), keyCount, oldestMs));
   }

@@ -27,17 +27,18 @@ final class LateMarkerGuard {
 
   /**
    * Returns {@code deltas}, each with the local values that its late markers would remove, and with
-   * the flags of its late values. It completes at once unless one has a marker below this copy's
-   * complete time, or a value below its purge time.
+   * the flags of its late values. It completes at once unless one has a marker below this node's
+   * write horizon.
    */
   CompletableFuture<List<KeyEntry>> addPreservedValues(int partitionIndex, List<KeyEntry> deltas) {
     long completeMs = context.partitions().getCompleteTimeMs(partitionIndex);
     long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
+    long horizonMs = context.node().stamps().getWriteTime().horizonMs();
     List<Integer> oldIndexes =
         IntStream.range(0, deltas.size())
             .filter(
                 index ->
-                    LateMarkers.hasMarkerBefore(deltas.get(index).state(), completeMs)
+                    LateMarkers.hasMarkerBefore(deltas.get(index).state(), horizonMs)
                         || !LateMarkers.flagLateValues(
                                 KeyState.EMPTY, purgeTimeMs, deltas.get(index).state())
                             .isEmpty())
@@ -79,7 +80,7 @@ final class LateMarkerGuard {
             loaded -> {
               if (!coveringIndexes.isEmpty()) {
                 LOGGER.warn(
-                    "an old disk has brought higher sequences for keyCount={} in partitionIndex={};"
+                    "a returning node has brought higher sequences for keyCount={} in partitionIndex={};"
                         + " the later values stay as siblings, and their writers need a higher EPOCH",
                     coveringIndexes.size(),
                     partitionIndex);
@@ -103,6 +104,11 @@ final class LateMarkerGuard {
                 new KeyEntry(
                     delta.key(),
                     remote.merge(
-                        LateMarkers.preserveValues(states.get(0), completeMs, nowMs, remote))));
+                        LateMarkers.preserveValues(
+                            states.get(0),
+                            completeMs,
+                            nowMs,
+                            remote,
+                            context.node().protocol7Features().isOpen()))));
   }
 }

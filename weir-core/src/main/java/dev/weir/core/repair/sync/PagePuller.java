@@ -91,7 +91,7 @@ final class PagePuller {
     return CompletableFuture.allOf(
         fetcher.applyEntries(target, absent.loaded),
         fetcher
-            .compareEntries(target, unknown, others::compareEntry)
+            .visitLocalStates(target, unknown, others::compareEntry)
             .thenCompose(
                 visited -> {
                   predictMissingKeys(

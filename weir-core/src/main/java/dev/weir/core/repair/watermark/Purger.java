@@ -65,11 +65,7 @@ final class Purger {
   }
 
   private long computeHorizonMs() {
-    StampClock stamps = context.node().stamps();
-    return stamps.getMillis()
-        - stamps.getLag().lagMs()
-        - StampClock.FLOOR_LAG_MS
-        - timeoutMs.orElseThrow();
+    return context.node().stamps().getTrailingHorizonMs() - timeoutMs.orElseThrow();
   }
 
   /** The store has merged every write that this node accepted below {@code savedFloorMs}. */

@@ -97,6 +97,7 @@ public final class Watermarks {
             aggregator::reportFloors);
     context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
     raiseFirstWriteHorizon();
+    context.node().protocol7Features().runWhenOpen(context.node().stamps()::enableTrailingHorizon);
   }
 
   /**

@@ -1,0 +1,150 @@
+package dev.weir.core.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CopyMergerTest {
+  private static final Key KEY = Key.of("key");
+  private static final NodeId NODE = new NodeId("n0");
+  private static final long NOW_MS = 1_000_000;
+  private static final long GRACE_MS = 5_000;
+  private static final CopyMerger MERGER = new CopyMerger(NOW_MS, /* keepsWriter= */ true);
+
+  @Test
+  void pointReadsPagesAndRepairAgreeOnAnyTwoCopies() {
+    int preservingSeedCount = 0;
+    for (int seed = 0; seed < 5_000; seed++) {
+      var random = new Random(seed);
+      List<ReplicaCopy> copies = createCopies(random);
+      ReplicaCopy first = copies.get(0);
+      ReplicaCopy second = copies.get(1);
+      KeyState merged = MERGER.mergeCopies(copies);
+      List<ReplicaPage> pages = copies.stream().map(CopyMergerTest::createPage).toList();
+      KeyState repaired = pullCopy(first, second.state()).merge(pullCopy(second, first.state()));
+      ByteBuf encoded = Unpooled.buffer();
+      KeyStateCodec.WITH_VALUES.encode(merged, encoded);
+
+      assertThat(MERGER.mergeCopies(List.of(second, first))).as("seed=" + seed).isEqualTo(merged);
+      assertThat(MERGER.mergePages(pages, Comparator.naturalOrder()).entries())
+          .as("seed=" + seed)
+          .containsExactly(new KeyEntry(KEY, merged));
+      assertThat(listValues(repaired)).as("seed=" + seed).isEqualTo(listValues(merged));
+      assertThat(KeyStateCodec.WITH_VALUES.decode(encoded)).as("seed=" + seed).isEqualTo(merged);
+      preservingSeedCount += merged.vector().hasOrigins() ? 1 : 0;
+    }
+    assertThat(preservingSeedCount).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000, Version.NEVER_EXPIRES})
+  void laterSequenceAboveTheLateMarkerReplacesThePreservedValue(long ttlMs) {
+    KeyState merged = mergeWithLateMarker(MERGER, createWrite(0, 1, 200_000, ttlMs));
+
+    assertThat(listSequences(merged)).containsExactlyInAnyOrder(1L, 50L);
+    assertThat(listSequences(WriteRule.mergeUnchecked(merged, createWrite(0, 51, 300_000, ttlMs))))
+        .containsExactly(51L);
+  }
+
+  @Test
+  void preservedDeleteReplacesThePreservedValueOfAReplicaThatMissedIt() {
+    Version delete = Version.ofTombstone(createDot(0, 2), 300_000);
+    KeyState deleted =
+        mergeWithLateMarker(
+            MERGER, KeyState.ofWrite(delete, Bounds.PERMANENT, VersionVector.EMPTY));
+    KeyState stale = mergeWithLateMarker(MERGER, createWrite(0, 1, 200_000, Version.NEVER_EXPIRES));
+
+    assertThat(listSequences(deleted.merge(stale))).containsExactly(50L);
+  }
+
+  @Test
+  void preservedValueHasTheFormOfThePreviousReleaseDuringAnUpgrade() {
+    KeyState merged =
+        mergeWithLateMarker(
+            new CopyMerger(NOW_MS, /* keepsWriter= */ false),
+            createWrite(0, 1, 200_000, Version.NEVER_EXPIRES));
+
+    assertThat(merged.vector().hasOrigins()).isFalse();
+    assertThat(listValues(merged)).hasSize(2);
+  }
+
+  private static KeyState mergeWithLateMarker(CopyMerger merger, KeyState state) {
+    return merger.mergeCopies(
+        List.of(
+            new ReplicaCopy(NODE, state, 150_000),
+            new ReplicaCopy(NODE, createWrite(0, 50, 100_000, Version.NEVER_EXPIRES), 0)));
+  }
+
+  private static KeyState pullCopy(ReplicaCopy target, KeyState source) {
+    KeyState preserved =
+        LateMarkers.preserveValues(
+            target.state(), target.watermarkMs(), NOW_MS, source, /* keepsWriter= */ true);
+    return WriteRule.mergeUnchecked(target.state(), source.merge(preserved));
+  }
+
+  private static List<ReplicaCopy> createCopies(Random random) {
+    List<KeyState> states = new ArrayList<>(Collections.nCopies(2, KeyState.EMPTY));
+    for (int index = 1; index <= 5; index++) {
+      long ttlMs = random.nextBoolean() ? Version.NEVER_EXPIRES : 10_000L * random.nextInt(1, 9);
+      KeyState write = createWrite(random.nextInt(2), random.nextInt(6), 20_000L * index, ttlMs);
+      int mask = random.nextInt(1, 4);
+      for (int i = 0; i < 2; i++) {
+        if ((mask & (1 << i)) != 0) {
+          states.set(i, WriteRule.mergeUnchecked(states.get(i), write));
+        }
+      }
+    }
+    return states.stream().map(it -> new ReplicaCopy(NODE, it, random.nextInt(100_000))).toList();
+  }
+
+  private static ReplicaPage createPage(ReplicaCopy copy) {
+    return new ReplicaPage(
+        copy.node(),
+        new KeyPage(List.of(new KeyEntry(KEY, copy.state())), null),
+        copy.watermarkMs());
+  }
+
+  private static List<Version> listValues(KeyState state) {
+    return state.selectVisibleVersions(0).versions().stream()
+        .filter(it -> it.value() != null)
+        .toList();
+  }
+
+  private static List<Long> listSequences(KeyState state) {
+    return listValues(state).stream().map(it -> it.dot().sequence()).toList();
+  }
+
+  private static Dot createDot(int writer, long sequence) {
+    return new Dot(new Actor(true, new byte[] {(byte) writer}), sequence, 0);
+  }
+
+  private static KeyState createWrite(int writer, long sequence, long timeMs, long ttlMs) {
+    long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : timeMs + ttlMs;
+    Version version =
+        Version.ofValue(createDot(writer, sequence), timeMs, expiresAtMs, new byte[1]);
+    return KeyState.ofDatedWrite(
+        version, Bounds.computeNewWriteBoundMs(version, GRACE_MS), VersionVector.EMPTY);
+  }
+}
