@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""The rolling upgrade from 0.3.0 loses no write and gives no wrong answer.
+"""The rolling upgrade from 0.3.0, or with --from-0.4.0 from that release, loses no write and gives no wrong answer.
 
-Five nodes of the release at LAST_WEIR_LAUNCHER are upgraded one at a time, as docs/upgrade.md describes. That release's
-`weir bench` sends fleet traffic meanwhile. Its Java client, redis-py's RedisCluster, plain RESP and HTTP send every kind of
-write and read, as do the Java clients at OLD_WEIR_LAUNCHER and PREVIOUS_WEIR_LAUNCHER if those are set.
+Five nodes of the release at LAST_WEIR_LAUNCHER or WEIR_0_4_0_LAUNCHER are upgraded one at a time, as docs/upgrade.md
+describes. That release's `weir bench` sends fleet traffic meanwhile. Its Java client, redis-py's RedisCluster, plain
+RESP and HTTP send every kind of write and read, as do the Java clients at OLD_WEIR_LAUNCHER and PREVIOUS_WEIR_LAUNCHER
+if those are set.
 
 In the mixed cluster, a node of each release is killed, one of each loses its directory, the command of each release takes a
-backup, and a node returns to 0.3.0. --control omits that. The upgraded cluster restores the backups, and two nodes are killed.
+backup, and a node returns to that release. --control omits that. The upgraded cluster restores the backups, and two nodes are killed.
 
 Every kind of request must succeed in every phase, and every read must show the last OK write or a later one. In the end, all
 three replicas must have each acknowledged write or its replacement. tombstone.grace_ms=20000 makes collection run too.
@@ -14,12 +15,14 @@ three replicas must have each acknowledged write or its replacement. tombstone.g
 import os
 import shutil
 import signal
+import sys
 
 from lib.harness import IS_CONTROL, LAUNCHER, execute_commands, log_message, require_precondition, run_main, wait_until
-from lib.operator_tools import ReleaseCluster, get_last_launcher, read_values
+from lib.operator_tools import ReleaseCluster, get_0_4_0_launcher, get_last_launcher, read_values
 from lib.upgrade_load import CheckedLoad, FleetLoad, HttpClient, RedisClusterClient, ReleasedJavaClient, RespClient
 
 
+RELEASE = "0.4.0" if "--from-0.4.0" in sys.argv else "0.3.0"
 SUCCESSES_PER_KIND = 5
 FLEET_WRITE_RATE = 5000
 OLDER_LAUNCHER_VARIABLES = {"0.1.0": "OLD_WEIR_LAUNCHER", "0.2.0": "PREVIOUS_WEIR_LAUNCHER"}
@@ -73,7 +76,7 @@ def inject_faults(cluster, loads, launchers):
 
 
 def upgrade_cluster(cluster, loads, previous_launcher):
-    wait_for_requests(loads, "all nodes run 0.3.0")
+    wait_for_requests(loads, f"all nodes run {RELEASE}")
     names = list(cluster.ports)
     for index, name in enumerate(names):
         cluster.stop_node(name)
@@ -87,7 +90,7 @@ def upgrade_cluster(cluster, loads, previous_launcher):
             cluster.stop_node(name)
             shutil.rmtree(cluster.directory / name)
             start_node(cluster, previous_launcher, name)
-            wait_for_requests(loads, f"{name} runs 0.3.0 again")
+            wait_for_requests(loads, f"{name} runs {RELEASE} again")
             cluster.stop_node(name)
             start_node(cluster, LAUNCHER, name)
     for directory in sorted(cluster.directory.glob("backup-*")):
@@ -113,14 +116,14 @@ def check_replicas(cluster, load):
 
 
 def run_scenario():
-    previous_launcher = get_last_launcher()
+    previous_launcher = get_0_4_0_launcher() if RELEASE == "0.4.0" else get_last_launcher()
     with ReleaseCluster(["tombstone.grace_ms=20000"], launcher=previous_launcher) as cluster:
         cluster.form_cluster(5)
         loads = [
             CheckedLoad("resp", RespClient(cluster)),
             CheckedLoad("http", HttpClient(cluster)),
             CheckedLoad("redis-py", RedisClusterClient(cluster)),
-            CheckedLoad("java-0.3.0", ReleasedJavaClient(cluster, previous_launcher)),
+            CheckedLoad(f"java-{RELEASE}", ReleasedJavaClient(cluster, previous_launcher)),
         ]
         for release, variable in OLDER_LAUNCHER_VARIABLES.items():
             if variable in os.environ:
