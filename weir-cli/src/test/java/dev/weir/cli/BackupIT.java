@@ -1,6 +1,5 @@
 package dev.weir.cli;
 
-import static dev.weir.cli.faults.Keys.callAll;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,10 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Backs one cluster of real processes up and restores it into another, killing a node in each. */
 class BackupIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int BATCH_SIZE = 100;
   private static final String PASSWORD = "operator-secret";
   private static final Map<String, String> ENVIRONMENT = Map.of("WEIR_OPERATOR_PASSWORD", PASSWORD);
 
@@ -47,6 +50,13 @@ class BackupIT {
 
   private final List<String> keys =
       IntStream.range(0, 3_000).mapToObj(index -> "key" + index).toList();
+
+  @RegisterExtension
+  final TestExecutionExceptionHandler logPrinter =
+      (context, failure) -> {
+        Stream.of("n0", "n1", "n2").map(this::readLog).forEach(System.err::println);
+        throw failure;
+      };
 
   @TempDir Path directory;
   private LocalCluster cluster;
@@ -157,16 +167,13 @@ class BackupIT {
   private List<List<Sibling>> writeKeys() {
     try (WeirClient client = connectClient()) {
       WriteOptions report = WriteOptions.ofWriter("vehicle", 5);
-      assertThat(callAll(keys, key -> client.put(encode(key), encode(key.repeat(400)), report)))
+      assertThat(callOncePerKey(key -> client.put(encode(key), encode(key.repeat(400)), report)))
           .containsOnly(WriteOutcome.OK);
       for (String writer : List.of("b", "a")) {
         WriteOptions options = WriteOptions.ofWriter(writer, 1).withTtl(Duration.ofHours(1));
-        callAll(
-            List.of("key0"),
-            key -> client.put(encode(key), new byte[Limits.MAX_VALUE_BYTES], options));
+        client.put(encode("key0"), new byte[Limits.MAX_VALUE_BYTES], options).join();
       }
-      callAll(
-          List.of("key1"), key -> client.delete(encode(key), WriteOptions.ofWriter("vehicle", 6)));
+      client.delete(encode("key1"), WriteOptions.ofWriter("vehicle", 6)).join();
       return readSiblings(client);
     }
   }
@@ -189,7 +196,18 @@ class BackupIT {
   }
 
   private List<List<Sibling>> readSiblings(WeirClient client) {
-    return callAll(keys, key -> client.get(encode(key)).thenApply(ReadResult::siblings));
+    return callOncePerKey(key -> client.get(encode(key)).thenApply(ReadResult::siblings));
+  }
+
+  private <T> List<T> callOncePerKey(Function<String, CompletableFuture<T>> call) {
+    List<T> results = new ArrayList<>();
+    for (int first = 0; first < keys.size(); first += BATCH_SIZE) {
+      keys.subList(first, first + BATCH_SIZE).stream()
+          .map(call)
+          .toList()
+          .forEach(future -> results.add(future.join()));
+    }
+    return results;
   }
 
   private void startCluster(String name, int nodeCount, int partitionCount) {

@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -251,12 +250,12 @@ class RespCommandsTest extends SharedCluster {
   }
 
   @Test
-  void answersEachKeyOfAMultiGetInOrder() throws Exception {
+  void answersEachKeyOfAMultiGetInOrder() throws IOException {
     List<String> keys = IntStream.range(0, 100).mapToObj(index -> "multi" + index).toList();
     for (String key : keys) {
       client.call("KV.PUT", key, key);
     }
-    assertThat(readWithinDeadline(prependArgument("KV.MGET", keys)))
+    assertThat(client.callForList(prependArgument("KV.MGET", keys)))
         .flatMap(RespTestClient::getValues)
         .isEqualTo(keys);
     List<?> replies = client.callForList("KV.MGET", "k".repeat(2000), "absent");
@@ -265,13 +264,13 @@ class RespCommandsTest extends SharedCluster {
   }
 
   @Test
-  void answersEachDistinctKeyOfTheLargestMultiGet() throws Exception {
+  void answersEachDistinctKeyOfTheLargestMultiGet() throws IOException {
     client.call("KV.PUT", "distinct9999", "last");
     List<String> keys =
         IntStream.range(0, Limits.MAX_MGET_KEY_COUNT)
             .mapToObj(index -> index == 0 ? "k".repeat(2000) : "distinct" + index)
             .toList();
-    List<?> replies = readWithinDeadline(prependArgument("KV.MGET", keys));
+    List<?> replies = client.callForList(prependArgument("KV.MGET", keys));
 
     assertThat(replies).hasSize(keys.size());
     assertThat((String) replies.get(0)).startsWith("-TOOLARGE");
@@ -373,32 +372,18 @@ class RespCommandsTest extends SharedCluster {
   }
 
   @Test
-  void endsALargeMultiGetEarlyOnlyForAClientThatRetriesKeys() throws Exception {
+  void endsALargeMultiGetEarlyOnlyForAClientThatRetriesKeys() throws IOException {
     client.call("KV.PUT", "batched", "v".repeat(100_000));
     String[] command = Collections.nCopies(201, "batched").toArray(String[]::new);
     command[0] = "KV.MGET";
-    assertThat(readWithinDeadline(command)).hasOnlyElementsOfType(List.class);
+    assertThat(client.callForList(command)).hasOnlyElementsOfType(List.class);
 
     client.call("CLIENT", "SETINFO", RetryAdvice.RETRIES_KEYS_FIELD, "1");
-    List<?> replies = readWithinDeadline(command);
+    List<?> replies = client.callForList(command);
     assertThat(replies.get(0)).isInstanceOf(List.class);
     assertThat(replies.get(199))
         .isInstanceOf(String.class)
         .asString()
         .endsWith(RetryAdvice.READ_FEWER_KEYS);
-  }
-
-  /** Repeats a large read while a key misses request.timeout_ms, as it can on a slow host. */
-  private List<?> readWithinDeadline(String... command) throws Exception {
-    var replies = new AtomicReference<List<?>>();
-    TestSupport.waitUntil(
-        "no key of " + command[0] + " is UNAVAILABLE",
-        () -> {
-          replies.set(client.callForList(command));
-          return replies.get().stream()
-              .noneMatch(
-                  reply -> reply instanceof String error && error.startsWith("-UNAVAILABLE"));
-        });
-    return replies.get();
   }
 }

@@ -34,7 +34,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Writes and reads the keys that a scenario checks itself, beside the load. Thread-safe. */
-public final class Keys implements AutoCloseable {
+final class Keys implements AutoCloseable {
   static final WriteOptions FIRST_REPORT = WriteOptions.ofWriter("vehicle", 1);
   private static final int BATCH_SIZE = 250;
   private static final int SWEEP_MARGIN_SECONDS = 15;
@@ -261,8 +261,7 @@ public final class Keys implements AutoCloseable {
   }
 
   /** Runs {@code call} for each key, in batches, and repeats it after a {@link WeirException}. */
-  public static <T> List<T> callAll(
-      List<String> keys, Function<String, CompletableFuture<T>> call) {
+  static <T> List<T> callAll(List<String> keys, Function<String, CompletableFuture<T>> call) {
     List<T> results = new ArrayList<>();
     for (int start = 0; start < keys.size(); start += BATCH_SIZE) {
       List<String> batch = keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE));
