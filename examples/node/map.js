@@ -9,7 +9,7 @@ const { pipeline } = require("node:stream/promises");
 const { isTransient, openClient } = require("./connection");
 
 const PAGE = readFileSync(`${__dirname}/map.html`);
-const FEED_OPTIONS = ["MATCH", "vehicle:*:position", "BLOCK", 1000];
+const FEED_OPTIONS = ["MATCH", "vehicle:*:position", "BLOCK", 1000, "WITHEXPIRY"];
 
 /** A blocked read delays the later replies of its connection, so each stream has its own. */
 async function* generateEvents(address, cursor) {
@@ -18,7 +18,10 @@ async function* generateEvents(address, cursor) {
     for (;;) {
       const [nextCursor, entries] = await client.call("KV.CHANGES", cursor, ...FEED_OPTIONS);
       cursor = nextCursor;
-      const values = entries.map(([key, [, siblings]]) => [key, siblings[0]?.[0] ?? null]);
+      const values = entries.map(([key, [, siblings], expiryTimesMs]) => [
+        key,
+        siblings.map(([value], index) => [value, expiryTimesMs[index]]),
+      ]);
       yield `id: ${cursor}\ndata: ${JSON.stringify(values)}\n\n`;
     }
   } catch (error) {
@@ -35,7 +38,7 @@ function handleRequest(address, request, response) {
     response.writeHead(200, { "content-type": "text/html; charset=utf-8" }).end(PAGE);
     return;
   }
-  response.writeHead(200, { "content-type": "text/event-stream" });
+  response.writeHead(200, { "content-type": "text/event-stream", "x-accel-buffering": "no" });
   pipeline(generateEvents(address, request.headers["last-event-id"] ?? "START"), response).catch(
     (error) => console.error(`a stream has ended: ${error.message}`),
   );
@@ -49,7 +52,10 @@ if (!/^\d+$/.test(port)) {
 openClient(address).then(
   (client) => {
     client.disconnect();
-    const server = createServer((request, response) => handleRequest(address, request, response));
+    // A cursor in Last-Event-ID grows with the cluster.
+    const server = createServer({ maxHeaderSize: 128 * 1024 }, (request, response) =>
+      handleRequest(address, request, response),
+    );
     server.listen(Number(port), "127.0.0.1", () => console.log(`open http://127.0.0.1:${port}/`));
   },
   (error) => {

@@ -36,7 +36,7 @@ class ClusterClient(redis.RedisCluster):
 
 
 @contextlib.contextmanager
-def open_client(address, client_class=ClusterClient):
+def open_client(address, client_class=ClusterClient, decode_responses=True):
     """Yields a client of the node or proxy at `address`. A failure ends the program with its cause."""
     trust_file = os.environ.get("WEIR_TRUST_FILE")
     url = f"{'rediss' if trust_file else 'redis'}://{address}"
@@ -47,6 +47,6 @@ def open_client(address, client_class=ClusterClient):
         # A plain client names the cause of a failed connection, and the cluster client does not.
         # Its timeout includes the TLS handshake, and the first one of a server is slow.
         redis.Redis.from_url(url, **{**options, "socket_timeout": 10}).ping()
-        yield client_class.from_url(url, decode_responses=True, **options)
+        yield client_class.from_url(url, decode_responses=decode_responses, **options)
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         sys.exit(f"{address}: {error}")

@@ -18,9 +18,11 @@ from gateway import is_transient
 
 BLOCK_MS = 500  # With the read itself, this must stay below the connection's socket timeout.
 RETRY_DELAY_SECONDS = 0.2
+FEED_OPTIONS = ("MATCH", "vehicle:*:position", "BLOCK", BLOCK_MS, "WITHEXPIRY")
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS feed AS SELECT 'START' AS cursor;
     CREATE TABLE IF NOT EXISTS inside (key TEXT PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS expiries (key TEXT PRIMARY KEY, expires_at_ms INTEGER);
     CREATE TABLE IF NOT EXISTS alerts (key TEXT, event TEXT, recorded_at DEFAULT CURRENT_TIMESTAMP);
 """
 
@@ -30,12 +32,15 @@ def is_inside_fence(siblings):
     try:
         position = json.loads(siblings[0][0])
         return 52.50 <= position["latitude"] <= 52.54 and 13.36 <= position["longitude"] <= 13.44
-    except (LookupError, TypeError, ValueError):
+    except (LookupError, RecursionError, TypeError, ValueError):
         return False
 
 
-def apply_entry(database, key, siblings):
+def apply_entry(database, key, siblings, expiry_times_ms):
     """Returns the event, or None. An entry that is delivered again changes no row."""
+    database.execute("DELETE FROM expiries WHERE key = ?", (key,))
+    if siblings and expiry_times_ms[0] is not None:
+        database.execute("INSERT INTO expiries VALUES (?, ?)", (key, expiry_times_ms[0]))
     if is_inside_fence(siblings):
         event, statement = "entered", "INSERT OR IGNORE INTO inside VALUES (?)"
     else:
@@ -43,10 +48,20 @@ def apply_entry(database, key, siblings):
     return event if database.execute(statement, (key,)).rowcount else None
 
 
+def apply_page(database, entries):
+    """Yields each key with its event. No entry reports an expiry, so it deletes the expired positions itself."""
+    for key_bytes, (_, siblings, _), expiry_times_ms in entries:
+        key = key_bytes.decode(errors="backslashreplace")
+        yield key, apply_entry(database, key, siblings, expiry_times_ms)
+    now_ms = time.time_ns() // 1_000_000
+    for (key,) in database.execute("SELECT key FROM expiries WHERE expires_at_ms <= ?", (now_ms,)).fetchall():
+        yield key, apply_entry(database, key, [], [])
+
+
 def read_page(client, cursor):
     while True:
         try:
-            return client.execute_command("KV.CHANGES", cursor, "MATCH", "vehicle:*:position", "BLOCK", BLOCK_MS)
+            return client.execute_command("KV.CHANGES", cursor, *FEED_OPTIONS)
         except redis.RedisError as error:
             if not is_transient(error):
                 raise
@@ -59,10 +74,9 @@ def follow_feed(client, database):
     while True:
         cursor, entries = read_page(client, cursor)
         with database:
-            events = [(key, apply_entry(database, key, siblings)) for key, (_, siblings, _) in entries]
-            alerts = [(key, event) for key, event in events if event]
+            alerts = [(key, event) for key, event in apply_page(database, entries) if event]
             database.executemany("INSERT INTO alerts (key, event) VALUES (?, ?)", alerts)
-            database.execute("UPDATE feed SET cursor = ?", (cursor,))
+            database.execute("UPDATE feed SET cursor = ?", (cursor.decode(),))
         for key, event in alerts:
             print(key, event, flush=True)
 
@@ -74,7 +88,7 @@ def main():
     options = parser.parse_args()
     database = sqlite3.connect(options.database_file)
     database.executescript(SCHEMA)
-    with open_client(options.address, redis.Redis) as client:
+    with open_client(options.address, redis.Redis, decode_responses=False) as client:
         follow_feed(client, database)
 
 

@@ -22,6 +22,7 @@ def get_slot(key):
 
 def list_values(get_reply):
     """Return the sorted values of a KV.GET reply."""
+    require_precondition(isinstance(get_reply, list), f"KV.GET failed: {get_reply!r:.200}")
     return sorted(sibling[0] for sibling in get_reply[1])
 
 

@@ -14,6 +14,7 @@ import dev.weir.server.WeirServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -154,6 +155,24 @@ class ExamplesIT {
         .contains(key, "52.52");
 
     client.delete(key.getBytes(UTF_8), WriteOptions.ofWriter("vehicle-90", 2)).join();
+    assertThat(runUntilFirstLine(geofence, "cat output")).isEqualTo(key + " left\n");
+  }
+
+  @Test
+  void geofencePassesABinaryValueAndReportsAnExpiry() {
+    String key = "vehicle:{92}:position";
+    client
+        .put(
+            "vehicle:{91}:position".getBytes(UTF_8),
+            new byte[] {(byte) 0xFF},
+            WriteOptions.ofWriter("vehicle-91", 1))
+        .join();
+    String geofence = getCommand("python", "geofence") + getAddress(4) + " expiry.db";
+    String position = "{\"latitude\":52.52,\"longitude\":13.4}";
+    putValue(key, position, WriteOptions.ofWriter("vehicle-92", 1));
+    runUntilFirstLine(geofence, "until grep -q 92 output || ! kill -0 $!; do sleep 0.1; done");
+    putValue(key, position, WriteOptions.ofWriter("vehicle-92", 2).withTtl(Duration.ofSeconds(5)));
+
     assertThat(runUntilFirstLine(geofence, "cat output")).isEqualTo(key + " left\n");
   }
 

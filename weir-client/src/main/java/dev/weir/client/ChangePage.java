@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * One page of the change feed.
  *
- * @param entries the current states of changed keys. One without siblings is deleted or expired.
+ * @param entries the current states of changed keys. One without siblings is deleted or expired. No
+ *     entry follows at a sibling's {@link Sibling#expiresAtMs}.
  * @param cursor save it after the entries are applied, and pass it to {@link ChangeQuery#after}
  */
 public record ChangePage(List<RangePage.Entry> entries, String cursor) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.ChangePoller;
 import dev.weir.protocol.CursorFlags;
+import dev.weir.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class ChangeQuery {
   public static final ChangeQuery START = new ChangeQuery("START", PageOptions.NONE, 0);
 
   private static final byte[] NAME = "KV.CHANGES".getBytes(UTF_8);
+  private static final String EXPIRY_OPTION = "WITHEXPIRY";
 
   private final String cursor;
   private final PageOptions options;
@@ -76,8 +79,14 @@ public final class ChangeQuery {
     return new ChangePoller<ChangePage>(blockMs, System::nanoTime, ChangeQuery::delayMillis) {
       @Override
       protected CompletableFuture<ChangePage> readPage(@Nullable ChangePage previous) {
+        byte[] position = getCursor(previous).getBytes(UTF_8);
         return sender
-            .apply(options.createCommand(NAME, getCursor(previous).getBytes(UTF_8)))
+            .apply(options.withOption(EXPIRY_OPTION).createCommand(NAME, position))
+            .exceptionallyCompose(
+                failure ->
+                    isExpiryOptionRefused(failure)
+                        ? sender.apply(options.createCommand(NAME, position))
+                        : CompletableFuture.failedFuture(failure))
             .thenApply(
                 page -> new ChangePage(page.entries(), Objects.requireNonNull(page.cursor())));
       }
@@ -92,6 +101,14 @@ public final class ChangeQuery {
         return CursorFlags.hasBacklog(getCursor(previous));
       }
     }.awaitPage();
+  }
+
+  /** Release 0.4.0 lacks the option. */
+  private static boolean isExpiryOptionRefused(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof WeirException error
+        && error.getCode() == ErrorCode.ERR
+        && String.valueOf(error.getMessage()).contains("unknown option");
   }
 
   private String getCursor(@Nullable ChangePage previous) {

@@ -8,6 +8,7 @@ import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.StateSummary;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -83,11 +84,27 @@ final class Replies {
     List<RangePage.Entry> entries =
         getElements(fields.get(1)).stream()
             .map(Replies::getElements)
-            .map(
-                entry -> new RangePage.Entry(getBytes(entry.get(0)), parseReadResult(entry.get(1))))
+            .map(Replies::parseEntry)
             .toList();
     return new RangePage(
         entries, fields.get(0) == Reply.Null.INSTANCE ? null : getText(fields.get(0)));
+  }
+
+  /** An entry of the change feed can end with the expiry times of its siblings. */
+  private static RangePage.Entry parseEntry(List<Reply> fields) {
+    ReadResult result = parseReadResult(fields.get(1));
+    if (fields.size() > 2) {
+      List<Reply> expiryTimes = getElements(fields.get(2));
+      List<Sibling> siblings = new ArrayList<>();
+      for (Sibling it : result.siblings()) {
+        Reply time = expiryTimes.get(siblings.size());
+        long expiresAtMs = time == Reply.Null.INSTANCE ? Sibling.NO_EXPIRY_TIME : getInteger(time);
+        siblings.add(
+            new Sibling(it.value(), it.writer(), it.sequence(), it.timestampMs(), expiresAtMs));
+      }
+      result = new ReadResult(result.context(), List.copyOf(siblings), result.source());
+    }
+    return new RangePage.Entry(getBytes(fields.get(0)), result);
   }
 
   private static Sibling parseSibling(List<Reply> fields) {

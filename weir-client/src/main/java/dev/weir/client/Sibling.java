@@ -13,9 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param writer the writer id, or null if the write had none
  * @param sequence the writer's sequence, or {@link #NO_SEQUENCE}
  * @param timestampMs the coordinator's wall clock at the write, in milliseconds since the epoch
+ * @param expiresAtMs the wall time at which the value expires, or {@link #NO_EXPIRY_TIME}. Only the
+ *     change feed reports it, so equality ignores it.
  */
-public record Sibling(byte[] value, byte @Nullable [] writer, long sequence, long timestampMs) {
+public record Sibling(
+    byte[] value, byte @Nullable [] writer, long sequence, long timestampMs, long expiresAtMs) {
   public static final long NO_SEQUENCE = -1;
+  public static final long NO_EXPIRY_TIME = Long.MAX_VALUE;
+
+  /** A sibling without an expiry time. */
+  public Sibling(byte[] value, byte @Nullable [] writer, long sequence, long timestampMs) {
+    this(value, writer, sequence, timestampMs, NO_EXPIRY_TIME);
+  }
 
   @Override
   public boolean equals(@Nullable Object other) {

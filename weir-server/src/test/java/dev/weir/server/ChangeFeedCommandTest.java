@@ -122,6 +122,32 @@ class ChangeFeedCommandTest extends SharedCluster {
         .isEqualTo("400 ERR");
   }
 
+  @Test
+  void reportsTheExpiryTimeOfEachSibling() throws IOException {
+    client.call("KV.PUT", "expiring", "permanent");
+    client.call("KV.PUT", "expiring", "temporary", "TTL", "3600");
+
+    List<?> page =
+        client.callForList(
+            "KV.CHANGES", "START", "MATCH", "expiring", "WITHEXPIRY", "BLOCK", "30000");
+    List<?> entry = asList(asList(page.get(1)).get(0));
+    int index =
+        asList(asList(asList(entry.get(1)).get(1)).get(0)).get(0).equals("temporary") ? 0 : 1;
+    long expiresAtMs =
+        (Long) asList(asList(asList(entry.get(1)).get(1)).get(index)).get(3) + 3_600_000;
+    assertThat(asList(entry.get(2)).get(index)).isEqualTo(expiresAtMs);
+    assertThat(asList(entry.get(2)).get(1 - index)).isNull();
+
+    var siblings =
+        http.get("/v1/changes?cursor=START&match=expiring&block=30000")
+            .getJson()
+            .at("/entries/0/siblings");
+    assertThat(siblings.get(index).get("expires_at_ms").asLong()).isEqualTo(expiresAtMs);
+    assertThat(siblings.get(1 - index).has("expires_at_ms")).isFalse();
+    page = client.callForList("KV.CHANGES", "START", "MATCH", "expiring", "BLOCK", "30000");
+    assertThat(asList(asList(page.get(1)).get(0))).hasSize(2);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "'', wrong number of arguments",

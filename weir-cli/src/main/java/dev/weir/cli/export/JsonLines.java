@@ -33,6 +33,9 @@ public final class JsonLines {
           json.writeStringField(
               "sequence", sibling.writer() == null ? null : Long.toString(sibling.sequence()));
           json.writeNumberField("timestamp_ms", sibling.timestampMs());
+          if (sibling.expiresAtMs() != Sibling.NO_EXPIRY_TIME) {
+            json.writeNumberField("expires_at_ms", sibling.expiresAtMs());
+          }
           json.writeEndObject();
         }
         json.writeEndArray();

@@ -8,6 +8,7 @@ import dev.weir.cli.api.Polling;
 import dev.weir.cli.local.Ports;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
+import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
 import dev.weir.server.ProxyServer;
@@ -181,6 +182,19 @@ class ProxyTest {
       assertThat(page.join().entries().get(0).result().siblings().get(0).value())
           .asString(ISO_8859_1)
           .isEqualTo("second");
+    }
+  }
+
+  @Test
+  void javaClientGetsTheExpiryTimeOfAChange() throws IOException {
+    sendCommands(proxyPort, "KV.PUT expiring value TTL 3600");
+    try (WeirClient client =
+        WeirClient.builder().seeds("127.0.0.1:" + proxyPort).password("secret").build()) {
+      ChangeQuery query = ChangeQuery.START.match("expiring").block(Duration.ofSeconds(30));
+
+      Sibling sibling = client.getChanges(query).join().entries().get(0).result().siblings().get(0);
+
+      assertThat(sibling.expiresAtMs()).isEqualTo(sibling.timestampMs() + 3_600_000);
     }
   }
 

@@ -11,6 +11,9 @@ import dev.weir.server.data.ChangeArguments;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.RequestException;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/changes}: one page of the change feed, or server-sent events of one page each. */
 record ChangeRoute(DataService service) implements Route {
+  static final String PATH = "/v1/changes";
+
   /** A closed connection is noticed at a write. */
   private static final long HEARTBEAT_INTERVAL_MS = 5_000;
 
@@ -30,8 +35,7 @@ record ChangeRoute(DataService service) implements Route {
   @Override
   public CompletableFuture<HttpReply> handle(HttpCall call) {
     call.checkParameterNames(Set.of("cursor", "slots", "match", "limit", "block"));
-    boolean isStream =
-        call.headers().get(HttpHeaderNames.ACCEPT, "").contains(HttpReply.EVENT_STREAM_TYPE);
+    boolean isStream = acceptsEvents(call.headers());
     String lastEventId = call.headers().get("last-event-id", "");
     byte[] cursor =
         isStream && !lastEventId.isEmpty()
@@ -48,6 +52,19 @@ record ChangeRoute(DataService service) implements Route {
     return readPage(call, isStream ? query.withCursor(query.cursor(), 0) : query, isStream);
   }
 
+  private static boolean acceptsEvents(HttpHeaders headers) {
+    return headers.get(HttpHeaderNames.ACCEPT, "").contains(HttpReply.EVENT_STREAM_TYPE);
+  }
+
+  /** A browser does not reconnect after an error status, so a temporary error is an event too. */
+  static boolean startsStream(HttpRequest request, HttpReply reply) {
+    boolean isTemporary =
+        reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()
+            || reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code();
+    return reply.contentType().equals(HttpReply.EVENT_STREAM_TYPE)
+        || (isTemporary && request.uri().startsWith(PATH) && acceptsEvents(request.headers()));
+  }
+
   private CompletableFuture<HttpReply> readPage(
       HttpCall call, ChangeQuery query, boolean isStream) {
     var reply = new CompletableFuture<HttpReply>();
@@ -58,12 +75,9 @@ record ChangeRoute(DataService service) implements Route {
             reply.complete(isStream ? describeEvent(query, page) : describePage(page));
           }
 
-          /** A browser does not reconnect after an error status. */
           @Override
           public void onFailure(ErrorCode code, String message) {
-            HttpReply error = HttpError.of(code, message).toReply();
-            boolean isTemporary = code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED;
-            reply.complete(isStream && isTemporary ? toFailureEvent(error) : error);
+            reply.complete(HttpError.of(code, message).toReply());
           }
 
           @Override
@@ -91,7 +105,7 @@ record ChangeRoute(DataService service) implements Route {
         new PageBody(
             page.cursor().encodeToken(),
             page.cursor().isCaughtUp(),
-            DataRoutes.describeEntries(page.entries())),
+            DataRoutes.describeChanges(page.entries())),
         DataRoutes.sumEntryBytes(page.entries()));
   }
 

@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
@@ -46,7 +47,8 @@ public final class DataRoutes {
       byte @Nullable [] value,
       byte @Nullable [] writer,
       @Nullable String sequence,
-      long timestampMs) {}
+      long timestampMs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiresAtMs) {}
 
   private DataRoutes() {}
 
@@ -65,7 +67,7 @@ public final class DataRoutes {
         .addRoute("GET", "/v1/hot-keys", Access.OPERATOR, call -> listHotKeys(service, call))
         .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call))
         .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call))
-        .addRoute("GET", "/v1/changes", Access.CLIENT, new ChangeRoute(service));
+        .addRoute("GET", ChangeRoute.PATH, Access.CLIENT, new ChangeRoute(service));
   }
 
   private static CompletableFuture<HttpReply> write(
@@ -181,6 +183,16 @@ public final class DataRoutes {
         .toList();
   }
 
+  /** No later entry reports an expiry, so those of the change feed have the time. */
+  static List<EntryBody> describeChanges(List<RangeResult.Entry> entries) {
+    return entries.stream()
+        .map(
+            it ->
+                new EntryBody(
+                    it.key().getBytes(), createReadBody(it.result(), /* showsExpiry= */ true)))
+        .toList();
+  }
+
   static long sumEntryBytes(List<RangeResult.Entry> entries) {
     return entries.stream()
         .mapToLong(entry -> entry.key().getBytes().length + entry.result().getValueBytes())
@@ -198,19 +210,26 @@ public final class DataRoutes {
   }
 
   private static ReadBody createReadBody(ReadResult result) {
+    return createReadBody(result, /* showsExpiry= */ false);
+  }
+
+  private static ReadBody createReadBody(ReadResult result, boolean showsExpiry) {
     return new ReadBody(
         new String(result.context(), US_ASCII),
-        result.siblings().stream().map(DataRoutes::describeSibling).toList(),
+        result.siblings().stream().map(it -> describeSibling(it, showsExpiry)).toList(),
         result.source());
   }
 
-  private static SiblingBody describeSibling(Version sibling) {
+  private static SiblingBody describeSibling(Version sibling, boolean showsExpiry) {
     Actor actor = sibling.dot().actor();
     return new SiblingBody(
         sibling.value(),
         actor.isWriter() ? actor.id() : null,
         actor.isWriter() ? Long.toString(sibling.dot().sequence()) : null,
-        sibling.writtenAtMs());
+        sibling.writtenAtMs(),
+        showsExpiry && sibling.expiresAtMs() != Version.NEVER_EXPIRES
+            ? sibling.expiresAtMs()
+            : null);
   }
 
   private static <T> ResultCallback<T> createCallback(

@@ -66,9 +66,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The codec's buffer, the URI and its decoded parameters. */
   private static final int URI_COPY_COUNT = 3;
 
-  private static final int MAX_HEADER_BYTES = 16 * 1024;
+  /** Fits the change feed's cursor for 2,000 nodes in {@code Last-Event-ID}. */
+  private static final int MAX_HEADER_BYTES = ConnectionSlots.MAX_SMALL_HEAD_BYTES;
+
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
-  private static final int MAX_BODY_PART_BYTES = 1 << 20;
+
+  /** Only a part that has left resets the idle timeout, so this needs 9 kbit/s. */
+  private static final int MAX_BODY_PART_BYTES = 64 * 1024;
+
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
   /** More requests than fit in one slice of {@link InputGate}. */
@@ -268,7 +273,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     byte[] bytes = body.toByteArray();
     body = new ByteArrayOutputStream();
     if (refusal != null) {
-      sendReply(context, refusal.toReply());
+      sendResult(context, head, refusal.toReply());
     } else if (match != null && head != null) {
       Route route = isRead ? skipIfDisconnected(match.route()) : match.route();
       runRoute(context, route, head, bytes);
@@ -296,44 +301,45 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .thenApply(this::reserveReply)
         .thenCompose(reply -> serializeBody(context, reply))
         .exceptionallyAsync(this::describeFailure, context.executor())
-        .thenAcceptAsync(
-            reply -> {
-              if (isStreaming || reply.contentType().equals(HttpReply.EVENT_STREAM_TYPE)) {
-                sendEvent(context, request, reply);
-              } else {
-                sendReply(context, reply);
-              }
-            },
-            context.executor());
+        .thenAcceptAsync(reply -> sendResult(context, request, reply), context.executor());
+  }
+
+  private void sendResult(
+      ChannelHandlerContext context, @Nullable HttpRequest request, HttpReply reply) {
+    if (request != null && (isStreaming || ChangeRoute.startsStream(request, reply))) {
+      sendEvent(context, request, reply);
+    } else {
+      sendReply(context, reply);
+    }
   }
 
   /** The next event is read when this one has left, so a slow consumer holds one page. */
   private void sendEvent(ChannelHandlerContext context, HttpRequest request, HttpReply reply) {
     isRouteRunning = false;
+    HttpReply event =
+        reply.status() == HttpResponseStatus.OK.code() ? reply : ChangeRoute.toFailureEvent(reply);
     if (!isStreaming) {
       isStreaming = true;
       isKeepAlive = false;
-      HttpResponse response = createResponse(reply);
+      HttpResponse response = createResponse(event);
+      response.headers().set("x-accel-buffering", "no"); // nginx would otherwise delay the events.
       HttpUtil.setTransferEncodingChunked(
           response, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
       context.write(response);
     }
-    HttpReply event =
-        reply.status() == HttpResponseStatus.OK.code() ? reply : ChangeRoute.toFailureEvent(reply);
     Route nextEvent = event.nextEvent();
-    ByteBuf bytes = Unpooled.wrappedBuffer(event.body().get());
-    context
-        .writeAndFlush(
-            nextEvent == null ? new DefaultLastHttpContent(bytes) : new DefaultHttpContent(bytes))
-        .addListener(
-            result -> {
-              reservation.release();
-              if (result.isSuccess() && nextEvent != null && gate.isInputOpen()) {
-                readNextEvent(context, request, nextEvent);
-              } else {
-                context.close();
-              }
-            });
+    writeBody(
+        context,
+        event.body().get(),
+        0,
+        /* endsResponse= */ nextEvent == null,
+        () -> {
+          if (nextEvent != null && gate.isInputOpen()) {
+            readNextEvent(context, request, nextEvent);
+          } else {
+            context.close();
+          }
+        });
   }
 
   /** A stream ends when its password is revoked. */
@@ -416,7 +422,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpResponse response = createResponse(reply);
     HttpUtil.setContentLength(response, bytes.length);
     context.write(response);
-    writeBody(context, bytes, 0);
+    writeBody(
+        context,
+        bytes,
+        0,
+        /* endsResponse= */ true,
+        () -> {
+          if (isKeepAlive) {
+            // A task, so that pipelined requests do not recurse.
+            context.executor().execute(() -> resumeInput(context));
+          } else {
+            context.close();
+          }
+        });
   }
 
   private HttpResponse createResponse(HttpReply reply) {
@@ -436,25 +454,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Each part has its own task, since copying and encrypting it blocks all other connections. */
-  private void writeBody(ChannelHandlerContext context, byte[] bytes, int offset) {
+  private void writeBody(
+      ChannelHandlerContext context,
+      byte[] bytes,
+      int offset,
+      boolean endsResponse,
+      Runnable onWritten) {
     int endOffset = Math.min(bytes.length, offset + MAX_BODY_PART_BYTES);
     boolean isLast = endOffset == bytes.length;
     ByteBuf part = Unpooled.wrappedBuffer(bytes, offset, endOffset - offset);
     context
-        .writeAndFlush(isLast ? new DefaultLastHttpContent(part) : new DefaultHttpContent(part))
+        .writeAndFlush(
+            isLast && endsResponse
+                ? new DefaultLastHttpContent(part)
+                : new DefaultHttpContent(part))
         .addListener(
             result -> {
               if (result.isSuccess() && !isLast) {
                 // A timer runs after the next read of the sockets, unlike a plain task.
                 context
                     .executor()
-                    .schedule(() -> writeBody(context, bytes, endOffset), 0, TimeUnit.NANOSECONDS);
+                    .schedule(
+                        () -> writeBody(context, bytes, endOffset, endsResponse, onWritten),
+                        0,
+                        TimeUnit.NANOSECONDS);
                 return;
               }
               reservation.release();
-              if (result.isSuccess() && isKeepAlive) {
-                // A task, so that pipelined requests do not recurse.
-                context.executor().execute(() -> resumeInput(context));
+              if (result.isSuccess()) {
+                onWritten.run();
               } else {
                 context.close();
               }

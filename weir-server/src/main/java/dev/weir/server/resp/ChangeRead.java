@@ -2,20 +2,31 @@ package dev.weir.server.resp;
 
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
+import dev.weir.core.range.RangeResult;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.version.Version;
 import dev.weir.server.data.DataService;
 
 /** One {@code KV.CHANGES} on a node. Thread ownership: the event loop only. */
 final class ChangeRead extends PageRead<ChangeResult> {
   private static final int CURSOR_BYTES_PER_NODE = 48;
+  private static final int EXPIRY_BYTES_PER_SIBLING = 24;
 
   private final DataService service;
   private final ChangeQuery query;
+  private final boolean showsExpiry;
 
-  ChangeRead(EventLoop loop, DataService service, Session session, Call call, ChangeQuery query) {
+  ChangeRead(
+      EventLoop loop,
+      DataService service,
+      Session session,
+      Call call,
+      ChangeQuery query,
+      boolean showsExpiry) {
     super(loop, session, call, query.blockMs());
     this.service = service;
     this.query = query;
+    this.showsExpiry = showsExpiry;
   }
 
   @Override
@@ -26,12 +37,33 @@ final class ChangeRead extends PageRead<ChangeResult> {
   @Override
   long estimateReplyBytes(ChangeResult page) {
     return RangeRead.estimateEntryBytes(page.entries())
+        + (showsExpiry
+            ? EXPIRY_BYTES_PER_SIBLING
+                * page.entries().stream().mapToLong(it -> it.result().siblings().size() + 1L).sum()
+            : 0)
         + (long) CURSOR_BYTES_PER_NODE * page.cursor().components().size();
   }
 
   @Override
   ReplyWriter describePage(ChangeResult page) {
     return ReplyWriter.ofArray(
-        ReplyWriter.ofText(page.cursor().encodeToken()), RangeRead.describeEntries(page.entries()));
+        ReplyWriter.ofText(page.cursor().encodeToken()),
+        showsExpiry
+            ? ReplyWriter.ofArray(page.entries().stream().map(ChangeRead::describeEntry).toList())
+            : RangeRead.describeEntries(page.entries()));
+  }
+
+  private static ReplyWriter describeEntry(RangeResult.Entry entry) {
+    return ReplyWriter.ofArray(
+        ReplyWriter.ofBytes(entry.key().getBytes()),
+        DataCommands.describeResult(entry.result()),
+        ReplyWriter.ofArray(
+            entry.result().siblings().stream().map(ChangeRead::describeExpiry).toList()));
+  }
+
+  private static ReplyWriter describeExpiry(Version sibling) {
+    return sibling.expiresAtMs() == Version.NEVER_EXPIRES
+        ? ReplyWriter.NULL
+        : ReplyWriter.ofInteger(sibling.expiresAtMs());
   }
 }

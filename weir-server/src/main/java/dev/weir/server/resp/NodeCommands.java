@@ -48,7 +48,12 @@ final class NodeCommands implements EndpointCommands {
       case KV_CHANGES ->
           data.startPageRead(
               new ChangeRead(
-                  loop, service, session, call, ScanOptions.parseChangeQuery(arguments)));
+                  loop,
+                  service,
+                  session,
+                  call,
+                  ScanOptions.parseChangeQuery(arguments),
+                  ScanOptions.hasExpiryOption(arguments)));
       case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
       default -> throw new IllegalArgumentException("not an endpoint command: " + command);
     };

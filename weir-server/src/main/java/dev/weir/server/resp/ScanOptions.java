@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class ScanOptions {
   private static final List<String> SCAN_NAMES =
       List.of("SLOTS", "MATCH", "PERSISTENT", "CURSOR", "LIMIT");
-  private static final List<String> CHANGE_NAMES = List.of("SLOTS", "MATCH", "LIMIT", "BLOCK");
+  private static final List<String> CHANGE_NAMES =
+      List.of("SLOTS", "MATCH", "LIMIT", "BLOCK", "WITHEXPIRY");
 
   private final List<String> names;
   private final byte[][] arguments;
@@ -36,6 +37,10 @@ final class ScanOptions {
         .toQuery();
   }
 
+  static boolean hasExpiryOption(byte[][] arguments) {
+    return new ScanOptions(CHANGE_NAMES, arguments, 2).getArgument("WITHEXPIRY", 0) != null;
+  }
+
   /** Returns a {@code KV.CHANGES} without its {@code BLOCK} option, which it must have. */
   static List<byte[]> removeBlockOption(byte[][] arguments) {
     int index = new ScanOptions(CHANGE_NAMES, arguments, 2).indexes[CHANGE_NAMES.indexOf("BLOCK")];
@@ -57,7 +62,7 @@ final class ScanOptions {
   private static int getValueCount(String name) {
     return switch (name) {
       case "SLOTS" -> 2;
-      case "PERSISTENT" -> 0;
+      case "PERSISTENT", "WITHEXPIRY" -> 0;
       default -> 1;
     };
   }

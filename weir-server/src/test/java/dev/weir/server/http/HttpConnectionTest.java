@@ -60,6 +60,7 @@ class HttpConnectionTest {
         new HttpResources(
             new Router()
                 .addRoute("GET", "/key", Access.CLIENT, route)
+                .addRoute("GET", ChangeRoute.PATH, Access.CLIENT, route)
                 .addRoute("DELETE", "/key", Access.CLIENT, route),
             new RequestGuard(new Authenticator(() -> Credentials.UNSET), "localhost"),
             cluster.getHost(0).getLoop(),
@@ -70,6 +71,78 @@ class HttpConnectionTest {
             budget,
             Duration.ofSeconds(1).toNanos()));
     return channel;
+  }
+
+  /** Returns the buffers that the connection writes until it closes. */
+  private List<String> requestEvents(Route route, String lastEventId) {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(1).buildUninitialized();
+    EmbeddedChannel channel = openChannel(cluster, route);
+    channel.writeInbound(
+        Unpooled.copiedBuffer(
+            "GET /v1/changes HTTP/1.0\r\nAccept: text/event-stream\r\nLast-Event-ID: %s\r\n\r\n"
+                .formatted(lastEventId),
+            US_ASCII));
+    cluster.runUntil(
+        () -> {
+          channel.runPendingTasks();
+          return !channel.isOpen();
+        },
+        SimulatedCluster.REQUEST_TIMEOUT);
+    List<String> parts = new ArrayList<>();
+    for (ByteBuf part; (part = channel.readOutbound()) != null; part.release()) {
+      parts.add(part.toString(US_ASCII));
+    }
+    return parts;
+  }
+
+  private static Route createEventRoute(String event, long valueBytes) {
+    return call ->
+        CompletableFuture.completedFuture(
+            new HttpReply(
+                200, HttpReply.EVENT_STREAM_TYPE, () -> event.getBytes(US_ASCII), valueBytes));
+  }
+
+  @Test
+  void answersAnEventStreamAboveTheBudgetWithAFailureEvent() {
+    budget.new Reservation().addBytes(1 << 20);
+
+    assertThat(String.join("", requestEvents(createEventRoute("data: 1\n\n", 1 << 20), "")))
+        .startsWith("HTTP/1.1 200 OK")
+        .contains("retry: 500\nevent: failure\n", "OVERLOADED");
+  }
+
+  @Test
+  void answersAnEventStreamAboveTheConnectionLimitWithAFailureEvent() {
+    for (int i = 0; i < resources.slots().getMaxClientCount(); i++) {
+      resources.slots().tryClassify(new EmbeddedChannel(), Access.CLIENT);
+    }
+
+    assertThat(String.join("", requestEvents(createEventRoute("data: 1\n\n", 0), "")))
+        .startsWith("HTTP/1.1 200 OK")
+        .contains("event: failure\n", "http.max_connections");
+  }
+
+  /** The idle timeout counts only completed writes. */
+  @Test
+  void writesALargeEventInParts() {
+    String event = "data: " + "x".repeat(1 << 20) + "\n\n";
+
+    List<String> parts = requestEvents(createEventRoute(event, 0), "");
+
+    assertThat(parts).allMatch(part -> part.length() <= 64 * 1024);
+    assertThat(String.join("", parts).replace(event, "EVENT")).endsWith("\r\n\r\nEVENT");
+  }
+
+  @Test
+  void turnsOffTheBufferingOfAReverseProxyForEvents() {
+    assertThat(requestEvents(createEventRoute("data: 1\n\n", 0), "").get(0))
+        .contains("x-accel-buffering: no\r\n");
+  }
+
+  @Test
+  void acceptsTheCursorOf2000NodesAsLastEventId() {
+    assertThat(requestEvents(createEventRoute("data: 1\n\n", 0), "x".repeat(2_000 * 38)).get(0))
+        .startsWith("HTTP/1.1 200 OK");
   }
 
   @Test
