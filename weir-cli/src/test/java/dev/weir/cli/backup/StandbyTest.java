@@ -198,6 +198,7 @@ class StandbyTest {
     assertEqualKey("deleted", 0);
     assertEqualKey("large", 3);
 
+    primary.putValue("unread", "value", "w", 1);
     trimChangeLogs();
     assertThatThrownBy(() -> writeBackup(directory.resolve("late"), last))
         .hasMessageContaining("take a full backup");
