@@ -6,6 +6,7 @@ import dev.weir.core.admin.LossEpochRaiser;
 import dev.weir.core.admin.MemberPoller;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
+import dev.weir.core.backup.DeliveryCheck;
 import dev.weir.core.clock.sync.ClockSampler;
 import dev.weir.core.clock.sync.ExpiryClock;
 import dev.weir.core.clock.sync.StampTrailer;
@@ -81,6 +82,7 @@ public final class Node {
   private final LossEpochRaiser lossEpochs;
   private final BackupReplica backupReplica;
   private final BackupCoordinator backup;
+  private final DeliveryCheck deliveryCheck;
   private final RangeCoordinator ranges;
   private final ChangeCoordinator changes;
 
@@ -136,6 +138,7 @@ public final class Node {
     backupReplica =
         new BackupReplica(context, createCopyGuard(), scheduler, handoff, losses::listLossPeriods);
     backup = new BackupCoordinator(context, topology, health::isUsable);
+    deliveryCheck = new DeliveryCheck(context, topology, repair, handoff, fanOut);
     activity = new ActivityMonitor(context, coordinator, scheduler, health);
     admin =
         new ClusterAdmin(
@@ -236,6 +239,10 @@ public final class Node {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  public DeliveryCheck getDeliveryCheck() {
+    return deliveryCheck;
   }
 
   public BackupCoordinator getBackup() {

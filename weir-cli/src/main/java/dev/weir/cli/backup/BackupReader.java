@@ -4,7 +4,9 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.store.ScanFilter;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
@@ -94,7 +96,7 @@ public final class BackupReader {
                         : body));
     try {
       int partitionCount = cluster.getPartitionCount();
-      Predicate<KeyState> isExpiring = BackupReader::hasOnlyExpiringValues;
+      Predicate<KeyState> isExpiring = BackupReader::hasOnlyExpiringWrites;
       ParallelPass.Totals persistent =
           runNewestFirst(
               pass,
@@ -134,9 +136,16 @@ public final class BackupReader {
         left.byteCount() + right.byteCount());
   }
 
-  private static boolean hasOnlyExpiringValues(KeyState state) {
+  /**
+   * A key remembers a write without a TTL for ever. So if one copy of a key has a value and is in
+   * the first pass, every newer copy is too, and precedes it.
+   */
+  private static boolean hasOnlyExpiringWrites(KeyState state) {
+    VersionVector vector = state.vector();
     return state.hasExpiringVersion()
-        && state.versions().stream().noneMatch(ScanFilter::isPersistentValue);
+        && state.versions().stream().noneMatch(ScanFilter::isPersistentValue)
+        && vector.getCoverages().stream().noneMatch(it -> it.getBoundMs() == Bounds.PERMANENT)
+        && vector.getFloors().entries().stream().noneMatch(it -> it.boundMs() == Bounds.PERMANENT);
   }
 
   private static List<Shard> readShards(Path backupDirectory, SlotRange slots) {

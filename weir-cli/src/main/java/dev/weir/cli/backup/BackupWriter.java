@@ -1,6 +1,7 @@
 package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
+import dev.weir.cli.api.Polling;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.PartitionFileWriter;
@@ -9,12 +10,15 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link Shard}, or continues an incomplete one. */
 public record BackupWriter(PageClient cluster, ParallelPass pass) {
+  private static final Duration REPORT_DELAY = Duration.ofSeconds(5);
+
   /** With {@code previousDirectory}, it writes only the changes since that backup. */
   public BackupResult writeBackup(
       Path backupDirectory, SlotRange slots, boolean resumes, @Nullable Path previousDirectory) {
@@ -74,14 +78,16 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
                   directory, Shard.read(directory, BackupManifest.FILE_NAME).getStartTime()));
     }
     if (!Files.exists(directory.resolve(Shard.INCOMPLETE_NAME))) {
-      return Shard.create(
-          directory,
+      BackupManifest manifest =
           BackupManifest.create(
               cluster.getClusterId(),
               cluster.getPartitionCount(),
               slots,
+              cluster.getClusterTime(),
               cluster.getStampOffsetMs(),
-              link));
+              link);
+      boolean mayPrecedeUpgrade = previous == null && !cluster.hasChangeFeed();
+      return Shard.create(directory, mayPrecedeUpgrade ? manifest.toFormat2() : manifest);
     }
     Shard shard = Shard.read(directory, Shard.INCOMPLETE_NAME);
     if (!shard.manifest().clusterId().equals(cluster.getClusterId())) {
@@ -103,20 +109,47 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     List<PartitionFile> files = shard.listPartitions().stream().map(shard::getFile).toList();
     ParallelPass.Totals totals;
     try {
+      awaitHints(shard);
       totals =
           pass.run(
               "backed up", files, (file, counter) -> writeUnlessIntact(file, previous, counter));
     } catch (CursorExpiredException e) {
       throw new CommandException(
           e.getMessage()
-              + "; take a full backup in a new --dir, or raise changes.retention_ms for later ones",
+              + "; take a full backup in a new --dir. Unless the cluster lost data or was rolled back, raise changes.retention_ms for later ones",
           e);
     } catch (CommandException e) {
       throw new CommandException(
           "the backup is incomplete: " + e.getMessage() + "; repeat the command with --resume", e);
     }
     shard.markComplete();
+    String gap = shard.readGap();
+    if (gap != null) {
+      throw new CommandException(
+          "%s can be restored, and has every write that got OK, but %s; once they are delivered, take a backup --since this one"
+              .formatted(shard.directory(), gap));
+    }
     return new BackupResult(shard.getStartTime(), totals);
+  }
+
+  /** Records a gap that outlasts the timeout, because a backup with it is better than none. */
+  private void awaitHints(Shard shard) throws IOException {
+    var delivery = new HintDelivery(cluster, shard.manifest().slots());
+    long startNanos = System.nanoTime();
+    boolean isReported = false;
+    for (String gap = delivery.findGap(); gap != null; gap = delivery.findGap()) {
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (elapsed.compareTo(cluster.getTimeout()) >= 0) {
+        shard.writeGap(gap);
+        return;
+      }
+      if (!isReported && elapsed.compareTo(REPORT_DELAY) >= 0) {
+        isReported = true;
+        pass.progressOutput().println(gap + "; waiting for up to --timeout");
+        pass.progressOutput().flush();
+      }
+      Polling.sleep(HintDelivery.POLL_INTERVAL);
+    }
   }
 
   private void writeUnlessIntact(

@@ -8,10 +8,41 @@ import dev.weir.cli.api.RequestRefusedException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The nodes through which a replication link finds one cluster. They share their credentials. */
-public record ClusterSeeds(List<AdminClient> clients) {
+public final class ClusterSeeds {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final List<NodeAddress> addresses;
+  private final Supplier<AdminClient> clientFactory;
+  private AdminClient client;
+  private long loadTimeNanos = System.nanoTime();
+
+  /** {@code clientFactory} reads the current credentials. Its client's address is ignored. */
+  public ClusterSeeds(List<NodeAddress> addresses, Supplier<AdminClient> clientFactory) {
+    this.addresses = List.copyOf(addresses);
+    this.clientFactory = clientFactory;
+    client = clientFactory.get();
+  }
+
+  List<NodeAddress> getAddresses() {
+    return addresses;
+  }
+
+  /** Reads the credentials at most once a second, and keeps them while a file is unreadable. */
+  synchronized AdminClient reloadClient() {
+    if (System.nanoTime() - loadTimeNanos < RETRY_DELAY.toNanos()) {
+      return client;
+    }
+    loadTimeNanos = System.nanoTime();
+    try {
+      client = clientFactory.get();
+      return client;
+    } catch (CommandException e) {
+      return client;
+    }
+  }
 
   /**
    * Waits until a seed or a member of {@code known} answers. Only a seed's refusal, such as that of
@@ -19,9 +50,9 @@ public record ClusterSeeds(List<AdminClient> clients) {
    */
   PageClient connectToCluster(ReplicationState.Cluster known, PrintWriter log) {
     for (boolean isFirstRound = true; ; isFirstRound = false) {
-      for (AdminClient client : clients) {
+      for (NodeAddress address : addresses) {
         try {
-          return new PageClient(client);
+          return new PageClient(reloadClient().withAddress(address), this);
         } catch (CommandException e) {
           if (e instanceof RequestRefusedException refusal && !PageClient.isTransient(refusal)) {
             throw e;
@@ -31,7 +62,8 @@ public record ClusterSeeds(List<AdminClient> clients) {
       }
       for (String address : known.addresses()) {
         try {
-          var cluster = new PageClient(clients.get(0).withAddress(NodeAddress.parse(address)));
+          var cluster =
+              new PageClient(reloadClient().withAddress(NodeAddress.parse(address)), this);
           if (cluster.getClusterId().equals(known.id())) {
             return cluster;
           }

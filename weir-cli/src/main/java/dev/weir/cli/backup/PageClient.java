@@ -17,13 +17,16 @@ import dev.weir.core.version.PartRequest;
 import dev.weir.server.backup.SlotRange;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Sends each page request to a replica of its partition, and repeats it on other nodes until the
  * timeout. Any node serves any page, so an outdated layout costs only a network hop. Thread-safe.
  */
-public final class PageClient {
+public class PageClient {
   static final String NOW_CURSOR = "NOW";
 
   /** Longer than a node waits for one replica, so that its answer arrives. */
@@ -47,26 +50,112 @@ public final class PageClient {
   private static final int HTTP_TOO_MANY_REQUESTS = 429;
   private static final String LAYOUT_PATH = "/v1/backup/layout";
 
-  private final AdminClient seed;
+  /** Selects no key that a client is likely to write. */
+  private static final String PROBE_GLOB = "weir replication probe";
+
   private final Duration timeout;
   private final String clusterId;
   private final long stampOffsetMs;
-  private final boolean hasChangeFeed;
+  private final long clockOffsetMs;
   private final AtomicLong layoutTimeNanos = new AtomicLong(System.nanoTime());
   private final Map<NodeAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
-  private final List<NodeAddress> holdAddresses;
-  private volatile List<List<NodeAddress>> replicas;
+  private final Set<NodeAddress> holdAddresses = ConcurrentHashMap.newKeySet();
+  private volatile AdminClient seed;
+
+  /** Until then a link's requests get {@link #REQUEST_TIMEOUT}. */
+  private volatile long busyUntilNanos = System.nanoTime();
+
+  private volatile boolean hasChangeFeed;
+  private volatile boolean hasCompletenessChecks;
+  private volatile List<List<NodeAddress>> replicas = List.of();
+  private final @Nullable ClusterSeeds linkSeeds;
 
   /** The timeout of {@code client} bounds all attempts at one page together. */
   public PageClient(AdminClient client) {
+    this(client, /* linkSeeds= */ null);
+  }
+
+  /** A link also tries {@code linkSeeds}, and reads their credentials again after a failure. */
+  PageClient(AdminClient client, @Nullable ClusterSeeds linkSeeds) {
+    this.linkSeeds = linkSeeds;
     timeout = client.timeout();
     seed = client.withTimeout(Collections.min(List.of(timeout, REQUEST_TIMEOUT)));
     JsonNode layout = seed.get(LAYOUT_PATH);
     clusterId = layout.path("cluster_id").asText();
     stampOffsetMs = layout.path("stamp_offset_ms").asLong(BackupSource.NO_OFFSET);
-    hasChangeFeed = layout.path("change_feed").asBoolean();
+    long nowMs = System.currentTimeMillis();
+    clockOffsetMs = layout.path("time_ms").asLong(nowMs) - nowMs;
+    adoptLayout(layout);
+  }
+
+  /** A feature that one node reports is on in all members, and stays on. */
+  private synchronized void adoptLayout(JsonNode layout) {
+    hasChangeFeed |= layout.path("change_feed").asBoolean();
+    hasCompletenessChecks |= layout.path("completeness_checks").asBoolean();
     replicas = parseReplicas(layout);
-    holdAddresses = listCandidates(0);
+  }
+
+  /**
+   * Returns the cluster's wall time. A restore derives cover bounds from it, so a fast host clock
+   * must not set it.
+   */
+  Instant getClusterTime() {
+    return Instant.ofEpochMilli(System.currentTimeMillis() + clockOffsetMs);
+  }
+
+  /** Returns whether every member runs release 0.4.1 or later. */
+  boolean checkCompletenessSupport() {
+    if (!hasCompletenessChecks) {
+      reloadLayout();
+    }
+    return hasCompletenessChecks;
+  }
+
+  /** Nodes of release 0.3.0 would accept a page, and remove values that it has not replaced. */
+  void requireRestoreSupport() {
+    if (!hasChangeFeed) {
+      reloadLayout();
+    }
+    if (!hasChangeFeed) {
+      throw new CommandException(
+          "a restore needs every member on release 0.4.0 or later; finish the upgrade, whose"
+              + " progress `weir status` shows, and retry");
+    }
+  }
+
+  private void reloadLayout() {
+    adoptLayout(getFromCluster(LAYOUT_PATH));
+  }
+
+  JsonNode getStatus() {
+    return getFromCluster("/v1/status");
+  }
+
+  private JsonNode getFromCluster(String path) {
+    return callWithRetries(
+        0,
+        client -> {
+          JsonNode layout = client.get(LAYOUT_PATH);
+          if (!layout.path("cluster_id").asText().equals(clusterId)) {
+            throw new CommandException(
+                "%s has cluster_id %s, expected %s"
+                    .formatted(client.address(), layout.path("cluster_id").asText(), clusterId));
+          }
+          return path.equals(LAYOUT_PATH) ? layout : client.get(path);
+        });
+  }
+
+  /** Returns the gaps of {@link dev.weir.core.backup.DeliveryCheck#findGaps}. */
+  JsonNode checkDelivery(long checkId, int firstIndex, int lastIndex) {
+    Map<String, Object> parameters =
+        Map.of("cluster_id", clusterId, "id", checkId, "first", firstIndex, "last", lastIndex);
+    return callWithRetries(firstIndex, client -> client.post("/v1/backup/delivery", parameters))
+        .required("gaps");
+  }
+
+  /** As {@link #readChanges}, but it only advances {@code cursor}. */
+  String skipChanges(SlotRange slots, String cursor) {
+    return readChanges(slots, cursor, Map.of("match", PROBE_GLOB)).cursor();
   }
 
   String getClusterId() {
@@ -108,11 +197,12 @@ public final class PageClient {
 
   /** Throws {@link CursorExpiredException} if only a full copy can follow {@code cursor}. */
   ChangedStates readChanges(SlotRange slots, String cursor, long blockMs) {
-    Map<String, Object> parameters =
-        new HashMap<>(Map.of("cluster_id", clusterId, "slots", slots, "cursor", cursor));
-    if (blockMs > 0) {
-      parameters.put("block", blockMs);
-    }
+    return readChanges(slots, cursor, blockMs > 0 ? Map.of("block", blockMs) : Map.of());
+  }
+
+  private ChangedStates readChanges(SlotRange slots, String cursor, Map<String, ?> options) {
+    Map<String, Object> parameters = new HashMap<>(options);
+    parameters.putAll(Map.of("cluster_id", clusterId, "slots", slots, "cursor", cursor));
     try {
       return callWithRetries(
           SlotRange.getPartitionIndex(slots.first(), getPartitionCount()),
@@ -146,6 +236,7 @@ public final class PageClient {
   }
 
   BackupPage checkRestore(int partitionIndex, RestoreCheck check) {
+    requireRestoreSupport();
     byte[] body = check.toBytes();
     return callWithRetries(
         partitionIndex,
@@ -158,6 +249,7 @@ public final class PageClient {
 
   /** Returns once the entries are durable on a quorum, with the count of values below a floor. */
   long restorePage(int partitionIndex, RestorePage page) {
+    requireRestoreSupport();
     byte[] bytes = page.toBytes();
     return callWithRetries(
             partitionIndex,
@@ -170,6 +262,7 @@ public final class PageClient {
   void setHold(long holdId, long durationMs) {
     Map<String, Object> parameters =
         Map.of("cluster_id", clusterId, "id", holdId, "duration_ms", durationMs);
+    holdAddresses.addAll(listCandidates(0));
     for (NodeAddress address : holdAddresses) {
       try {
         seed.withAddress(address).withTimeout(HOLD_TIMEOUT).post("/v1/restore/hold", parameters);
@@ -190,10 +283,11 @@ public final class PageClient {
       for (NodeAddress address : listCandidates(partitionIndex)) {
         AdminClient client = seed.withAddress(address);
         try {
-          T result = request.apply(client);
+          T result = sendRequest(client, request);
           refreshLayoutIfDue(client);
           return result;
         } catch (CommandException e) {
+          reloadCredentials();
           if (e instanceof RequestRefusedException refusal && !isTransient(refusal)) {
             throw e;
           }
@@ -216,6 +310,28 @@ public final class PageClient {
     }
   }
 
+  /**
+   * A link's short timeout is for a paused node, which it then avoids. A busy cluster still runs an
+   * abandoned request, so repeating requests at that timeout would use up its whole budget.
+   */
+  private <T> T sendRequest(AdminClient client, Function<AdminClient, T> request) {
+    long startNanos = System.nanoTime();
+    boolean isBusy = linkSeeds != null && startNanos - busyUntilNanos < 0;
+    try {
+      return request.apply(isBusy ? client.withTimeout(REQUEST_TIMEOUT) : client);
+    } finally {
+      if (System.nanoTime() - startNanos > client.timeout().toNanos() / 2) {
+        busyUntilNanos = System.nanoTime() + REQUEST_TIMEOUT.toNanos();
+      }
+    }
+  }
+
+  private void reloadCredentials() {
+    if (linkSeeds != null) {
+      seed = linkSeeds.reloadClient().withAddress(seed.address()).withTimeout(seed.timeout());
+    }
+  }
+
   /** A conflict means that the address has passed to another cluster; other nodes still serve. */
   static boolean isTransient(RequestRefusedException refusal) {
     int status = refusal.getHttpStatus();
@@ -226,10 +342,12 @@ public final class PageClient {
 
   /** Returns the replicas and then {@code --host}, with those that failed lately at the end. */
   private List<NodeAddress> listCandidates(int partitionIndex) {
-    List<NodeAddress> candidates = new ArrayList<>(replicas.get(partitionIndex));
-    if (!candidates.contains(seed.address())) {
-      candidates.add(seed.address());
+    Set<NodeAddress> addresses = new LinkedHashSet<>(replicas.get(partitionIndex));
+    addresses.add(seed.address());
+    if (linkSeeds != null) {
+      addresses.addAll(linkSeeds.getAddresses());
     }
+    List<NodeAddress> candidates = new ArrayList<>(addresses);
     long nowNanos = System.nanoTime();
     failureTimesNanos.values().removeIf(nanos -> nowNanos - nanos > AVOIDANCE_NANOS);
     Map<NodeAddress, Long> failures = Map.copyOf(failureTimesNanos);
@@ -247,7 +365,7 @@ public final class PageClient {
       client
           .getIfAvailable(LAYOUT_PATH)
           .filter(layout -> layout.path("cluster_id").asText().equals(clusterId))
-          .ifPresent(layout -> replicas = parseReplicas(layout));
+          .ifPresent(this::adoptLayout);
     }
   }
 

@@ -13,7 +13,9 @@ import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -63,12 +65,18 @@ public record Replication(
     runFrom(
         source,
         target,
-        slots,
         saved != null
-            ? saved.streams()
-            : slots.splitRange(source.getPartitionCount(), streamCount).stream()
-                .map(it -> createStream(it, it.listPartitions(source.getPartitionCount()).size()))
-                .toList());
+            ? saved
+            : new ReplicationState(
+                Cluster.of(source),
+                Cluster.of(target),
+                slots,
+                slots.splitRange(source.getPartitionCount(), streamCount).stream()
+                    .map(
+                        it ->
+                            createStream(it, it.listPartitions(source.getPartitionCount()).size()))
+                    .toList(),
+                ReplicationState.Confirmation.NONE));
   }
 
   private static ReplicationState.Stream createStream(SlotRange slots, int partitionCount) {
@@ -78,34 +86,34 @@ public record Replication(
         new ReplicationState.PendingCopy(partitionCount, List.of()),
         /* caughtUpAtMs= */ 0,
         /* keyCount= */ 0,
+        /* lossCount= */ 0,
         /* error= */ "");
   }
 
-  private void runFrom(
-      PageClient source,
-      PageClient target,
-      SlotRange slots,
-      List<ReplicationState.Stream> positions)
+  private void runFrom(PageClient source, PageClient target, ReplicationState saved)
       throws IOException {
-    ExecutorService threads = Executors.newFixedThreadPool(positions.size() + SENDER_COUNT);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    ExecutorService senders = Executors.newFixedThreadPool(SENDER_COUNT);
     try {
       var standby = new RestoreTarget(target, directory, log);
+      var monitor = new LinkMonitor(source, target, directory, log, saved);
       List<ReplicationStream> streams =
-          positions.stream()
-              .map(stream -> new ReplicationStream(source, standby, threads, log, stream))
+          saved.streams().stream()
+              .map(
+                  it ->
+                      new ReplicationStream(
+                          source, standby, monitor::awaitLossCount, senders, log, it))
               .toList();
+      List<Runnable> tasks =
+          new ArrayList<>(List.of(() -> monitor.watchTarget(streams), monitor::serveRequests));
+      streams.forEach(stream -> tasks.add(stream::runSteps));
       CompletableFuture<?> failure =
           CompletableFuture.anyOf(
-              streams.stream()
-                  .map(stream -> CompletableFuture.runAsync(stream::runSteps, threads))
+              tasks.stream()
+                  .map(task -> CompletableFuture.runAsync(task, threads))
                   .toArray(CompletableFuture<?>[]::new));
       for (long saveCount = 0; !failure.isDone(); saveCount++) {
-        var state =
-            new ReplicationState(
-                Cluster.of(source),
-                Cluster.of(target),
-                slots,
-                streams.stream().map(ReplicationStream::getProgress).toList());
+        ReplicationState state = monitor.createState(streams);
         state.writeTo(directory);
         if (saveCount % SAVES_PER_METRICS_FILE == 0) {
           state.writeMetricsTo(directory);
@@ -115,6 +123,31 @@ public record Replication(
       failure.join();
     } finally {
       threads.shutdownNow();
+      senders.shutdownNow();
+    }
+  }
+
+  /**
+   * Returns whether the link that uses {@code directory} confirms, within {@code timeout}, that the
+   * target has every write that was acknowledged before this call.
+   */
+  public static boolean awaitCompleteness(Path directory, Duration timeout) {
+    String id = UUID.randomUUID().toString();
+    try {
+      return Polling.waitUntil(
+          timeout,
+          () -> {
+            if (!ReplicationState.exists(directory)) {
+              return false;
+            }
+            WaitRequests.renewRequest(directory, id);
+            return ReplicationState.readFrom(directory)
+                .confirmation()
+                .answeredRequests()
+                .contains(id);
+          });
+    } finally {
+      WaitRequests.cancelRequest(directory, id);
     }
   }
 }

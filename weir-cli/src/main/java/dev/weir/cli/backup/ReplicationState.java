@@ -3,6 +3,9 @@ package dev.weir.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.api.CommandException;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
@@ -15,9 +18,27 @@ import java.util.Locale;
 
 /** The progress of one {@code weir replication run}, as its directory holds it. */
 public record ReplicationState(
-    Cluster source, Cluster target, SlotRange slots, List<Stream> streams) {
+    Cluster source,
+    Cluster target,
+    SlotRange slots,
+    List<Stream> streams,
+    Confirmation confirmation) {
   private static final String FILE_NAME = "replication.json";
   private static final String METRICS_NAME = "replication.prom";
+
+  /**
+   * What the link knows of the target as a whole.
+   *
+   * @param targetCursor of the target's change feed, which expires it after a data loss; or empty
+   * @param lossCount how often it has expired
+   * @param answeredRequests the {@link WaitRequests} for which the target has every write that got
+   *     {@code OK} or {@code HINTED} before the request
+   * @param error why a request is not answered, or empty
+   */
+  public record Confirmation(
+      String targetCursor, long lossCount, List<String> answeredRequests, String error) {
+    static final Confirmation NONE = new Confirmation("", 0, List.of(), "");
+  }
 
   /** {@code addresses} are those of its members, which a restart tries after the seeds. */
   public record Cluster(String id, List<String> addresses) {
@@ -41,6 +62,7 @@ public record ReplicationState(
    *
    * @param caughtUpAtMs the target has every write that got {@code OK} before this time; 0 until
    *     the first copy has ended
+   * @param lossCount the {@link Confirmation#lossCount} at which the latest full copy began
    * @param error why the last step failed, or empty
    */
   public record Stream(
@@ -49,7 +71,12 @@ public record ReplicationState(
       PendingCopy copy,
       long caughtUpAtMs,
       long keyCount,
-      String error) {}
+      long lossCount,
+      String error) {
+    Stream withCaughtUpTime(long timeMs) {
+      return new Stream(slots, cursor, copy, timeMs, keyCount, lossCount, error);
+    }
+  }
 
   public static boolean exists(Path directory) {
     return Files.exists(directory.resolve(FILE_NAME));
@@ -58,7 +85,16 @@ public record ReplicationState(
   public static ReplicationState readFrom(Path directory) {
     Path file = directory.resolve(FILE_NAME);
     try {
-      return BackupManifest.JSON.readValue(file.toFile(), ReplicationState.class);
+      JsonNode json = BackupManifest.JSON.readValue(file.toFile(), ObjectNode.class);
+      // Release 0.4.0 wrote neither field.
+      json.withObject("")
+          .putIfAbsent("confirmation", BackupManifest.JSON.valueToTree(Confirmation.NONE));
+      for (JsonNode stream : json.path("streams")) {
+        if (stream instanceof ObjectNode fields) {
+          fields.putIfAbsent("loss_count", LongNode.valueOf(0));
+        }
+      }
+      return BackupManifest.JSON.treeToValue(json, ReplicationState.class);
     } catch (JacksonException e) {
       throw new CommandException(
           "%s is damaged: %s; delete it to copy all keys again"
@@ -111,8 +147,12 @@ public record ReplicationState(
     return streams.stream().mapToLong(Stream::keyCount).sum();
   }
 
-  /** Returns the error of any stream, or an empty string. */
+  /** Returns the error of any stream or of the confirmation, or an empty string. */
   public String findError() {
-    return streams.stream().map(Stream::error).filter(it -> !it.isEmpty()).findFirst().orElse("");
+    return streams.stream()
+        .map(Stream::error)
+        .filter(it -> !it.isEmpty())
+        .findFirst()
+        .orElse(confirmation.error());
   }
 }

@@ -5,6 +5,7 @@ import dev.weir.cli.api.Polling;
 import dev.weir.cli.backup.ReplicationState.PendingCopy;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
@@ -15,10 +16,14 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates one range of slots. Merges commute, so the pages of a full copy alternate with those
@@ -26,7 +31,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Invariant: a position advances only after its page is durable on a quorum of the target.
  *
- * <p>Thread ownership: its own thread, except for {@link #getProgress}.
+ * <p>Thread ownership: its own thread, except for {@link #getProgress} and {@link
+ * #isCaughtUpSince}.
  */
 final class ReplicationStream {
   /** Lets the changes of one partition share a request. */
@@ -34,26 +40,42 @@ final class ReplicationStream {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  private record Request(int partitionIndex, RestorePage page) {}
+
   private final PageClient source;
   private final RestoreTarget target;
+  private final LongSupplier targetLossCounts;
   private final Executor senders;
   private final PrintWriter log;
   private final SlotRange slots;
   private final List<Integer> partitionIndexes;
+
+  /** The requests of the current page that the target has not confirmed. */
+  private final Queue<Request> pendingRequests = new ConcurrentLinkedQueue<>();
+
+  /** Advances the position past the current page. */
+  private Runnable pageCommit = () -> {};
+
   private String cursor;
   private PendingCopy copy;
   private long caughtUpAtMs;
   private long keyCount;
+  private long lossCount;
   private volatile ReplicationState.Stream progress;
+
+  /** The start of this process's last step that caught up, or null. */
+  private volatile @Nullable Long caughtUpNanos;
 
   ReplicationStream(
       PageClient source,
       RestoreTarget target,
+      LongSupplier targetLossCounts,
       Executor senders,
       PrintWriter log,
       ReplicationState.Stream saved) {
     this.source = source;
     this.target = target;
+    this.targetLossCounts = targetLossCounts;
     this.senders = senders;
     this.log = log;
     slots = saved.slots();
@@ -62,11 +84,21 @@ final class ReplicationStream {
     copy = saved.copy();
     caughtUpAtMs = saved.caughtUpAtMs();
     keyCount = saved.keyCount();
+    lossCount = saved.lossCount();
     progress = saved;
   }
 
   ReplicationState.Stream getProgress() {
     return progress;
+  }
+
+  /** Unlike {@link #getProgress}, this is right after a step of the wall clock. */
+  boolean isCaughtUpSince(long nanos, long targetLossCount) {
+    if (progress.lossCount() != targetLossCount) {
+      return false;
+    }
+    Long startNanos = caughtUpNanos;
+    return startNanos != null && startNanos - nanos > 0;
   }
 
   /** Repeats every failed step, until its thread is interrupted. */
@@ -91,19 +123,27 @@ final class ReplicationStream {
       log.println("weir: slots " + slots + ": " + error);
       log.flush();
     }
-    progress = new ReplicationState.Stream(slots, cursor, copy, caughtUpAtMs, keyCount, error);
+    progress =
+        new ReplicationState.Stream(slots, cursor, copy, caughtUpAtMs, keyCount, lossCount, error);
   }
 
   private void runStep() {
+    finishPage();
+    long targetLossCount = targetLossCounts.getAsLong();
+    if (lossCount != targetLossCount) {
+      lossCount = targetLossCount;
+      copy = new PendingCopy(partitionIndexes.size(), List.of());
+      caughtUpAtMs = 0;
+      caughtUpNanos = null;
+    }
     long startMs = System.currentTimeMillis();
     long startNanos = System.nanoTime();
     ChangedStates changes = source.readChanges(slots, cursor, /* blockMs= */ 0);
-    restoreEntries(changes.page().entries(), changes.source());
     for (Key key : changes.largeKeys()) {
       KeyEntry entry = new LargeKeySource(source, key).readRemainingParts(KeyState.EMPTY);
-      restoreEntries(List.of(entry), changes.source());
+      restoreEntries(List.of(entry), changes.source(), () -> {});
     }
-    cursor = changes.cursor();
+    restoreEntries(changes.page().entries(), changes.source(), () -> cursor = changes.cursor());
     long feedNanos = System.nanoTime() - startNanos;
     if (copy.partitionCount() > 0) {
       // The copy gets at least half of the time.
@@ -115,6 +155,7 @@ final class ReplicationStream {
     }
     if (CursorFlags.isCaughtUp(cursor)) {
       caughtUpAtMs = startMs;
+      caughtUpNanos = startNanos;
     }
     if (!CursorFlags.hasBacklog(cursor) && feedNanos < STEP_INTERVAL_NANOS) {
       publishProgress("");
@@ -127,30 +168,46 @@ final class ReplicationStream {
     BackupPage page =
         new PartitionSource(source, partitionIndex)
             .readWholeKeys(copy.afterKeys().isEmpty() ? null : new Key(copy.afterKeys().get(0)));
-    restoreEntries(page.entries(), origin);
     Key lastKey = page.lastKey();
-    copy =
+    PendingCopy nextCopy =
         lastKey == null
             ? new PendingCopy(copy.partitionCount() - 1, List.of())
             : new PendingCopy(copy.partitionCount(), List.of(lastKey.getBytes()));
+    restoreEntries(page.entries(), origin, () -> copy = nextCopy);
   }
 
-  private void restoreEntries(List<KeyEntry> entries, BackupSource origin) {
+  private void restoreEntries(List<KeyEntry> entries, BackupSource origin, Runnable commit) {
     var requests = new RestoreRequests(target.getPartitionCount(), target::restorePage);
     entries.forEach(entry -> requests.addEntry(entry, /* metadata= */ null, origin));
     requests.finishLargeKey(origin);
-    List<CompletableFuture<?>> calls = new ArrayList<>();
     requests.flushEntries(
-        origin,
-        (partitionIndex, page) ->
-            calls.add(
-                CompletableFuture.runAsync(
-                    () -> target.restorePage(partitionIndex, page), senders)));
+        origin, (partitionIndex, page) -> pendingRequests.add(new Request(partitionIndex, page)));
+    pageCommit =
+        () -> {
+          keyCount += entries.size();
+          commit.run();
+        };
+    finishPage();
+  }
+
+  /** After a failure, the next call sends only the requests that failed. */
+  private void finishPage() {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (Request request : List.copyOf(pendingRequests)) {
+      calls.add(
+          CompletableFuture.runAsync(
+              () -> {
+                target.restorePage(request.partitionIndex, request.page);
+                pendingRequests.remove(request);
+              },
+              senders));
+    }
     try {
       CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof CommandException cause ? cause : e;
     }
-    keyCount += entries.size();
+    pageCommit.run();
+    pageCommit = () -> {};
   }
 }

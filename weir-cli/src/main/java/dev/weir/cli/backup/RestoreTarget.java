@@ -28,6 +28,11 @@ public final class RestoreTarget {
     savedValues = new SavedValues(saveDirectory, cluster.getClusterId(), log);
   }
 
+  /** Throws {@link CommandException} during a rolling upgrade from release 0.3.0. */
+  public void requireRestoreSupport() {
+    cluster.requireRestoreSupport();
+  }
+
   int getPartitionCount() {
     return cluster.getPartitionCount();
   }

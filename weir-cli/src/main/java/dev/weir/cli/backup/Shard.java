@@ -10,6 +10,7 @@ import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -31,6 +32,7 @@ record Shard(Path directory, BackupManifest manifest) {
   static final String INCOMPLETE_NAME = "incomplete.json";
 
   private static final String LOCK_NAME = "lock";
+  private static final String GAP_NAME = "undelivered-hints.txt";
 
   /** Creates the directory of {@code slots} if it is absent. */
   static FileChannel openLockFile(Path backupDirectory, SlotRange slots) throws IOException {
@@ -107,6 +109,16 @@ record Shard(Path directory, BackupManifest manifest) {
       chain.add(shard);
     }
     return chain;
+  }
+
+  /** Records why the files may lack writes that got {@code HINTED}, also for a resumed command. */
+  void writeGap(String reason) throws IOException {
+    DurableFiles.replaceFile(directory.resolve(GAP_NAME), reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Nullable String readGap() throws IOException {
+    Path file = directory.resolve(GAP_NAME);
+    return Files.exists(file) ? Files.readString(file) : null;
   }
 
   void markComplete() throws IOException {

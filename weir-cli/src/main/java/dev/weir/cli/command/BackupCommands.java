@@ -144,6 +144,7 @@ public final class BackupCommands {
       var target =
           new RestoreTarget(
               cluster, saveDirectory == null ? directory : saveDirectory, pass.progressOutput());
+      target.requireRestoreSupport();
       var hold = new CollectionHold(cluster);
       try (hold) {
         reader.verifyFiles(pass);

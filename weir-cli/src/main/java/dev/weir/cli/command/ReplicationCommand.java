@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.NodeAddress;
-import dev.weir.cli.api.Polling;
 import dev.weir.cli.backup.ClusterSeeds;
 import dev.weir.cli.backup.Replication;
 import dev.weir.cli.backup.ReplicationState;
@@ -96,19 +95,29 @@ public final class ReplicationCommand {
       if (hosts.isEmpty() || targets.isEmpty()) {
         throw new IllegalArgumentException("--host and --target each need a HOST:PORT");
       }
-      AdminClient source = options.createNodeClient(hosts.get(0), options.getTimeout(PAGE_TIMEOUT));
-      String password =
-          targetPasswordFile == null
-              ? source.password()
-              : PasswordFile.readFirstPassword(targetPasswordFile);
-      var standby =
-          new AdminClient(targets.get(0), source.timeout(), password, source.tlsSockets());
       new Replication(
-              new ClusterSeeds(hosts.stream().map(source::withAddress).toList()),
-              new ClusterSeeds(targets.stream().map(standby::withAddress).toList()),
+              new ClusterSeeds(hosts, this::createSourceClient),
+              new ClusterSeeds(targets, this::createTargetClient),
               directory,
               options.spec.commandLine().getErr())
           .runStreams(range, streamCount);
+    }
+
+    private AdminClient createSourceClient() {
+      return options.createNodeClient(hosts.get(0), options.getTimeout(PAGE_TIMEOUT));
+    }
+
+    private AdminClient createTargetClient() {
+      AdminClient source = createSourceClient();
+      try {
+        String password =
+            targetPasswordFile == null
+                ? source.password()
+                : PasswordFile.readFirstPassword(targetPasswordFile);
+        return new AdminClient(targets.get(0), source.timeout(), password, source.tlsSockets());
+      } catch (IllegalArgumentException e) {
+        throw new CommandException("--target-password-file: " + e.getMessage(), e);
+      }
     }
   }
 
@@ -124,8 +133,10 @@ public final class ReplicationCommand {
 
   @Command(
       name = "wait",
-      description = "Wait until the standby has every write that got OK before this command.",
-      footer = "--timeout is 60 s by default. Run it on the host of `replication run`.")
+      description =
+          "Wait until the standby has every write that was acknowledged before this command.",
+      footer =
+          "--timeout is 60 s by default. Run it on the host, and as the user, of `replication run`.")
   static final class Wait extends DirectoryCommand {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
 
@@ -133,9 +144,8 @@ public final class ReplicationCommand {
 
     @Override
     public void run() {
-      long startMs = System.currentTimeMillis();
       Duration timeout = options.getTimeout(DEFAULT_TIMEOUT);
-      boolean isCaughtUp = Polling.waitUntil(timeout, () -> hasCaughtUpSince(startMs));
+      boolean isCaughtUp = Replication.awaitCompleteness(directory, timeout);
       ObjectNode status = describeState(ReplicationState.readFrom(directory));
       if (!isCaughtUp) {
         throw new CommandException(
@@ -143,14 +153,6 @@ public final class ReplicationCommand {
                 .formatted(timeout.toSeconds(), status.path("message").asText()));
       }
       options.printMessage(status);
-    }
-
-    /** A time in the future precedes a step of this host's clock. */
-    private boolean hasCaughtUpSince(long startMs) {
-      return ReplicationState.exists(directory)
-          && ReplicationState.readFrom(directory).streams().stream()
-              .mapToLong(ReplicationState.Stream::caughtUpAtMs)
-              .allMatch(timeMs -> timeMs > startMs && timeMs <= System.currentTimeMillis());
     }
   }
 

@@ -37,6 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -131,7 +132,11 @@ class StandbyTest {
             .timeout(TIMEOUT)
             .build(),
         new PageClient(createAdminClient(port)),
-        new ClusterSeeds(List.of(createAdminClient(port))));
+        createSeeds(createAdminClient(port).address()));
+  }
+
+  private static ClusterSeeds createSeeds(NodeAddress... addresses) {
+    return new ClusterSeeds(List.of(addresses), () -> new AdminClient(addresses[0], TIMEOUT, null));
   }
 
   private static AdminClient createAdminClient(int port) {
@@ -210,6 +215,30 @@ class StandbyTest {
         .hasMessageContaining("holds another backup");
   }
 
+  @Test
+  void chainRestoreNeverShowsValueThatOneWithTtlHasReplaced(@TempDir Path directory) {
+    primary.putValue("retired", "old", "w", 1);
+    writeBackup(directory.resolve("full"), null);
+    primary.putValue("retired", "new", WriteOptions.ofWriter("w", 2).withTtl(Duration.ofHours(1)));
+    writeBackup(directory.resolve("increment"), directory.resolve("full"));
+    List<Sibling> shownSiblings = new CopyOnWriteArrayList<>();
+    var observedCluster =
+        new PageClient(new AdminClient(standby.seeds.getAddresses().get(0), TIMEOUT, null)) {
+          @Override
+          long restorePage(int partitionIndex, RestorePage page) {
+            long count = super.restorePage(partitionIndex, page);
+            shownSiblings.addAll(standby.readSiblings("retired"));
+            return count;
+          }
+        };
+
+    new BackupReader(directory.resolve("increment"), ALL_SLOTS)
+        .restoreFiles(
+            pass, new RestoreTarget(observedCluster, directory, new PrintWriter(log)), false);
+
+    assertThat(shownSiblings).isSubsetOf(primary.readSiblings("retired")).isNotEmpty();
+  }
+
   private Path restoreBackup(Path backup, Cluster cluster, Path saveDirectory) {
     var target = new RestoreTarget(cluster.pages, saveDirectory, new PrintWriter(log));
     new BackupReader(backup, ALL_SLOTS).restoreFiles(pass, target, false);
@@ -283,11 +312,11 @@ class StandbyTest {
 
   @Test
   void linkStartsWhileItsSeedsAreDown(@TempDir Path directory) throws InterruptedException {
-    var twoSeeds = new ClusterSeeds(List.of(stoppedNode, primary.seeds.clients().get(0)));
+    var twoSeeds = createSeeds(stoppedNode.address(), primary.seeds.getAddresses().get(0));
     replicateUntilCaughtUp(twoSeeds, standby.seeds, directory);
     primary.putValue("after restart", "1", "vehicle", 1);
 
-    var stoppedSeed = new ClusterSeeds(List.of(stoppedNode));
+    var stoppedSeed = createSeeds(stoppedNode.address());
     replicateUntilCaughtUp(stoppedSeed, stoppedSeed, directory);
 
     assertEqualKey("after restart", 1);
@@ -296,16 +325,10 @@ class StandbyTest {
 
   private void replicateUntilCaughtUp(ClusterSeeds source, ClusterSeeds target, Path directory)
       throws InterruptedException {
-    long startMs = System.currentTimeMillis();
     ExecutorService thread = Executors.newSingleThreadExecutor();
     var replication = new Replication(source, target, directory, new PrintWriter(log));
     Future<?> run = thread.submit(() -> replication.runStreams(ALL_SLOTS, 8));
-    boolean isCaughtUp =
-        Polling.waitUntil(
-            TIMEOUT,
-            () ->
-                ReplicationState.exists(directory)
-                    && ReplicationState.readFrom(directory).findCaughtUpAtMs() > startMs);
+    boolean isCaughtUp = Replication.awaitCompleteness(directory, TIMEOUT);
     assertThat(run).isNotDone();
     thread.shutdownNow();
     assertThat(thread.awaitTermination(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();

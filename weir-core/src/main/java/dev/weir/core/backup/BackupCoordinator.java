@@ -1,6 +1,5 @@
 package dev.weir.core.backup;
 
-import dev.weir.core.backup.BackupProtocol.ReadPartRequest;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
@@ -11,10 +10,8 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
-import dev.weir.core.version.StateParts;
 import dev.weir.core.version.WriteTime;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -30,11 +27,13 @@ public final class BackupCoordinator {
   private final NodeContext context;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
+  private final ReplicaCalls calls;
 
   public BackupCoordinator(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
+    calls = new ReplicaCalls(context.loop());
   }
 
   public boolean hasChangeFeed() {
@@ -66,63 +65,39 @@ public final class BackupCoordinator {
 
   /**
    * Returns the keys that follow {@code afterKey}, or the first ones. Each state holds or replaces
-   * every write that was answered {@code OK} before the call. Fails with {@link LargeKeyException}
-   * if the first needs {@link #readPart}.
+   * every write that was answered {@code OK} before the call, and is durable on a quorum. Fails
+   * with {@link LargeKeyException} if the first needs {@link #readPart}.
    */
   public CompletableFuture<BackupPage> readPage(
       ClusterView view, int partitionIndex, @Nullable Key afterKey) {
     Placement placement = view.getPlacement(partitionIndex);
-    return new PageRead(context, placement, afterKey)
-        .readFrom(listSources(view, placement).iterator());
+    return new PageRead(context, placement, calls, listSources(view, placement), afterKey)
+        .exportState();
   }
 
-  /** As {@link #readPart(ClusterView, PartRequest)}, in the current ring. */
+  /** Answers {@code request} with the merged state of a quorum of the current ring, for a store. */
   public CompletableFuture<KeyState> readPart(PartRequest request) {
     ClusterView view = topology.getView();
     if (view == null) {
       throw new OperationException("node " + context.selfId() + " is not a member of a cluster");
     }
-    return readPart(view, request);
+    return createPartRead(view, request).readQuorum();
   }
 
-  /** Answers {@code request} with the merged state of a quorum. */
+  /** Answers {@code request} with the merged state of a quorum, which may leave the cluster. */
   public CompletableFuture<KeyState> readPart(ClusterView view, PartRequest request) {
-    Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
-    return mergeParts(
-        listSources(view, placement).iterator(),
-        new ReadPartRequest(placement.partitionIndex(), placement.epoch(), request),
-        new Quorum(placement),
-        KeyState.EMPTY);
+    return createPartRead(view, request).exportState();
   }
 
-  private CompletableFuture<KeyState> mergeParts(
-      Iterator<NodeId> sources, ReadPartRequest request, Quorum quorum, KeyState merged) {
-    if (quorum.isReached() || !sources.hasNext()) {
-      quorum.requireReached();
-      return CompletableFuture.completedFuture(merged);
-    }
-    NodeId source = sources.next();
-    return context
-        .rpc()
-        .call(source, BackupProtocol.READ_PART, request, BackupProtocol.TIMEOUT_MS)
-        .handle(
-            (response, failure) -> {
-              if (failure != null) {
-                quorum.recordFailure(context.loop().reportIfUnexpected("backup read", failure));
-                return merged;
-              }
-              quorum.recordRead(source, response.needsAllReplicas());
-              KeyState part = response.part();
-              return StateParts.attachValues(
-                  StateParts.attachValues(merged.merge(part), merged::findVersion),
-                  part::findVersion);
-            })
-        .thenCompose(state -> mergeParts(sources, request, quorum, state));
+  private PartRead createPartRead(ClusterView view, PartRequest request) {
+    Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
+    return new PartRead(context, placement, calls, listSources(view, placement), request);
   }
 
   private List<NodeId> listSources(ClusterView view, Placement placement) {
     return view.listOwners(placement, isUsable, context.selfId()).stream()
         .filter(node -> placement.isReplica(node) || placement.isFenced())
+        .sorted(Comparator.comparing(calls::isOverdue))
         .toList();
   }
 
@@ -134,7 +109,7 @@ public final class BackupCoordinator {
       ClusterView view, int partitionIndex, RestoreCheck check) {
     var body = new RestorePage(new BackupPage(check.entries(), null), check.source());
     return CompletableFuture.completedFuture(
-            new PageRestore(context, topology, isUsable, view, partitionIndex, body))
+            new PageRestore(context, topology, isUsable, calls, view, partitionIndex, body))
         .thenCompose(restore -> restore.checkPage(check.savedEntries()));
   }
 
@@ -147,7 +122,7 @@ public final class BackupCoordinator {
   public CompletableFuture<Integer> restoreEntries(
       ClusterView view, int partitionIndex, RestorePage body) {
     return CompletableFuture.completedFuture(
-            new PageRestore(context, topology, isUsable, view, partitionIndex, body))
+            new PageRestore(context, topology, isUsable, calls, view, partitionIndex, body))
         .thenCompose(PageRestore::restorePage);
   }
 }

@@ -7,12 +7,14 @@ import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.replica.PageFlags;
+import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.PartRequest;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +46,23 @@ final class BackupProtocol {
   /** The versions in {@code page} were stamped when the cluster had {@code horizonMs}. */
   record WriteRequest(int partitionIndex, long horizonMs, BackupPage page) {}
 
-  /** With {@code omitsLastKey}, the page has no entry for its last key, which needs parts. */
-  record ReadResponse(BackupPage page, boolean omitsLastKey, boolean needsAllReplicas) {
+  /**
+   * With {@code omitsLastKey}, the page has no entry for its last key, which needs parts. All
+   * states are durable.
+   *
+   * @param equalIndexes those of the request's known entries that the replica has too
+   * @param watermarkMs as {@link ReplicaCopy#watermarkMs}
+   */
+  record ReadResponse(
+      BackupPage page,
+      boolean omitsLastKey,
+      boolean needsAllReplicas,
+      BitSet equalIndexes,
+      long watermarkMs) {
+    ReadResponse(BackupPage page, boolean omitsLastKey, boolean needsAllReplicas) {
+      this(page, omitsLastKey, needsAllReplicas, new BitSet(), 0);
+    }
+
     ReadResponse(BackupPage page, boolean omitsLastKey) {
       this(page, omitsLastKey, false);
     }
@@ -96,7 +113,32 @@ final class BackupProtocol {
                     page, PageFlags.omitsLastKey(flags), PageFlags.needsAllReplicas(flags));
               }));
 
-  record PartResponse(KeyState part, boolean needsAllReplicas) {}
+  /** {@link #READ_SMALL} of peer protocol 7, with all components of the response. */
+  static final RpcMethod<ReadRequest, ReadResponse> READ_PAGE =
+      new RpcMethod<>(
+          125,
+          "backup.read_page",
+          TrafficClass.BACKGROUND,
+          MessageSafety.CONTROL,
+          MessageSafety.REPLICA_DATA,
+          READ_REQUEST,
+          Codec.of(
+              (response, output) -> {
+                READ_SMALL.responseCodec().encode(response, output);
+                Wire.writeBytes(output, response.equalIndexes().toByteArray());
+                output.writeLong(response.watermarkMs());
+              },
+              input -> {
+                ReadResponse response = READ_SMALL.responseCodec().decode(input);
+                return new ReadResponse(
+                    response.page(),
+                    response.omitsLastKey(),
+                    response.needsAllReplicas(),
+                    BitSet.valueOf(Wire.readBytes(input)),
+                    input.readLong());
+              }));
+
+  record PartResponse(KeyState part, boolean needsAllReplicas, long watermarkMs) {}
 
   static final RpcMethod<ReadPartRequest, PartResponse> READ_PART =
       new RpcMethod<>(
@@ -124,7 +166,28 @@ final class BackupProtocol {
               input ->
                   new PartResponse(
                       KeyStateCodec.WITH_LOADED_VALUES.decode(input),
-                      FrameTrailer.hasSuffix(input) && input.readBoolean())));
+                      FrameTrailer.hasSuffix(input) && input.readBoolean(),
+                      /* watermarkMs= */ 0)));
+
+  /** {@link #READ_PART} of peer protocol 7. */
+  static final RpcMethod<ReadPartRequest, PartResponse> READ_PART_WITH_WATERMARK =
+      new RpcMethod<>(
+          122,
+          "backup.read_part_with_watermark",
+          TrafficClass.BACKGROUND,
+          MessageSafety.CONTROL,
+          MessageSafety.REPLICA_DATA,
+          READ_PART.requestCodec(),
+          Codec.of(
+              (response, output) -> {
+                KeyStateCodec.WITH_LOADED_VALUES.encode(response.part(), output);
+                output.writeBoolean(response.needsAllReplicas()).writeLong(response.watermarkMs());
+              },
+              input ->
+                  new PartResponse(
+                      KeyStateCodec.WITH_LOADED_VALUES.decode(input),
+                      input.readBoolean(),
+                      input.readLong())));
 
   static final RpcMethod<RestoreRequest, RestoreReply> RESTORE =
       new RpcMethod<>(

@@ -27,13 +27,15 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LossPeriod;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,9 @@ public final class BackupReplica {
 
   public void start() {
     context.rpc().registerQuery(BackupProtocol.READ_SMALL, this::readRange);
+    context.rpc().registerQuery(BackupProtocol.READ_PAGE, this::readRange);
     context.rpc().registerQuery(BackupProtocol.READ_PART, this::readPart);
+    context.rpc().registerQuery(BackupProtocol.READ_PART_WITH_WATERMARK, this::readPart);
     context.rpc().registerQuery(BackupProtocol.CHECK_RESTORE, this::checkRestore);
     context
         .rpc()
@@ -101,10 +105,20 @@ public final class BackupReplica {
             check,
             ValueBudget.MAX_PART_BYTES,
             () -> store.readPart(request.partitionIndex(), request.part()))
+        .thenCompose(this::awaitDurability)
         .thenApply(
             part ->
                 new PartResponse(
-                    addLossPeriods(request.partitionIndex(), part), check.needsAllReplicas));
+                    addLossPeriods(request.partitionIndex(), part),
+                    check.needsAllReplicas,
+                    check.getWatermarkMs()));
+  }
+
+  /** A read can see writes that a crash undoes, and no later change would list the undoing. */
+  private <T> CompletableFuture<T> awaitDurability(T result) {
+    return store
+        .readDurableStates(new int[0], List.of(), UnaryOperator.identity())
+        .thenApply(durable -> result);
   }
 
   /** Runs {@link CopyGuard#checkMergeable} around each step of one request. */
@@ -112,12 +126,19 @@ public final class BackupReplica {
     private final NodeId sender;
     private final int partitionIndex;
     private final long placementEpoch;
+    private final long startWatermarkMs;
     boolean needsAllReplicas;
 
     MergeableCheck(NodeId sender, int partitionIndex, long placementEpoch) {
       this.sender = sender;
       this.partitionIndex = partitionIndex;
       this.placementEpoch = placementEpoch;
+      guard.checkOwnership(sender, partitionIndex);
+      startWatermarkMs = replica.getCompleteTimeMs(partitionIndex);
+    }
+
+    long getWatermarkMs() {
+      return needsAllReplicas ? 0 : replica.getReadWatermarkMs(partitionIndex, startWatermarkMs);
     }
 
     @Override
@@ -134,27 +155,38 @@ public final class BackupReplica {
   private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
     var check = new MergeableCheck(sender, request.partitionIndex(), request.placementEpoch());
     check.run();
+    Map<KeyEntry, Integer> knownIndexes = new HashMap<>();
+    for (int i = 0; i < request.knownEntries().size(); i++) {
+      knownIndexes.put(request.knownEntries().get(i), i);
+    }
+    var equalIndexes = new BitSet();
     return scanRange(check, request, request.afterKey())
         .thenCompose(
             scanned -> {
-              Set<KeyEntry> known = new HashSet<>(request.knownEntries());
-              List<KeyEntry> unknown =
-                  scanned.entries().stream()
-                      .filter(
-                          entry ->
-                              !known.contains(
-                                  new KeyEntry(
-                                      entry.key(),
-                                      addLossPeriods(request.partitionIndex(), entry.state()))))
-                      .toList();
+              List<KeyEntry> unknown = new ArrayList<>();
+              for (KeyEntry entry : scanned.entries()) {
+                KeyState state = addLossPeriods(request.partitionIndex(), entry.state());
+                Integer index = knownIndexes.get(new KeyEntry(entry.key(), state));
+                if (index == null) {
+                  unknown.add(entry);
+                } else {
+                  equalIndexes.set(index);
+                }
+              }
               var page = new BackupPage(unknown, scanned.lastKey());
               return unknown.isEmpty()
                   ? CompletableFuture.completedFuture(new ReadResponse(page, false))
                   : loadValues(check, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
             })
+        .thenCompose(this::awaitDurability)
         .thenApply(
             response ->
-                new ReadResponse(response.page(), response.omitsLastKey(), check.needsAllReplicas));
+                new ReadResponse(
+                    response.page(),
+                    response.omitsLastKey(),
+                    check.needsAllReplicas,
+                    equalIndexes,
+                    check.getWatermarkMs()));
   }
 
   /** Returns the metadata of at least one key of the range, unless the range has none. */

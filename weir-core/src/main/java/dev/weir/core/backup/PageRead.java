@@ -5,16 +5,23 @@ import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.CopyMerger;
+import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.ReplicaPage;
+import dev.weir.core.replica.WriteBack;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,62 +31,100 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: every counted replica has reported all keys up to {@code lastKey}, which only
  * falls.
  */
-final class PageRead {
-  private final NodeContext context;
-  private final Placement placement;
+final class PageRead extends QuorumExport<BackupPage> {
+  private static final int WRITE_BACK_CONCURRENCY = 16;
+
   private final @Nullable Key afterKey;
-  private final Quorum quorum;
   private final List<ReplicaPage> copies = new ArrayList<>();
 
   private @Nullable Key lastKey;
   private @Nullable Key omittedKey;
 
-  PageRead(NodeContext context, Placement placement, @Nullable Key afterKey) {
-
-    this.context = context;
-    this.placement = placement;
+  PageRead(
+      NodeContext context,
+      Placement placement,
+      ReplicaCalls calls,
+      List<NodeId> sources,
+      @Nullable Key afterKey) {
+    super(context, placement, calls, sources);
     this.afterKey = afterKey;
-    this.quorum = new Quorum(placement);
   }
 
-  CompletableFuture<BackupPage> readFrom(Iterator<NodeId> sources) {
-    if (quorum.isReached() || !sources.hasNext()) {
-      quorum.requireReached();
-      return CompletableFuture.completedFuture(mergeCopies());
-    }
-    NodeId source = sources.next();
-    List<KeyEntry> knownEntries = copies.isEmpty() ? List.of() : copies.get(0).page().entries();
-    return readCopy(source, knownEntries)
-        .thenAccept(response -> addCopy(source, response))
-        .exceptionally(
-            failure -> {
-              quorum.recordFailure(context.loop().reportIfUnexpected("backup read", failure));
-              return null;
-            })
-        .thenCompose(answered -> readFrom(sources));
-  }
-
-  private CompletableFuture<ReadResponse> readCopy(NodeId source, List<KeyEntry> knownEntries) {
+  /** An earlier release does not say which known entries it has, so it sends all its values. */
+  @Override
+  CompletableFuture<Void> readCopy(NodeId source) {
+    boolean isCurrent = context.protocol7Features().isOpen();
+    List<KeyEntry> knownEntries =
+        copies.isEmpty() || !isCurrent ? List.of() : copies.get(0).page().entries();
     var request =
         new ReadRequest(
             placement.partitionIndex(), placement.epoch(), afterKey, lastKey, knownEntries);
     return context
         .rpc()
-        .call(source, BackupProtocol.READ_SMALL, request, BackupProtocol.TIMEOUT_MS);
+        .call(
+            source,
+            isCurrent ? BackupProtocol.READ_PAGE : BackupProtocol.READ_SMALL,
+            request,
+            BackupProtocol.TIMEOUT_MS)
+        .thenAccept(response -> addCopy(source, request, response));
   }
 
-  private void addCopy(NodeId source, ReadResponse response) {
+  private void addCopy(NodeId source, ReadRequest request, ReadResponse response) {
+    if (copies.stream().anyMatch(it -> it.node().equals(source))) {
+      return; // An overdue call and its repeat have both been answered.
+    }
     quorum.recordRead(source, response.needsAllReplicas());
-    copies.add(new ReplicaPage(source, response.page().toKeyPage(), /* watermarkMs= */ 0));
-    if (response.page().lastKey() != null) {
-      lastKey = response.page().lastKey();
-    }
-    if (response.omitsLastKey()) {
-      omittedKey = lastKey;
+    List<KeyEntry> entries = new ArrayList<>(response.page().entries());
+    response.equalIndexes().stream()
+        .forEach(index -> entries.add(request.knownEntries().get(index)));
+    Key endKey = response.page().lastKey();
+    copies.add(new ReplicaPage(source, new KeyPage(entries, endKey), response.watermarkMs()));
+    if (endKey != null && (lastKey == null || endKey.compareTo(lastKey) <= 0)) {
+      lastKey = endKey;
+      omittedKey = response.omitsLastKey() ? endKey : omittedKey;
     }
   }
 
-  private BackupPage mergeCopies() {
+  @Override
+  CompletableFuture<Boolean> writeBack(BackupPage page) {
+    List<ReplicaPage> pages = List.copyOf(copies);
+    List<Map<Key, KeyState>> states =
+        pages.stream()
+            .map(
+                it ->
+                    it.page().entries().stream()
+                        .collect(Collectors.toMap(KeyEntry::key, KeyEntry::state)))
+            .toList();
+    Map<Key, List<ReplicaCopy>> copiesByKey = new HashMap<>();
+    List<KeyEntry> unreplicated = new ArrayList<>();
+    for (KeyEntry entry : page.entries()) {
+      List<ReplicaCopy> keyCopies = new ArrayList<>();
+      for (int i = 0; i < pages.size(); i++) {
+        KeyState state = states.get(i).getOrDefault(entry.key(), KeyState.EMPTY);
+        keyCopies.add(new ReplicaCopy(pages.get(i).node(), state, pages.get(i).watermarkMs()));
+      }
+      if (!WriteBack.isOnQuorum(placement, entry.state(), keyCopies)) {
+        copiesByKey.put(entry.key(), keyCopies);
+        unreplicated.add(entry);
+      }
+    }
+    boolean[] isStored = {true};
+    return Futures.forEachItem(
+            context.loop(),
+            unreplicated,
+            WRITE_BACK_CONCURRENCY,
+            entry ->
+                isStored[0]
+                    ? createWriteBack()
+                        .storeOnQuorum(
+                            placement, entry, Objects.requireNonNull(copiesByKey.get(entry.key())))
+                        .thenAccept(isEntryStored -> isStored[0] &= isEntryStored)
+                    : CompletableFuture.completedFuture(null))
+        .thenApply(finished -> isStored[0]);
+  }
+
+  @Override
+  BackupPage mergeCopies() {
     List<KeyEntry> entries =
         CopyMerger.of(context).mergePages(copies, Comparator.naturalOrder()).entries();
     Key endKey = lastKey;

@@ -6,7 +6,6 @@ import dev.weir.core.restore.RestoreRule;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.WriteTime;
@@ -27,6 +26,7 @@ final class PageRestore {
   private final NodeContext context;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
+  private final ReplicaCalls calls;
   private final ClusterView view;
   private final Placement placement;
   private final RestorePage body;
@@ -38,12 +38,14 @@ final class PageRestore {
       NodeContext context,
       Topology topology,
       Predicate<NodeId> isUsable,
+      ReplicaCalls calls,
       ClusterView view,
       int partitionIndex,
       RestorePage body) {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
+    this.calls = calls;
     this.view = view;
     this.placement = view.getPlacement(partitionIndex);
     this.body = body;
@@ -101,34 +103,20 @@ final class PageRestore {
   }
 
   /**
-   * A degraded replica is called only if the quorum needs it. Otherwise it pulls the keys later.
+   * A degraded or overdue replica is called only if the quorum needs it, which keeps its queue
+   * bounded. Otherwise it pulls the keys later.
    */
   private CompletableFuture<Void> callQuorum(Function<NodeId, CompletableFuture<Void>> call) {
     var quorum = new Quorum(placement);
     List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());
-    List<NodeId> usableOwners = owners.stream().filter(isUsable).toList();
-    List<NodeId> otherOwners =
-        owners.stream().filter(node -> !usableOwners.contains(node)).toList();
-    return callNodes(usableOwners, call, quorum)
-        .thenCompose(
-            called -> callNodes(quorum.isReached() ? List.of() : otherOwners, call, quorum))
-        .thenRun(quorum::requireReached);
-  }
-
-  /** Waits for every node, which keeps the slowest replica's queue bounded. */
-  private CompletableFuture<Void> callNodes(
-      List<NodeId> nodes, Function<NodeId, CompletableFuture<Void>> call, Quorum quorum) {
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    for (NodeId node : nodes) {
-      calls.add(
-          call.apply(node)
-              .thenRun(() -> quorum.recordSuccess(node))
-              .exceptionally(
-                  failure -> {
-                    quorum.recordFailure(context.loop().failIfUnexpected(failure));
-                    return null;
-                  }));
-    }
-    return Futures.awaitAll(calls);
+    List<NodeId> preferred =
+        owners.stream().filter(node -> isUsable.test(node) && !calls.isOverdue(node)).toList();
+    List<NodeId> others = owners.stream().filter(node -> !preferred.contains(node)).toList();
+    return calls.callUntilQuorum(
+        placement.isQuorum(preferred.stream().mapToInt(placement::getOwnerBit).sum())
+            ? List.of(preferred, others)
+            : List.of(owners),
+        quorum,
+        node -> call.apply(node).thenRun(() -> quorum.recordSuccess(node)));
   }
 }

@@ -12,6 +12,7 @@ final class Quorum {
   private final List<String> failures = new ArrayList<>();
   private int ownerMask;
   private int uncountedReplyCount;
+  private boolean needsAllReplies;
 
   Quorum(Placement placement) {
     this.placement = placement;
@@ -33,10 +34,17 @@ final class Quorum {
     failures.add(String.valueOf(failure.getMessage()));
   }
 
+  /** From now on, only the replies of all replicas are a quorum. */
+  void requireAllReplies() {
+    needsAllReplies = true;
+  }
+
   boolean isReached() {
+    boolean hasAllReplies =
+        Integer.bitCount(ownerMask) + uncountedReplyCount >= placement.replicas().size();
     return placement.isQuorum(ownerMask)
-        || (!placement.isFenced()
-            && Integer.bitCount(ownerMask) + uncountedReplyCount == placement.replicas().size());
+        ? hasAllReplies || !needsAllReplies
+        : hasAllReplies && !placement.isFenced();
   }
 
   void requireReached() {

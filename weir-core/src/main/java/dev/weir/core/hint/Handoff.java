@@ -150,6 +150,27 @@ public final class Handoff {
     return unconfirmedOwners.isEmpty();
   }
 
+  /**
+   * Returns whether a quorum of the owners has every hint that the partition had here at {@code
+   * nanos}. It starts the scans that are missing.
+   */
+  public boolean requestDeliveryToQuorum(Placement placement, long nanos) {
+    HintedPartition partition = partitions.get(placement.partitionIndex());
+    if (partition == null || !holdsHints(partition.index) || !isCurrent(partition)) {
+      return !holdsHints(placement.partitionIndex());
+    }
+    List<NodeId> unconfirmedOwners = partition.listUnconfirmedOwners(partition.owners, nanos);
+    if (placement.isQuorum(
+        partition.owners.stream()
+            .filter(owner -> !unconfirmedOwners.contains(owner))
+            .mapToInt(placement::getOwnerBit)
+            .sum())) {
+      return true;
+    }
+    unconfirmedOwners.forEach(owner -> partition.requestScan(owner, nanos));
+    return false;
+  }
+
   private boolean holdsHints(int partitionIndex) {
     ClusterView view = topology.getView();
     return view != null

@@ -49,6 +49,7 @@ public final class AdminRoutes {
     new HostRoutes(node, routes::requireView).addRoutes(routes.router);
     new BackupRoutes(
             node.getBackup(),
+            node.getDeliveryCheck(),
             node.getChanges(),
             node.getRepair().getCollectionHolds(),
             routes::requireView)

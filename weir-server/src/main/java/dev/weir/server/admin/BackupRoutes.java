@@ -5,6 +5,7 @@ import static dev.weir.server.admin.OperatorRouter.requireNumber;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.backup.DeliveryCheck;
 import dev.weir.core.backup.LargeKeyException;
 import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
@@ -38,12 +39,16 @@ import java.util.function.Supplier;
 final class BackupRoutes {
   /**
    * @param clusterId hexadecimal, since it can exceed 2^53
+   * @param timeMs the cluster's wall time, to which {@code stampOffsetMs} refers
+   * @param completenessChecks whether all members have the delivery route, and take {@code match}
    * @param replicas the node names of each partition
    */
   record Layout(
       String clusterId,
       long stampOffsetMs,
+      long timeMs,
       boolean changeFeed,
+      boolean completenessChecks,
       List<NodeAddress> nodes,
       List<List<String>> replicas) {}
 
@@ -53,15 +58,18 @@ final class BackupRoutes {
   private static final int MAX_PART_REQUEST_BYTES = 4 << 20;
 
   private final BackupCoordinator coordinator;
+  private final DeliveryCheck delivery;
   private final ChangeCoordinator changes;
   private final CollectionHolds holds;
   private final Supplier<ClusterView> views;
 
   BackupRoutes(
       BackupCoordinator coordinator,
+      DeliveryCheck delivery,
       ChangeCoordinator changes,
       CollectionHolds holds,
       Supplier<ClusterView> views) {
+    this.delivery = delivery;
     this.holds = holds;
     this.changes = changes;
     this.coordinator = coordinator;
@@ -79,7 +87,7 @@ final class BackupRoutes {
     router.addBulkRoute(
         "GET",
         "/v1/backup/changes",
-        Set.of("cluster_id", "slots", "cursor", "block"),
+        Set.of("cluster_id", "slots", "cursor", "block", "match"),
         0,
         this::readChanges);
     router.addBulkRoute(
@@ -95,7 +103,22 @@ final class BackupRoutes {
         BackupPage.MAX_ENCODED_BYTES,
         this::checkRestore);
     router.addBulkRoute(
+        "POST",
+        "/v1/backup/delivery",
+        Set.of("cluster_id", "id", "first", "last"),
+        0,
+        this::checkDelivery);
+    router.addBulkRoute(
         "POST", "/v1/restore/hold", Set.of("cluster_id", "id", "duration_ms"), 0, this::setHold);
+  }
+
+  private CompletableFuture<HttpReply> checkDelivery(HttpCall call) {
+    ClusterView view = requireCluster(call);
+    int firstIndex = (int) requireNumber(call, "first", 0, view.getPartitionCount() - 1);
+    int lastIndex = (int) requireNumber(call, "last", firstIndex, view.getPartitionCount() - 1);
+    return delivery
+        .findGaps(view, requireNumber(call, "id", 0, Long.MAX_VALUE), firstIndex, lastIndex)
+        .thenApply(gaps -> HttpReply.ofJson(200, Map.of("gaps", gaps)));
   }
 
   private CompletableFuture<HttpReply> setHold(HttpCall call) {
@@ -235,7 +258,9 @@ final class BackupRoutes {
     return new Layout(
         formatClusterId(view),
         coordinator.getStampOffsetMs(),
+        coordinator.describeSource(view).startedAtMs(),
         coordinator.hasChangeFeed(),
+        delivery.isSupported(),
         nodes.stream()
             .map(node -> new NodeAddress(node.id().name(), node.host(), node.clientPort()))
             .toList(),

@@ -3,6 +3,7 @@ package dev.weir.server.backup;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import java.io.IOException;
@@ -56,9 +57,27 @@ public record BackupManifest(
       SlotRange slots,
       long stampOffsetMs,
       Previous previous) {
-    String startedAt = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString();
+    return create(clusterId, partitionCount, slots, Instant.now(), stampOffsetMs, previous);
+  }
+
+  public static BackupManifest create(
+      String clusterId,
+      int partitionCount,
+      SlotRange slots,
+      Instant startTime,
+      long stampOffsetMs,
+      Previous previous) {
+    String startedAt = startTime.truncatedTo(ChronoUnit.MILLIS).toString();
     return new BackupManifest(
         FORMAT_VERSION, clusterId, partitionCount, slots, startedAt, stampOffsetMs, previous);
+  }
+
+  /**
+   * Release 0.3.0 restores only this format. It suits the states of a cluster that still runs it.
+   */
+  public BackupManifest toFormat2() {
+    return new BackupManifest(
+        2, clusterId, partitionCount, slots, startedAt, stampOffsetMs, previous);
   }
 
   public static Path getDirectory(Path backupDirectory, SlotRange slots) {
@@ -95,6 +114,10 @@ public record BackupManifest(
   }
 
   public byte[] toBytes() throws IOException {
-    return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+    ObjectNode json = JSON.valueToTree(this);
+    if (formatVersion < 3 && previous.equals(Previous.NONE)) {
+      json.remove("previous"); // Release 0.3.0 refuses an unknown field.
+    }
+    return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(json);
   }
 }

@@ -135,6 +135,12 @@ class FrameFuzzTest {
             node.getContext()
                 .rpc()
                 .call(previous.getHost(1).getId(), SyncSource.ORPHAN_CHECK, 0, 1_000));
+    previous.writeValue(previous.getHost(0), "key", "value");
+    var partRequest = new PartRequest(Key.of("key"), KeyState.EMPTY, KeyState.EMPTY);
+    previous.callNode(
+        previous.getHost(0), node -> node.getBackup().readPart(previous.getView(), partRequest));
+    previous.callNode(
+        previous.getHost(0), node -> node.getBackup().readPage(previous.getView(), 0, null));
     previous.finishUpgrade();
   }
 

@@ -1,0 +1,80 @@
+package dev.weir.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.server.backup.SlotRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the writes that got {@code HINTED} before this object was created, until every quorum
+ * read finds them.
+ */
+final class HintDelivery {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private static final Set<String> REMOVED_STATES = Set.of("lost", "absent");
+
+  private final PageClient cluster;
+  private final NavigableSet<Integer> pendingPartitions;
+  private final long checkId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+  private final long startNanos = System.nanoTime();
+
+  HintDelivery(PageClient cluster, SlotRange slots) {
+    this.cluster = cluster;
+    pendingPartitions = new TreeSet<>(slots.listPartitions(cluster.getPartitionCount()));
+  }
+
+  /** Asks the cluster once, and returns why such a write may be missing, or null if none is. */
+  @Nullable String findGap() {
+    List<String> nodes =
+        cluster.checkCompletenessSupport() ? listUndeliveredNodes() : listNodesFromStatus();
+    return nodes.isEmpty()
+        ? null
+        : "writes that got HINTED may be only on %s, which are down or have not delivered them"
+            .formatted(String.join(", ", nodes));
+  }
+
+  private List<String> listUndeliveredNodes() {
+    Set<String> nodes = new TreeSet<>();
+    Set<Integer> gapPartitions = new HashSet<>();
+    for (JsonNode gap :
+        cluster.checkDelivery(checkId, pendingPartitions.first(), pendingPartitions.last())) {
+      int partitionIndex = gap.required("partition_index").asInt();
+      if (pendingPartitions.contains(partitionIndex)) {
+        gapPartitions.add(partitionIndex);
+        gap.required("nodes").forEach(node -> nodes.add(node.asText()));
+      }
+    }
+    pendingPartitions.retainAll(gapPartitions);
+    return List.copyOf(nodes);
+  }
+
+  /** Releases before 0.4.1 do not report whether a hint lacks only its third copy. */
+  private List<String> listNodesFromStatus() {
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    List<String> nodes = new ArrayList<>();
+    List<JsonNode> silentNodes = new ArrayList<>();
+    for (JsonNode node : cluster.getStatus().required("nodes")) {
+      if (!node.hasNonNull("report")) {
+        if (!REMOVED_STATES.contains(node.path("state").asText())) {
+          silentNodes.add(node);
+        }
+      } else if (node.at("/report/hint_key_count").asLong() > 0
+          && node.findPath("hint_age_ms").asLong(Long.MAX_VALUE) >= elapsedMs) {
+        nodes.add(node.path("name").asText());
+      }
+    }
+    if (silentNodes.size() > 1) {
+      silentNodes.forEach(node -> nodes.add(node.path("name").asText()));
+    }
+    return nodes;
+  }
+}

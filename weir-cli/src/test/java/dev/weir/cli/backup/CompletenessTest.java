@@ -1,0 +1,230 @@
+package dev.weir.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.api.Polling;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
+import dev.weir.core.restore.BackupSource;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.SlotRange;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup, a restore or a wait succeeds only with evidence from the clusters. */
+class CompletenessTest {
+  private static final SlotRange ALL_SLOTS = new SlotRange(0, 16_383);
+  private static final Duration SUCCESS_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final PrintWriter log = new PrintWriter(Writer.nullWriter());
+  private final ParallelPass pass = new ParallelPass(1, log);
+  private final ExecutorService linkThread = Executors.newSingleThreadExecutor();
+  private FakeNode source;
+  private FakeNode target;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    source = new FakeNode("a1");
+    target = new FakeNode("b1");
+  }
+
+  @AfterEach
+  void stopLinkAndNodes() throws InterruptedException {
+    linkThread.shutdownNow();
+    assertThat(linkThread.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+    source.close();
+    target.close();
+  }
+
+  private void startLink(ClusterSeeds targetSeeds) {
+    var link = new Replication(source.createSeeds(), targetSeeds, directory, log);
+    CompletableFuture<Void> run =
+        CompletableFuture.runAsync(() -> link.runStreams(ALL_SLOTS, 1), linkThread);
+    assertComplete();
+    assertThat(run).isNotDone();
+  }
+
+  private void assertComplete() {
+    assertThat(Replication.awaitCompleteness(directory, SUCCESS_TIMEOUT)).isTrue();
+  }
+
+  private void assertIncomplete(String expectedError) {
+    assertThat(Replication.awaitCompleteness(directory, FAILURE_TIMEOUT)).isFalse();
+    assertThat(
+            Polling.waitUntil(
+                SUCCESS_TIMEOUT,
+                () -> {
+                  WaitRequests.renewRequest(directory, "test");
+                  return ReplicationState.readFrom(directory).findError().contains(expectedError);
+                }))
+        .isTrue();
+  }
+
+  @Test
+  void idleLinkCopiesAllKeysAgainAfterLossInStandby() {
+    startLink(target.createSeeds());
+    assertThat(source.countRequests("/v1/backup/page")).isEqualTo(1);
+
+    target.lossCount++;
+
+    assertComplete();
+    assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);
+  }
+
+  @Test
+  void waitFailsWhenStandbyIsAnotherCluster() {
+    startLink(target.createSeeds());
+
+    target.clusterId = "b2";
+
+    assertIncomplete("another cluster");
+  }
+
+  @Test
+  void waitFailsUntilHintsAreDelivered() {
+    startLink(target.createSeeds());
+
+    source.hasGap = true;
+    assertIncomplete("HINTED may be only on n0, n1");
+
+    source.hasGap = false;
+    assertComplete();
+  }
+
+  @Test
+  void linkAdoptsRotatedPasswords() {
+    startLink(target.createSeeds());
+
+    source.password = "new source password";
+    target.password = "new target password";
+
+    assertComplete();
+  }
+
+  @Test
+  void linkFindsStandbyAtLaterSeed() throws IOException {
+    try (var moved = new FakeNode(target.clusterId)) {
+      startLink(
+          new ClusterSeeds(List.of(target.getAddress(), moved.getAddress()), target::createClient));
+
+      target.clusterId = "b2";
+
+      assertComplete();
+    }
+  }
+
+  @Test
+  void waitIgnoresProgressFromBeforeBackwardClockStep() throws IOException {
+    writeStateOfRelease040(System.currentTimeMillis() + FAILURE_TIMEOUT.toMillis() / 2);
+
+    assertThat(Replication.awaitCompleteness(directory, FAILURE_TIMEOUT)).isFalse();
+  }
+
+  private void writeStateOfRelease040(long caughtUpAtMs) throws IOException {
+    Files.writeString(
+        directory.resolve("replication.json"),
+        """
+        {"source": {"id": "a1", "addresses": []}, "target": {"id": "b1", "addresses": []},
+         "slots": {"first": 0, "last": 16383},
+         "streams": [{"slots": {"first": 0, "last": 16383}, "cursor": "closs0",
+           "copy": {"partition_count": 0, "after_keys": []},
+           "caught_up_at_ms": %d, "key_count": 7, "error": ""}]}
+        """
+            .formatted(caughtUpAtMs));
+  }
+
+  @Test
+  void directoryOfRelease040Continues() throws IOException {
+    writeStateOfRelease040(1);
+
+    startLink(target.createSeeds());
+
+    assertThat(source.countRequests("/v1/backup/page")).isZero();
+    assertThat(ReplicationState.readFrom(directory).countKeys()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupWithUndeliveredHintsFailsAndStaysRestorable(boolean isUpgraded) {
+    source.isUpgraded = isUpgraded;
+    source.hasGap = true;
+    var writer = new BackupWriter(new PageClient(source.createClient()), pass);
+
+    assertThatThrownBy(() -> writer.writeBackup(directory, ALL_SLOTS, false, null))
+        .hasMessageContaining("HINTED may be only on n0");
+
+    assertThat(new BackupReader(directory, ALL_SLOTS).verifyFiles(pass).totals().partitionCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void noPageIsSentDuringUpgradeFromRelease030() {
+    target.isUpgraded = false;
+    var cluster = new RestoreTarget(new PageClient(target.createClient()), directory, log);
+    var page = new RestorePage(new BackupPage(List.of(), null), new BackupSource(1, 0, false));
+
+    assertThatThrownBy(() -> cluster.restorePage(0, page))
+        .hasMessageContaining("finish the upgrade");
+    assertThat(target.countRequests("/v1/restore/page")).isZero();
+
+    target.isUpgraded = true;
+    cluster.restorePage(0, page);
+    assertThat(target.countRequests("/v1/restore/page")).isEqualTo(1);
+  }
+
+  @Test
+  void backupBeforeUpgradeHasManifestOfRelease030() throws IOException {
+    source.isUpgraded = false;
+
+    new BackupWriter(new PageClient(source.createClient()), pass)
+        .writeBackup(directory, ALL_SLOTS, false, null);
+
+    JsonNode manifest =
+        BackupManifest.JSON.readTree(
+            BackupManifest.getDirectory(directory, ALL_SLOTS)
+                .resolve(BackupManifest.FILE_NAME)
+                .toFile());
+    assertThat(manifest.path("format_version").asInt()).isEqualTo(2);
+    assertThat(manifest.has("previous")).isFalse();
+  }
+
+  /** Each request takes longer than the link's timeout, and the node runs it all the same. */
+  @Test
+  void linkFinishesPageOnBusyStandbyWithoutReadingItAgain() {
+    var dot = new Dot(new Actor(true, new byte[1]), 1, 0);
+    Version value = Version.ofValue(dot, 1, Version.NEVER_EXPIRES, new byte[1]);
+    source.entries =
+        List.of(new KeyEntry(Key.of("key"), KeyState.ofWrite(value, VersionVector.EMPTY)));
+    target.restoreDelay = target.createClient().timeout().plusMillis(200);
+
+    startLink(target.createSeeds());
+
+    assertThat(source.countRequests("/v1/backup/page")).isEqualTo(1);
+  }
+}

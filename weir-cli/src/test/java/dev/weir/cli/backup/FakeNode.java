@@ -1,0 +1,122 @@
+package dev.weir.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.NodeAddress;
+import dev.weir.cli.api.Polling;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.restore.BackupSource;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.protocol.CursorFlags;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The operator API of a cluster with one partition, whose replies a test sets. */
+final class FakeNode implements AutoCloseable {
+  final List<String> requestedPaths = new CopyOnWriteArrayList<>();
+  volatile String clusterId;
+  volatile boolean isUpgraded = true;
+  volatile boolean hasGap;
+  volatile List<KeyEntry> entries = List.of();
+  volatile Duration restoreDelay = Duration.ZERO;
+  volatile String password = "";
+
+  /** A cursor expires when this changes. */
+  volatile int lossCount;
+
+  private final HttpServer server;
+
+  FakeNode(String clusterId) throws IOException {
+    this.clusterId = clusterId;
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::handleRequest);
+    server.start();
+  }
+
+  NodeAddress getAddress() {
+    int httpOffset = new NodeAddress("127.0.0.1", 1).getHttpPort() - 1;
+    return new NodeAddress("127.0.0.1", server.getAddress().getPort() - httpOffset);
+  }
+
+  AdminClient createClient() {
+    return new AdminClient(getAddress(), Duration.ofSeconds(1), password);
+  }
+
+  ClusterSeeds createSeeds() {
+    return new ClusterSeeds(List.of(getAddress()), this::createClient);
+  }
+
+  long countRequests(String path) {
+    return requestedPaths.stream().filter(path::equals).count();
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    String query = String.valueOf(exchange.getRequestURI().getQuery());
+    String credentials =
+        Base64.getEncoder().encodeToString(("operator:" + password).getBytes(UTF_8));
+    String cursor = CursorFlags.encodePrefix(false, true) + "loss" + lossCount;
+    requestedPaths.add(path);
+    if (!("Basic " + credentials).equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+      sendJson(exchange, 401, "{}");
+    } else if (path.equals("/v1/backup/layout")) {
+      sendJson(
+          exchange,
+          200,
+          "{'cluster_id': '%s', 'replicas': [[]]%s}"
+              .formatted(
+                  clusterId,
+                  isUpgraded ? ", 'change_feed': true, 'completeness_checks': true" : ""));
+    } else if (path.equals("/v1/status")) {
+      sendJson(
+          exchange,
+          200,
+          "{'nodes': [{'name': 'n0', 'report': {'hint_key_count': %d}}]}"
+              .formatted(hasGap ? 1 : 0));
+    } else if (!query.contains("cluster_id=" + clusterId)) {
+      sendJson(exchange, 409, "{'message': 'another cluster'}");
+    } else if (path.equals("/v1/backup/delivery")) {
+      sendJson(
+          exchange,
+          200,
+          hasGap ? "{'gaps': [{'partition_index': 0, 'nodes': ['n0', 'n1']}]}" : "{'gaps': []}");
+    } else if (path.equals("/v1/backup/page")) {
+      sendReply(exchange, 200, new BackupPage(entries, null).toBytes());
+    } else if (!path.equals("/v1/backup/changes")) {
+      Polling.sleep(restoreDelay);
+      sendJson(exchange, 200, "{}");
+    } else if (query.contains("cursor=NOW") || query.contains("cursor=" + cursor)) {
+      sendReply(
+          exchange,
+          200,
+          ChangedStates.of(cursor, new BackupSource(1, 0, false), List.of()).toBytes());
+    } else {
+      sendJson(exchange, 410, "{'message': 'expired'}");
+    }
+  }
+
+  private static void sendJson(HttpExchange exchange, int status, String json) throws IOException {
+    sendReply(exchange, status, json.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private static void sendReply(HttpExchange exchange, int status, byte[] body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,171 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.configureThreeNodes;
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
+import dev.weir.core.restore.BackupSource;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.PartRequest;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a backup exports during faults, and whether it waits for a node that it does not need. */
+class BackupFaultTest {
+  private static final String KEY = "vehicle";
+  private static final Set<Integer> BACKUP_MESSAGE_IDS = Set.of(113, 115, 116, 122, 125);
+  private static final long CHECK_ID = 1;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportWaitsUntilTheWriteIsSynced(boolean readsPart) {
+    var source = new RepairFixture(configureThreeNodes());
+    List<SimulatedHost> hosts = source.cluster.getHosts();
+    hosts.forEach(host -> host.getDisk().setSyncLatency(Duration.ofMillis(500)));
+    source.storeState(
+        KEY,
+        createWrite("writer", 1, source.getNowMs()),
+        source.first,
+        source.second,
+        source.third);
+    source.runSeconds(0.01);
+
+    assertThat(exportValues(source, readsPart)).containsExactly("writer:1");
+
+    assertThat(countDurableCopies(source)).isGreaterThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeOnOneReplicaIsWrittenBackBeforeItsExport(boolean readsPart) {
+    var source = new RepairFixture(configureThreeNodes());
+    source.disableExchange();
+    source.storeState(KEY, createWrite("writer", 1, source.getNowMs()), source.first);
+    source.runSeconds(0.01);
+
+    assertThat(exportValues(source, readsPart)).containsExactly("writer:1");
+
+    assertThat(countDurableCopies(source)).isEqualTo(2);
+  }
+
+  @Test
+  void pagesDoNotWaitForHealthyNodeThatAnswersNone() {
+    var source = new RepairFixture(configureThreeNodes());
+    SimulatedCluster cluster = source.cluster;
+    cluster.writeValue(source.first, KEY, "value");
+    var body =
+        new RestorePage(
+            new BackupPage(List.of(new KeyEntry(Key.of(KEY), createWrite("other", 1, 1))), null),
+            new BackupSource(1, 0, false));
+    for (SimulatedHost blocked : List.of(source.second, source.third)) {
+      cluster
+          .getNetwork()
+          .setFrameFilter(
+              (from, to, id) -> !to.equals(blocked.getId()) || !BACKUP_MESSAGE_IDS.contains(id));
+      long startMs = source.getNowMs();
+      for (int pageIndex = 0; pageIndex < 10; pageIndex++) {
+        assertThat(exportValues(source, pageIndex % 2 == 0)).contains("value");
+        cluster.callNode(
+            source.first,
+            node ->
+                node.getBackup()
+                    .restoreEntries(cluster.getView(), source.getPartitionIndex(KEY), body));
+      }
+      assertThat(source.getNowMs() - startMs).as("simulated time").isLessThan(3_000);
+      source.runSeconds(25);
+    }
+  }
+
+  @Test
+  void hintedWriteIsGapUntilItsDelivery() {
+    RepairFixture source = createFiveNodes();
+    SimulatedCluster cluster = source.cluster;
+    List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+    List<SimulatedHost> minority = List.of(replicas.get(0), cluster.getFallbacks(KEY).get(0));
+    for (SimulatedHost inner : minority) {
+      for (SimulatedHost outer : cluster.getHosts()) {
+        if (!minority.contains(outer)) {
+          cluster.getNetwork().blockLink(inner.getId(), outer.getId());
+          cluster.getNetwork().blockLink(outer.getId(), inner.getId());
+        }
+      }
+    }
+    source.runSeconds(3);
+    assertThat(cluster.writeValue(minority.get(0), KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+
+    for (int attempt = 0; attempt < 20; attempt++) {
+      assertThat(hasGap(source, replicas.get(1))).isTrue();
+      assertThat(hasGap(source, replicas.get(0))).isTrue();
+    }
+    cluster.getNetwork().heal();
+    source.waitUntil(() -> !hasGap(source, replicas.get(1)), Duration.ofSeconds(30));
+
+    assertThat(countDurableCopies(source)).isGreaterThanOrEqualTo(2);
+  }
+
+  /** Index 0 stops a replica of the key, and index 3 a fallback. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void oneStoppedNodeLeavesNoGap(int holderIndex) {
+    RepairFixture source = createFiveNodes();
+    SimulatedCluster cluster = source.cluster;
+    List<SimulatedHost> holders = new ArrayList<>(cluster.getReplicas(KEY));
+    holders.addAll(cluster.getFallbacks(KEY));
+    holders.get(holderIndex).crash();
+    source.runSeconds(3);
+    source.repeatTask(
+        50,
+        () -> cluster.submitWrite(holders.get(1), "{" + KEY + "}" + source.getNowMs(), "value"));
+    source.runSeconds(1);
+
+    source.waitUntil(() -> !hasGap(source, holders.get(1)), Duration.ofSeconds(15));
+  }
+
+  private static RepairFixture createFiveNodes() {
+    return new RepairFixture(SimulatedCluster.builder().nodeCount(5).partitionCount(4));
+  }
+
+  private static boolean hasGap(RepairFixture source, SimulatedHost coordinator) {
+    int index = source.getPartitionIndex(KEY);
+    return !source
+        .cluster
+        .callNode(
+            coordinator,
+            node -> node.getDeliveryCheck().findGaps(coordinator.getView(), CHECK_ID, index, index))
+        .isEmpty();
+  }
+
+  private static long countDurableCopies(RepairFixture source) {
+    return source.cluster.getReplicas(KEY).stream()
+        .filter(host -> !source.cluster.getDurableValues(host, KEY).isEmpty())
+        .count();
+  }
+
+  private static List<String> exportValues(RepairFixture source, boolean readsPart) {
+    ClusterView view = source.cluster.getView();
+    var request = new PartRequest(Key.of(KEY), KeyState.EMPTY, KeyState.EMPTY);
+    KeyState state =
+        source.cluster.callNode(
+            source.first,
+            node ->
+                readsPart
+                    ? node.getBackup().readPart(view, request)
+                    : node.getBackup()
+                        .readPage(view, source.getPartitionIndex(KEY), null)
+                        .thenApply(page -> page.entries().get(0).state()));
+    return SimulatedCluster.decodeValues(state.versions());
+  }
+}
