@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes the release at LAST_WEIR_LAUNCHER write the archives that ReleaseArchiveIT reads.
+"""Makes the release at WEIR_0_4_0_LAUNCHER write the archives that ReleaseArchiveIT reads.
 
 The argument is an output directory, which receives data-directories.zip and backups.zip. Each has an expected.json, which
 comes from the acknowledged writes and not from reads. The release must then return those values from a copy of the archives.
@@ -17,12 +17,14 @@ from pathlib import Path
 
 from lib.cluster import Cluster, delete_evidence
 from lib.harness import execute_commands, log_message, require_precondition, run_main, wait_until
-from lib.operator_tools import get_last_launcher, read_values
+from lib.history_files import list_run_files
+from lib.operator_tools import get_0_4_0_launcher, read_values, require_ok
 
 
 FAR_TTL_S = 60 * 365 * 86_400
 KEYS_PER_KIND = 4
 LARGE_VALUE_BYTES = 900_000
+CHANGED_KEY_PREFIXES = ("increment:", "lagging:", "tail:", "hinted", "overwritten:", "checkpoint:writer:")
 SETTINGS = ["tombstone.grace_ms=5000", "storage.segment_kib=4096"]
 
 
@@ -122,34 +124,20 @@ def send_signal(cluster, names, signal_number):
         cluster.processes[name].send_signal(signal_number)
 
 
-def take_backup(history, directory, expected_backups, node="n0"):
+def take_backup(history, directory, expected_backups, node="n0", options=()):
     time.sleep(2)  # The short TTLs end.
-    history.cluster.require_cli(node, "backup", "--dir", directory)
+    history.cluster.require_cli(node, "backup", "--dir", directory, *options)
     expected_backups[directory.name] = history.get_expected_values()
 
 
-def discard_orphans(cluster):
-    """Only n0 stores these writes, and its directory returns after the watermark has passed them."""
-    path = cluster.directory / "n0"
-    cluster.stop_node("n0")
-    shutil.copytree(path, cluster.directory / "without-orphans")
-    cluster.start_nodes(["n0"])
-    wait_until_healthy(cluster)
-    send_signal(cluster, ["n1", "n2"], signal.SIGSTOP)
-    execute_commands(
-        cluster.ports["n0"], [("KV.PUT", k, "orphan", "WRITER", "w", "SEQ", 1) for k in list_keys("orphan")]
-    )
-    cluster.stop_nodes(["n0", "n1", "n2"], signal.SIGKILL)
-    path.rename(cluster.directory / "with-orphans")
-    (cluster.directory / "without-orphans").rename(path)
-    cluster.start_nodes(["n0", "n1", "n2"])
-    wait_for_watermark(cluster)
-    cluster.stop_node("n0")
-    shutil.rmtree(path)
-    (cluster.directory / "with-orphans").rename(path)
-    cluster.start_nodes(["n0"])
-    wait_until_healthy(cluster)
-    require_precondition(list(path.glob("discarded/*/slots-*")), "n0 has discarded nothing")
+def write_history(history):
+    """Only a checkpoint with several new history keys of a partition writes a run."""
+    cluster = history.cluster
+    keys = [f"history:{{{vehicle}}}:{index:03}" for vehicle in range(4) for index in range(50)]
+    require_ok(cluster.ports["n0"], [("KV.PUT", key, key, "WRITER", "w", "SEQ", 10, "TTL", FAR_TTL_S) for key in keys])
+    for key in keys:
+        history.values[key]["w"], history.sequences[key]["w"] = key, 10
+    require_precondition(wait_until(lambda: all(list_run_files(cluster, it) for it in cluster.ports), 30), "no runs")
 
 
 def lose_two_disks(history, backup_directory, expected_backups):
@@ -202,7 +190,17 @@ def check_clock_records(cluster):
     require_precondition(clock["downtime"]["endStampMs"] > 0, "no outage is recorded")
 
 
-def write_tail_and_hints(history, backup_directory, expected_backups):
+def take_backup_chain(history, backups, expected_backups):
+    """Returns a feed cursor from between the two backups."""
+    take_backup(history, backups / "base", expected_backups)
+    cursor = execute_commands(history.cluster.ports["n0"], [("KV.CHANGES", "NOW")])[0][0].decode()
+    history.write_all_kinds("increment")
+    history.write_keys("checkpoint:writer", None, writer="w")
+    take_backup(history, backups / "final", expected_backups, options=("--since", backups / "base"))
+    return cursor
+
+
+def write_tail_and_hints(history):
     """Kills the nodes before their next checkpoint. Returns contexts that the release has issued."""
     cluster = history.cluster
     cluster.stop_nodes(list(cluster.ports))
@@ -210,7 +208,6 @@ def write_tail_and_hints(history, backup_directory, expected_backups):
     cluster.start_nodes(list(cluster.ports))
     wait_until_healthy(cluster)
     history.write_all_kinds("tail")
-    take_backup(history, backup_directory, expected_backups)
     keys = [list_keys(f"{phase}:siblings")[0] for phase in ("checkpoint", "tail", "source")]
     replies = execute_commands(cluster.ports["n0"], [("KV.GET", key) for key in keys])
     cluster.stop_nodes(["n2", "n3"], signal.SIGKILL)
@@ -240,7 +237,7 @@ def compare_values(cluster, expected_values, description):
 
 
 def run_scenario():
-    output_directory, launcher, expected_backups = Path(sys.argv[1]), get_last_launcher(), {}
+    output_directory, launcher, expected_backups = Path(sys.argv[1]), get_0_4_0_launcher(), {}
     os.environ["BASE_PORT"] = "24970"
     with Cluster([*SETTINGS, "storage.checkpoint_interval_ms=200"], launcher=launcher) as cluster:
         backups = cluster.directory / "backups"
@@ -254,7 +251,6 @@ def run_scenario():
             source.write_keys("overwritten", None, writer="w")
             take_backup(source, backups / "source", expected_backups)
         names = cluster.form_cluster(3, 8)
-        discard_orphans(cluster)
         cluster.require_cli("n0", "restore", "--dir", backups / "source")
         history = History(cluster)
         history.values, history.sequences = source.values, source.sequences
@@ -271,17 +267,22 @@ def run_scenario():
         names.append("n3")
         require_precondition(wait_until(lambda: cluster.run_cli("n0", "node", "add", "n3")[0] == 0, 30), "no node add")
         wait_until_healthy(cluster)
+        write_history(history)
+        cursor = take_backup_chain(
+            history, backups, expected_backups
+        )  # After a lag, BK-49 stops that release's backups.
         record_outage_and_lag(history)
-        contexts = write_tail_and_hints(history, backups / "final", expected_backups)
+        contexts = write_tail_and_hints(history)
         check_clock_records(cluster)
 
-        values = {**history.get_expected_values(), **{key: [] for key in list_keys("orphan")}}
+        values = history.get_expected_values()
         expected = {
             "ports": list(cluster.ports.values()),
             "values": values,
             "sequences": history.sequences,
             "contexts": contexts,
-            "discarded_values": {key: ["orphan"] for key in list_keys("orphan")},
+            "cursor": cursor,
+            "changed_keys": [key for key in values if key.startswith(CHANGED_KEY_PREFIXES)],
         }
         write_archive(output_directory / "data-directories.zip", cluster.directory, names, expected)
         write_archive(

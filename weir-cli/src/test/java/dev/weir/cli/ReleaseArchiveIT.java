@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.local.Ports;
+import dev.weir.client.ChangePage;
+import dev.weir.client.ChangeQuery;
 import dev.weir.client.ReadResult;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirException;
@@ -38,17 +40,24 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens the data directories and backups that release 0.3.0 wrote in {@code
+ * Opens the data directories and backups that a release wrote in {@code
  * tools/reproducers/generate_release_archives.py}. A released archive never changes.
  *
  * <p>The directories have a log tail, hints, values from the backup {@code source} of another
- * cluster, discarded values, a clock lag, and an acknowledged loss of values that the backup {@code
- * before-loss} has. The backup {@code final} lacks only the hinted writes.
+ * cluster, a clock lag, and an acknowledged loss of values that the backup {@code before-loss} has.
+ * The backup {@code final} lacks only the last writes.
+ *
+ * <p>Those of 0.3.0 also have discarded values. Those of 0.4.0 have runs and a change log with a
+ * cursor, and their {@code final} is an increment.
  */
+@ParameterizedClass
+@ValueSource(strings = {"0.3.0", "0.4.0"})
 class ReleaseArchiveIT {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -59,6 +68,7 @@ class ReleaseArchiveIT {
 
   private final List<WeirServer> servers = new ArrayList<>();
 
+  @Parameter String release;
   @TempDir Path directory;
   private JsonNode expectedDirectories;
   private JsonNode expectedBackups;
@@ -86,6 +96,9 @@ class ReleaseArchiveIT {
 
     assertValues(expected);
     assertCopies(expected);
+    if (expectedDirectories.has("cursor")) {
+      assertCursorResumes(expected);
+    }
     for (WeirServer server : servers) {
       StoreStatus status = server.queryNode(node -> node.getContext().store().getStatus());
       assertThat(status.corruptionCount()).isZero();
@@ -132,14 +145,20 @@ class ReleaseArchiveIT {
     addValues(expected, expectedBackups.get("lost_values"));
     assertValues(expected);
 
+    if (expectedDirectories.has("discarded_values")) {
+      restoreDiscardedValues();
+      addValues(expected, expectedDirectories.get("discarded_values"));
+      assertValues(expected);
+    }
+  }
+
+  private void restoreDiscardedValues() throws IOException {
     try (Stream<Path> files = Files.walk(directory.resolve("data-directories/n0/discarded"), 2)) {
       for (Path shard : files.filter(it -> getName(it).startsWith("slots-")).toList()) {
         String slots = getName(shard).substring("slots-".length());
         runWeir("restore", "--dir", shard.getParent().toString(), "--slots", slots);
       }
     }
-    addValues(expected, expectedDirectories.get("discarded_values"));
-    assertValues(expected);
   }
 
   @ParameterizedTest
@@ -185,6 +204,27 @@ class ReleaseArchiveIT {
                       .as(key)
                       .containsExactlyInAnyOrderElementsOf(expected.get(key)));
     }
+  }
+
+  private void assertCursorResumes(Map<String, List<String>> expected) {
+    Map<String, List<String>> delivered = new TreeMap<>();
+    try (WeirClient client = connectClient()) {
+      String cursor = expectedDirectories.get("cursor").asText();
+      ChangePage page;
+      do {
+        page = client.getChanges(ChangeQuery.NOW.after(cursor)).join();
+        page.entries()
+            .forEach(it -> delivered.put(new String(it.key(), UTF_8), listLabels(it.result())));
+        cursor = page.cursor();
+      } while (!page.isCaughtUp());
+    }
+    assertThat(expectedDirectories.get("changed_keys"))
+        .isNotEmpty()
+        .allSatisfy(
+            key ->
+                assertThat(delivered.get(key.asText()))
+                    .as(key.asText())
+                    .containsExactlyInAnyOrderElementsOf(expected.get(key.asText())));
   }
 
   private void assertCopies(Map<String, List<String>> expected) {
@@ -293,7 +333,8 @@ class ReleaseArchiveIT {
   private JsonNode extractArchive(String kind) throws IOException {
     Path root = directory.resolve(kind);
     try (var input =
-        new ZipInputStream(getClass().getResourceAsStream("/" + kind + "/release-0.3.0.zip"))) {
+        new ZipInputStream(
+            getClass().getResourceAsStream("/" + kind + "/release-" + release + ".zip"))) {
       for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
         Path file = root.resolve(entry.getName());
         Files.createDirectories(file.getParent());
