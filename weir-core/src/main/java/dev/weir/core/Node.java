@@ -101,7 +101,9 @@ public final class Node {
             topology,
             fanOut,
             repair.getCollectionHolds(),
-            new HolderReporter(context, topology, repair, handoff, fanOut, lastCopies));
+            new HolderReporter(context, topology, repair, handoff, fanOut, lastCopies),
+            health,
+            repair::getSyncLagsMs);
     operations = new ClusterOperations(context, topology, lastCopies, poller);
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);

@@ -61,9 +61,22 @@ public final class ExclusionPlanner implements MemberPoll {
     return result;
   }
 
-  public void applyChanges(ViewEditor editor, NodeId replica, List<InSyncChange> changes) {
+  /** Returns whether {@code node} has failed its polls for long enough to be excluded. */
+  public boolean isFailing(NodeId node) {
+    return lastPollNanos - firstFailureTimesNanos.getOrDefault(node, lastPollNanos)
+        >= EXCLUSION_DELAY_NANOS;
+  }
+
+  /**
+   * A complete exclusion tells operators that another replica may reboot. That replica must then
+   * commit a claim, so an exclusion completes only if {@code hasSpareVoter}.
+   */
+  public void applyChanges(
+      ViewEditor editor, NodeId replica, List<InSyncChange> changes, boolean hasSpareVoter) {
     firstFailureTimesNanos.remove(replica);
-    changes.forEach(change -> change.applyTo(editor, replica));
+    changes.stream()
+        .filter(change -> hasSpareVoter || change.kind() != InSyncChange.Kind.REPORT_SYNC)
+        .forEach(change -> change.applyTo(editor, replica));
   }
 
   public void planExclusions(ViewEditor editor) {
@@ -72,12 +85,9 @@ public final class ExclusionPlanner implements MemberPoll {
     if (members.getSortedUnbannedIds().size() <= Placement.REPLICA_COUNT) {
       return;
     }
-    firstFailureTimesNanos.forEach(
-        (node, failureNanos) -> {
-          if (lastPollNanos - failureNanos >= EXCLUSION_DELAY_NANOS) {
-            excludeMember(editor, node);
-          }
-        });
+    firstFailureTimesNanos.keySet().stream()
+        .filter(this::isFailing)
+        .forEach(node -> excludeMember(editor, node));
   }
 
   /** An exclusion could not complete without both other replicas. */

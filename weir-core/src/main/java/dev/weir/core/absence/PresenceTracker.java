@@ -9,14 +9,18 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Turns the leader's polls into absences. A member must fail, or answer, for a whole period to
- * change its record, so one that crashes after every start stays absent.
+ * Turns the leader's polls into absences. An outage lasts from a failed poll until the member has
+ * answered for a whole period. One that includes a failure a period after its start is an absence,
+ * so a member that crashes after every start becomes and stays absent.
  */
 final class PresenceTracker {
+  /** {@code sinceMs} is the first poll with the same result. */
   private record Observation(boolean isWorking, long sinceMs) {}
 
   private final long periodMs;
   private final Map<NodeId, Observation> observations = new HashMap<>();
+
+  private final Map<NodeId, Long> outageStartTimesMs = new HashMap<>();
 
   PresenceTracker(long periodMs) {
     this.periodMs = periodMs;
@@ -27,6 +31,7 @@ final class PresenceTracker {
     poll.failedNodes().forEach(node -> recordObservation(node, false, nowMs));
     poll.reports().forEach((node, report) -> recordObservation(node, report.isPresent(), nowMs));
     observations.keySet().removeIf(view::isBanned);
+    outageStartTimesMs.keySet().removeIf(view::isBanned);
     Map<NodeId, Absence> absences = new TreeMap<>();
     view.getControl()
         .absence()
@@ -35,13 +40,15 @@ final class PresenceTracker {
     absences.keySet().removeIf(view::isBanned);
     observations.forEach(
         (node, observation) -> {
-          if (nowMs - observation.sinceMs() < periodMs) {
-            return;
-          }
-          if (observation.isWorking()) {
+          if (!observation.isWorking()) {
+            long startMs =
+                outageStartTimesMs.computeIfAbsent(node, unused -> observation.sinceMs());
+            if (nowMs - startMs >= periodMs) {
+              absences.putIfAbsent(node, Absence.begin(node, startMs));
+            }
+          } else if (nowMs - observation.sinceMs() >= periodMs) {
             absences.remove(node);
-          } else {
-            absences.putIfAbsent(node, Absence.begin(node, observation.sinceMs()));
+            outageStartTimesMs.remove(node);
           }
         });
     return List.copyOf(absences.values());

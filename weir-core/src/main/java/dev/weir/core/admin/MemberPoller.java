@@ -4,14 +4,26 @@ import dev.weir.core.absence.HolderReport;
 import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.absence.MemberReport;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.durability.copies.CopyStatus;
 import dev.weir.core.durability.copies.HolderReporter;
 import dev.weir.core.health.DiskCondition;
+import dev.weir.core.health.PeerHealth;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.StoreStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends and answers the metadata leader's {@link MemberPoll}.
@@ -20,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class MemberPoller implements MemberPoll {
   private static final long TIMEOUT_MS = 5_000;
+  private static final int DETOUR_RELAY_COUNT = 2;
 
   private static final FanOut.Command<Boolean, MemberReport> POLL =
       FanOut.Command.ofJson("poll", Boolean.class, MemberReport.class);
@@ -29,13 +42,20 @@ public final class MemberPoller implements MemberPoll {
   private final FanOut fanOut;
   private final CollectionHolds holds;
   private final HolderReporter holderReporter;
+  private final PeerHealth health;
+  private final Supplier<Map<NodeId, Long>> getSyncLagsMs;
+  private FanOut.@Nullable Result<MemberReport> lastTreeResult;
 
   public MemberPoller(
       NodeContext context,
       Topology topology,
       FanOut fanOut,
       CollectionHolds holds,
-      HolderReporter holderReporter) {
+      HolderReporter holderReporter,
+      PeerHealth health,
+      Supplier<Map<NodeId, Long>> getSyncLagsMs) {
+    this.health = health;
+    this.getSyncLagsMs = getSyncLagsMs;
     this.holderReporter = holderReporter;
     this.holds = holds;
     this.context = context;
@@ -46,9 +66,41 @@ public final class MemberPoller implements MemberPoll {
 
   @Override
   public CompletableFuture<Result> pollMembers(ClusterView view) {
+    List<CompletableFuture<FanOut.Result<MemberReport>>> detours = startDetours(view);
     return fanOut
         .callMembers(view, POLL, true, TIMEOUT_MS)
-        .thenApply(result -> new Result(result.responses(), result.failedNodes()));
+        .thenCombine(
+            Futures.awaitAll(detours),
+            (result, unused) -> {
+              lastTreeResult = result;
+              Map<NodeId, MemberReport> reports = new TreeMap<>(result.responses());
+              detours.forEach(detour -> detour.join().responses().forEach(reports::putIfAbsent));
+              return new Result(reports, result.omitNodes(reports.keySet()).failedNodes());
+            });
+  }
+
+  /**
+   * One broken link is no evidence of an absence, so a member that the tree did not reach last time
+   * is also called directly, and through other members.
+   */
+  private List<CompletableFuture<FanOut.Result<MemberReport>>> startDetours(ClusterView view) {
+    if (lastTreeResult == null) {
+      return List.of();
+    }
+    Predicate<NodeId> isOtherMember =
+        node ->
+            !node.equals(context.selfId()) && view.getMember(node) != null && !view.isBanned(node);
+    List<NodeId> nodes = lastTreeResult.unreachableNodes().stream().filter(isOtherMember).toList();
+    if (nodes.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(
+            Stream.of(fanOut.callNodes(nodes, POLL, true, TIMEOUT_MS)),
+            lastTreeResult.responses().keySet().stream()
+                .filter(isOtherMember)
+                .limit(DETOUR_RELAY_COUNT)
+                .map(relay -> fanOut.callNodesThrough(relay, nodes, POLL, true, TIMEOUT_MS)))
+        .toList();
   }
 
   private long findMaxWatermarkMs(ClusterView view) {
@@ -66,13 +118,26 @@ public final class MemberPoller implements MemberPoll {
         && DiskCondition.of(context.store().getStatus()).completesSyncs();
   }
 
+  /**
+   * A node that has given up its partitions has no lag, and would fall behind again after its
+   * readmission.
+   */
+  private boolean isTooSlow(ClusterView view) {
+    return health.isLocalDiskSlow()
+        && (view.getMemberList().hasState(context.selfId(), MemberState.ABSENT)
+            || getSyncLagsMs.get().entrySet().stream()
+                .anyMatch(
+                    lag ->
+                        health.isReachable(lag.getKey()) && CopyStatus.isLagging(lag.getValue())));
+  }
+
   private MemberReport createReport() {
     ClusterView view = topology.getView();
     ClusterView durableView = topology.getDurableView();
     StoreStatus store = DiskCondition.readStatus(context);
     return new MemberReport(
         isWorking(),
-        !DiskCondition.of(store).holdsCopies(),
+        !DiskCondition.of(store).holdsCopies() || (view != null && isTooSlow(view)),
         store.diskBytes(),
         store.freeDiskBytes(),
         store.diskLow(),

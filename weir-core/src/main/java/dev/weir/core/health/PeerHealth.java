@@ -13,6 +13,7 @@ import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.store.StoreStatus;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +75,7 @@ public final class PeerHealth {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerHealth.class);
   private static final long INTERVAL_MS = 100;
+  private static final int REFERENCE_MEMBER_COUNT = 4;
 
   /** Heartbeats that report a healthy disk are sent in every third interval only. */
   private static final int HEALTHY_HEARTBEAT_INTERVAL_COUNT = 3;
@@ -94,7 +97,10 @@ public final class PeerHealth {
   private final Map<NodeId, Peer> peers = new LinkedHashMap<>();
   private Set<NodeId> replicationPeers = new LinkedHashSet<>();
 
-  /** On a removed node, which gets neither heartbeats nor gossip but still steers clients. */
+  /**
+   * A removed node gets neither heartbeats nor gossip, but still steers clients. An absent member
+   * has no replication peers with which to compare its disk.
+   */
   private Set<NodeId> probedMembers = Set.of();
 
   private int slowLocalIntervalCount;
@@ -218,7 +224,7 @@ public final class PeerHealth {
 
   private void compareWithFastestPeer(Peer self) {
     long fastestNanos =
-        replicationPeers.stream()
+        Stream.concat(replicationPeers.stream(), probedMembers.stream())
             .mapToLong(node -> getPeer(node).getMeanLatencyNanos())
             .filter(latencyNanos -> latencyNanos > 0)
             .min()
@@ -259,12 +265,22 @@ public final class PeerHealth {
           peer.lastHeardNanos = context.loop().getNanos();
         }
       }
-      if (view.isBanned(context.selfId())) {
-        probedMembers = new LinkedHashSet<>(view.getMembers().stream().map(Member::id).toList());
-        probedMembers.forEach(this::getPeer);
-      }
+      probedMembers =
+          new LinkedHashSet<>(listProbedMembers(view).stream().map(Member::id).toList());
+      probedMembers.forEach(this::getPeer);
       getPeer(context.selfId());
     }
+  }
+
+  private List<Member> listProbedMembers(ClusterView view) {
+    if (view.isBanned(context.selfId())) {
+      return view.getMembers();
+    }
+    return view.getMemberList().hasState(context.selfId(), MemberState.ABSENT)
+        ? view.getMemberList().getMembers(MemberState.ACTIVE).stream()
+            .limit(REFERENCE_MEMBER_COUNT)
+            .toList()
+        : List.of();
   }
 
   private void handleHeartbeat(NodeId sender, Heartbeat heartbeat) {

@@ -76,9 +76,10 @@ final class MetadataLeader {
     this.monitor = monitor;
     this.planner = new TransferPlanner(context, monitor);
     this.departures = new DepartureTracker(context.loop());
-    this.voterSelector = new VoterSelector(context, log);
+
     this.upgrade = new UpgradeTracker(context);
     this.exclusions = new ExclusionPlanner(context.loop(), poll);
+    this.voterSelector = new VoterSelector(context, log, exclusions::isFailing);
     this.absences = new AbsenceSupervisor(context, exclusions, this::getView);
   }
 
@@ -156,7 +157,8 @@ final class MetadataLeader {
   CompletableFuture<OperationResult> changeInSyncReplicas(Command.ChangeInSyncReplicas command) {
     return submitEdit(
         editor -> {
-          exclusions.applyChanges(editor, command.replica(), command.changes());
+          exclusions.applyChanges(
+              editor, command.replica(), command.changes(), voterSelector.hasSpareVoter());
           return OperationResult.of(true, "updated the in-sync replicas");
         });
   }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,7 @@ final class VoterSelector {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterSelector.class);
   private static final long PROBE_TIMEOUT_MS = 1_000;
 
-  /** Longer than a restart, so that routine maintenance moves no voter. */
+  /** Longer than a restart, so that routine maintenance moves no voter that has a spare. */
   private static final long REPLACE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** A node that could not join the log is tried sooner only if no other can replace a voter. */
@@ -48,14 +49,17 @@ final class VoterSelector {
 
   private final NodeContext context;
   private final MetadataLog log;
+  private final Predicate<NodeId> isFailing;
 
-  /** Since when each voter has been unreachable or outside the log. */
+  /** Since when each voter has been unreachable, failing or outside the log. */
   private final Map<Voter, Long> absentSinceNanos = new HashMap<>();
 
   private final Set<NodeId> unreachableCandidates = new HashSet<>();
   private final Map<NodeId, Long> learnerFailureNanos = new HashMap<>();
 
-  VoterSelector(NodeContext context, MetadataLog log) {
+  /** {@code isFailing} also selects a node that answers, but cannot sync its disk. */
+  VoterSelector(NodeContext context, MetadataLog log, Predicate<NodeId> isFailing) {
+    this.isFailing = isFailing;
     this.context = context;
     this.log = log;
   }
@@ -136,6 +140,14 @@ final class VoterSelector {
     return log.getCommittedMembers().getMembers().stream().map(RaftMember::toVoter).toList();
   }
 
+  /** Returns whether a majority remains if one more voter fails. */
+  boolean hasSpareVoter() {
+    List<Voter> voting =
+        log.getCommittedMembers().getVotingMembers().stream().map(RaftMember::toVoter).toList();
+    long presentCount = voting.stream().filter(voter -> !isFailing.test(voter.node())).count();
+    return 2 * (presentCount - 1) > voting.size();
+  }
+
   /** Probes the voters, and makes the next change that they need, if any. */
   CompletableFuture<?> runRound(ClusterView view) {
     List<Voter> voters = getVoters();
@@ -148,7 +160,7 @@ final class VoterSelector {
               absentSinceNanos.keySet().retainAll(voters);
               for (Voter voter : voters) {
                 LocalVoter.Status status = statuses.get(voter.node());
-                if (status != null && status.role() != null) {
+                if (status != null && status.role() != null && !isFailing.test(voter.node())) {
                   absentSinceNanos.remove(voter);
                 } else {
                   absentSinceNanos.putIfAbsent(voter, context.loop().getNanos());
@@ -205,7 +217,8 @@ final class VoterSelector {
   private boolean needsReplacement(MemberList memberList, Voter voter) {
     long now = context.loop().getNanos();
     return !memberList.hasState(voter.node(), MemberState.ACTIVE)
-        || now - absentSinceNanos.getOrDefault(voter, now) > REPLACE_AFTER_NANOS;
+        || now - absentSinceNanos.getOrDefault(voter, now) > REPLACE_AFTER_NANOS
+        || (isFailing.test(voter.node()) && !hasSpareVoter());
   }
 
   private CompletableFuture<?> addLearner(ClusterView view, Optional<NodeId> candidate) {
@@ -218,7 +231,7 @@ final class VoterSelector {
             context.loop(), context.rpc().call(node, LocalVoter.GET_STATUS, true, PROBE_TIMEOUT_MS))
         .thenCompose(
             status -> {
-              if (status.isEmpty() || status.get().durableEpoch() == 0) {
+              if (status.isEmpty() || status.get().durableEpoch() == 0 || isFailing.test(node)) {
                 unreachableCandidates.add(node);
                 return CompletableFuture.completedFuture(null);
               }

@@ -106,6 +106,12 @@ public final class FanOut {
         RelayTree.ofNodes(others), nodes.contains(context.selfId()), command, argument, timeoutMs);
   }
 
+  /** Calls {@code relay}, and {@code nodes} through it. This node must be none of them. */
+  public <Q, R> CompletableFuture<Result<R>> callNodesThrough(
+      NodeId relay, List<NodeId> nodes, Command<Q, R> command, Q argument, long timeoutMs) {
+    return callTree(RelayTree.ofRelay(relay, nodes), false, command, argument, timeoutMs);
+  }
+
   private <Q, R> CompletableFuture<Result<R>> callTree(
       RelayTree tree, boolean includesSelf, Command<Q, R> command, Q argument, long timeoutMs) {
     var query =

@@ -33,6 +33,13 @@ record RelayTree(List<Hop> hops) {
     return new RelayTree(hops);
   }
 
+  /** Returns a tree in which {@code relay} calls {@code nodes}. */
+  static RelayTree ofRelay(NodeId relay, List<NodeId> nodes) {
+    List<Hop> hops = new ArrayList<>(List.of(new Hop(relay, nodes.size())));
+    hops.addAll(ofNodes(nodes).hops());
+    return new RelayTree(hops);
+  }
+
   /** Returns a tree of shortest {@link Overlay} paths to the other members that are not lost. */
   static RelayTree computeFrom(NodeId root, MemberList memberList) {
     Map<NodeId, List<NodeId>> children = new HashMap<>(Map.of(root, new ArrayList<>()));

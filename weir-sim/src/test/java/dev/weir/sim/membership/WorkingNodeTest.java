@@ -8,13 +8,17 @@ import dev.weir.core.admin.ClusterStatus.NodeState;
 import dev.weir.core.admin.StopCheck;
 import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every consumer of a node's condition draws the same conclusion from a fault. */
 class WorkingNodeTest {
@@ -67,6 +71,92 @@ class WorkingNodeTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(checkStop(impaired).message()).contains("n1 from n2", "n2 from n1");
+  }
+
+  @Test
+  void nodeInACrashLoopIsRestored() {
+    startCluster(SimulatedCluster.builder().nodeCount(4));
+    SimulatedHost crashing = getFollower();
+    for (int crashCount = 0; crashCount < 10; crashCount++) {
+      crashing.crash();
+      cluster.runFor(Duration.ofSeconds(2));
+      crashing.start();
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(cluster.getView().getOverdueNodes()).containsExactly(crashing.getId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneBrokenLinkOfThePollMakesNoNodeAbsent(int distanceFromLeader) {
+    startCluster(SimulatedCluster.builder().nodeCount(8));
+    List<Member> members = cluster.getView().getMembers();
+    int index =
+        cluster.getView().getMemberList().getIndex(fixture.driver.waitForLeader().getId())
+            + distanceFromLeader;
+    blockLinks(
+        cluster.getHost(members.get(index % 8).id()),
+        cluster.getHost(members.get((index + 1) % 8).id()));
+
+    cluster.runFor(Duration.ofSeconds(12));
+
+    assertThat(cluster.getView().getControl().absence().absences()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterMayRebootOnceTheExclusionOfAnotherIsComplete(boolean isDiskStalled) {
+    fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(4), Duration.ofMinutes(10));
+    cluster = fixture.cluster;
+    fixture.driver.writeKeys(20, "value");
+    SimulatedHost leader = fixture.driver.waitForLeader();
+    List<SimulatedHost> followers =
+        fixture.driver.getVoters().stream().filter(host -> host != leader).toList();
+    SimulatedHost failed = followers.get(0);
+    if (isDiskStalled) {
+      failed.getDisk().setCondition(Condition.STALLED);
+    } else {
+      failed.cutPower();
+    }
+    cluster.runUntil(
+        () ->
+            cluster.getView().getOwnedPartitions(failed.getId()).stream()
+                .allMatch(
+                    index -> cluster.getView().getPlacement(index).inSync().isExclusionComplete()),
+        ClusterDriver.TIMEOUT);
+
+    followers.get(1).cutPower();
+    followers.get(1).start();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(cluster.readValues(leader, "key" + index)).containsExactly("value");
+    }
+  }
+
+  @Test
+  void nodeThatCannotKeepUpIsRestoredUntilItsDiskRecovers() {
+    startCluster(
+        SimulatedCluster.builder()
+            .nodeCount(4)
+            .setting("scheduler.floor_bytes_per_second", "65536"));
+    SimulatedHost slow = getFollower();
+    SimulatedHost coordinator = fixture.driver.waitForLeader();
+    slow.getDisk().setSyncLatency(Duration.ofMillis(300)); for (int index = 0; index < 300 && cluster.getView().getFences().fencedNodes().isEmpty();
+        index++) {
+      cluster.submitWrite(coordinator, "key" + index, "x".repeat(200_000)); cluster.runFor(Duration.ofMillis(200));
+    }
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.getView().getFences().fencedNodes()).containsExactly(slow.getId());
+    slow.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY);
+    cluster.runUntil(
+        () -> !cluster.getView().getOwnedPartitions(slow.getId()).isEmpty(), ClusterDriver.TIMEOUT);
+  }
+
+  private SimulatedHost getFollower() {
+    return cluster.getHost(fixture.driver.waitForLeader() == cluster.getHost(3) ? 2 : 3);
   }
 
   private void blockLinks(SimulatedHost first, SimulatedHost second) {
