@@ -7,7 +7,9 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
+import dev.weir.server.config.DerivedOptions;
 import dev.weir.server.config.HostPort;
+import dev.weir.server.loop.DirectMemoryLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -80,7 +82,11 @@ public final class ServerOptions {
   }
 
   Settings loadSettings() {
-    return Configuration.loadSettings(ServerSettings.ALL, configFile, overrides);
+    return loadSettings(overrides);
+  }
+
+  private Settings loadSettings(List<String> assignments) {
+    return Configuration.loadSettings(ServerSettings.ALL, configFile, assignments);
   }
 
   /** Returns credentials with which it is safe to bind {@code listenAddress}. */
@@ -104,6 +110,11 @@ public final class ServerOptions {
       throw new ConfigurationException(name + " does not run under `weir host run`");
     }
     loadCredentials(loadSettings(), listen.resolveListenAddress());
+    DerivedOptions.readFrom(environment)
+        .filter(derived -> !derived.names().contains(DerivedOptions.DIRECT_MEMORY_LIMIT))
+        .ifPresent(
+            derived ->
+                DirectMemoryLimits.of(derived.predictSettings(overrides, this::loadSettings)));
   }
 
   /** Names appear in logs, replies and file contents, so they are kept to plain characters. */

@@ -116,16 +116,20 @@ public record HostLayout(List<HostNode> nodes) {
                     List.of()));
   }
 
-  /** Returns each node's disk: where its data is, else where it was, else the least used one. */
+  /**
+   * Returns each node's disk: the one with its data, else its saved one, else the least used one.
+   */
   private static List<Path> assignDisks(
       Request request, List<Path> directories, List<HostDisk> disks, SavedLayout saved) {
     NavigableMap<Integer, Path> assigned = findNodes(disks);
-    for (int index = 0; index < saved.nodeDisks().size(); index++) {
-      assigned.putIfAbsent(index, Path.of(saved.nodeDisks().get(index)));
-      if (!directories.contains(assigned.get(index))) {
+    List<Path> savedPaths = saved.nodeDisks().stream().map(Path::of).toList();
+    Map<Path, Path> currentPaths = locateDisks(savedPaths, assigned, directories);
+    for (int index = 0; index < savedPaths.size(); index++) {
+      Path savedPath = savedPaths.get(index);
+      if (assigned.computeIfAbsent(index, unused -> currentPaths.get(savedPath)) == null) {
         throw new ConfigurationException(
             "node %s-%d needs --data-dir %s; if that disk is destroyed, mount an empty one there"
-                .formatted(saved.name(), index, assigned.get(index)));
+                .formatted(saved.name(), index, savedPath));
       }
     }
     int minCount =
@@ -145,6 +149,40 @@ public record HostLayout(List<HostNode> nodes) {
       assigned.putIfAbsent(index, Collections.min(directories, byNodeCount));
     }
     return List.copyOf(assigned.values());
+  }
+
+  /**
+   * Maps the saved path of each disk to its current one. A disk without nodes keeps its path,
+   * unless another disk is mounted there: it then takes one that has no disk of the layout.
+   */
+  private static Map<Path, Path> locateDisks(
+      List<Path> savedPaths, NavigableMap<Integer, Path> foundNodes, List<Path> directories) {
+    Map<Path, Path> currentPaths = new HashMap<>();
+    foundNodes
+        .headMap(savedPaths.size())
+        .forEach(
+            (index, path) ->
+                currentPaths.merge(
+                    savedPaths.get(index),
+                    path,
+                    (old, next) -> next.equals(savedPaths.get(index)) ? next : old));
+    List<Path> freePaths = new ArrayList<>(directories);
+    freePaths.removeAll(foundNodes.values());
+    List<Path> emptyDisks =
+        savedPaths.stream()
+            .distinct()
+            .filter(path -> !currentPaths.containsKey(path) && directories.contains(path))
+            .toList();
+    for (Path path : emptyDisks) {
+      if (freePaths.remove(path)) {
+        currentPaths.put(path, path);
+      }
+    }
+    for (Path path : emptyDisks) {
+      currentPaths.computeIfAbsent(
+          path, unused -> freePaths.isEmpty() ? path : freePaths.remove(0));
+    }
+    return currentPaths;
   }
 
   private static NavigableMap<Integer, Path> findNodes(List<HostDisk> disks) {

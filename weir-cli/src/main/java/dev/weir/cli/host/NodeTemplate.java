@@ -5,12 +5,15 @@ import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.Launcher;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.scheduler.Scheduler;
+import dev.weir.server.config.DerivedOptions;
 import dev.weir.server.config.HostPort;
 import dev.weir.storage.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -53,6 +56,15 @@ public record NodeTemplate(
 
     var builder = new ProcessBuilder(command);
     builder.environment().put("WEIR_NO_BUILD", "1");
+    Set<String> derivedNames = new TreeSet<>(overrides.keySet());
+    if (!isSmall
+        && !builder
+            .environment()
+            .getOrDefault("WEIR_JAVA_OPTS", "")
+            .contains(DerivedOptions.DIRECT_MEMORY_LIMIT)) {
+      derivedNames.add(DerivedOptions.DIRECT_MEMORY_LIMIT);
+    }
+    new DerivedOptions(derivedNames).writeTo(builder.environment());
     if (!isSmall) {
       long cacheMib = StorageSettings.getDirectCacheBytes(settings.withOverrides(overrides)) >> 20;
       // The JVM takes the last of repeated options, so the user's value wins.

@@ -70,6 +70,19 @@ class HostLayoutTest {
   }
 
   @Test
+  void nodesOfAReplacedDiskTakeTheEmptyDiskAfterMountPointsShift() throws IOException {
+    for (HostNode node : openLayout(null, 6, "a", "b", "c")) {
+      Files.createDirectory(node.dataDirectory());
+    }
+    Files.move(root.resolve("a"), root.resolve("destroyed"));
+    Files.move(root.resolve("b"), root.resolve("a"));
+    Files.move(root.resolve("c"), root.resolve("b"));
+
+    assertThat(listDirectories(openLayout(6, 6, "a", "b", "c")))
+        .containsExactly("c/node-0", "a/node-1", "b/node-2", "c/node-3", "a/node-4", "b/node-5");
+  }
+
+  @Test
   void newDiskOrNodeCountAddsNodes() {
     openLayout(null, 2, "a");
     assertThat(listDirectories(openLayout(null, 2, "a", "b")))
