@@ -32,6 +32,8 @@ spec:
   replicas: 3
   # No pod is ready without the others.
   podManagementPolicy: Parallel
+  # A rolling update ignores the budget, and would stop a pod while another is down. Use update-pods.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels:
       app.kubernetes.io/name: weir
@@ -88,7 +90,7 @@ spec:
           # The limits at the first start determine the pod's number of nodes.
           resources:
             limits: {cpu: 4, memory: 16Gi}
-          # The budget and rolling updates rely on this probe, so it waits until every node has
+          # The budget relies on this probe, so it waits until every node has
           # caught up, and 10 s more for the metadata log. There is no liveness probe, because
           # `host run` restarts a failed node, and a restart does not help a slow one.
           readinessProbe:
