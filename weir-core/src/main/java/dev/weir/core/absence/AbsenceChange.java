@@ -23,10 +23,14 @@ public record AbsenceChange(
     MemberList memberList,
     @Nullable PlacementGoal goal,
     AbsenceState state,
-    List<Placement> released) {
+    List<Placement> released,
+    List<Transfer> aborted) {
 
   public boolean isEmpty() {
-    return goal == null && released.isEmpty() && state.equals(base.getControl().absence());
+    return goal == null
+        && released.isEmpty()
+        && aborted.isEmpty()
+        && state.equals(base.getControl().absence());
   }
 
   public void applyTo(ViewEditor editor, TransferPlanner planner) {
@@ -35,6 +39,7 @@ public record AbsenceChange(
       return;
     }
     editor.setAbsence(state);
+    aborted.forEach(transfer -> editor.abortTransfer(transfer.id()));
     if (goal != null) {
       setMembers(editor, memberList);
       planner.setGoal(goal, editor);

@@ -13,6 +13,7 @@ import dev.weir.core.ring.Holders;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.ViewEditor;
 import dev.weir.core.transfer.PlacementGoal;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ public final class AbsenceSupervisor {
   private final PresenceTracker presence;
 
   private @Nullable Long lastOutageMs;
+  private @Nullable Long lastOverfillMs;
 
   public AbsenceSupervisor(
       NodeContext context, MemberPoll poll, Supplier<ClusterView> committedView) {
@@ -86,6 +88,10 @@ public final class AbsenceSupervisor {
     private final List<Absence> absences;
     private final Set<NodeId> absentNodes;
     private final @Nullable Obstacle outage;
+    private final List<Transfer> overfillingTransfers;
+
+    /** Why no further transfer restores a copy. */
+    private final @Nullable Obstacle suspension;
 
     Round(ClusterView view, MemberPoll.Result result) {
       this.view = view;
@@ -93,6 +99,15 @@ public final class AbsenceSupervisor {
       absences = presence.updateAbsences(view, result, nowMs);
       absentNodes = absences.stream().map(Absence::node).collect(Collectors.toSet());
       outage = detectOutage();
+      overfillingTransfers = SpaceCheck.listOverfillingTransfers(view, reports);
+      if (!overfillingTransfers.isEmpty()) {
+        lastOverfillMs = nowMs;
+      }
+      // An abort frees the target's space, so an immediate retry would fill it again.
+      suspension =
+          outage == null && lastOverfillMs != null && nowMs - lastOverfillMs < timeoutMs
+              ? Obstacle.NO_SPACE
+              : outage;
     }
 
     /** The first nodes of a returning zone must not receive the data of the rest. */
@@ -186,7 +201,8 @@ public final class AbsenceSupervisor {
           goal,
           new AbsenceState(
               updated, actions, isPurgeHeld, ReleaseProof.hasUnboundedHints(view, reports)),
-          ReleaseProof.listReleasablePlacements(view, reports));
+          ReleaseProof.listReleasablePlacements(view, reports),
+          overfillingTransfers);
     }
 
     private Absence advanceWithdrawal(Absence absence) {
@@ -244,8 +260,8 @@ public final class AbsenceSupervisor {
       if (view.getOwnedPartitions(node).isEmpty()) {
         return absence.withPhase(Phase.RESTORED);
       }
-      return outage != null && memberList.hasState(node, MemberState.ABSENT)
-          ? absence.withObstacle(outage)
+      return suspension != null && memberList.hasState(node, MemberState.ABSENT)
+          ? absence.withObstacle(suspension)
           : absence.withPhase(Phase.RESTORING);
     }
   }

@@ -1,5 +1,10 @@
 package dev.weir.core.absence;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Map;
+
 /**
  * A member's answer to the metadata leader's poll.
  *
@@ -8,6 +13,7 @@ package dev.weir.core.absence;
  *     works
  * @param restoring whether a restore holds collection on this node
  * @param watermarkMs the highest of its partitions
+ * @param keyCountsByPartition empty unless a member is absent
  */
 public record MemberReport(
     boolean working,
@@ -18,7 +24,9 @@ public record MemberReport(
     boolean restoring,
     long durableEpoch,
     long watermarkMs,
-    HolderReport holders) {
+    HolderReport holders,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Long> keyCountsByPartition) {
   boolean isPresent() {
     return working && !degraded;
   }

@@ -2,9 +2,12 @@ package dev.weir.core.absence;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Transfer;
 import dev.weir.core.transfer.PlacementGoal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +48,38 @@ final class SpaceCheck {
       if (report != null) {
         maxBytes =
             Math.max(
-                maxBytes, (double) report.diskBytes() / partitionCounts.getOrDefault(replica, 1));
+                maxBytes,
+                report.diskBytes()
+                    * estimateShare(report, placement, partitionCounts.getOrDefault(replica, 1)));
       }
     }
     return maxBytes;
+  }
+
+  /**
+   * The store does not know a partition's bytes, so {@link #listOverfillingTransfers} corrects
+   * this.
+   */
+  private static double estimateShare(
+      MemberReport report, Placement placement, int partitionCount) {
+    long keyCount =
+        report.keyCountsByPartition().values().stream().mapToLong(Long::longValue).sum();
+    return keyCount == 0
+        ? 1.0 / partitionCount
+        : (double) report.keyCountsByPartition().getOrDefault(placement.partitionIndex(), 0L)
+            / keyCount;
+  }
+
+  /** Returns the transfers that restore an absent member's copies on a target without room. */
+  static List<Transfer> listOverfillingTransfers(
+      ClusterView view, Map<NodeId, MemberReport> reports) {
+    return view.getTransferringPlacements().stream()
+        .map(Placement::requireTransfer)
+        .filter(
+            transfer ->
+                view.getMemberList().hasState(transfer.source(), MemberState.ABSENT)
+                    && !canStore(reports.get(transfer.target()), 0))
+        .toList();
   }
 
   private static boolean canStore(@Nullable MemberReport report, double addedBytes) {

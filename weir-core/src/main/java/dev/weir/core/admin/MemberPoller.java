@@ -144,6 +144,18 @@ public final class MemberPoller implements MemberPoll {
         holds.hasHold(),
         durableView == null ? 0 : durableView.getEpoch(),
         view == null ? 0 : findMaxWatermarkMs(view),
-        isWorking() ? holderReporter.createReport() : HolderReport.EMPTY);
+        isWorking() ? holderReporter.createReport() : HolderReport.EMPTY,
+        countKeysIfNeeded(view));
+  }
+
+  private Map<Integer, Long> countKeysIfNeeded(@Nullable ClusterView view) {
+    Map<Integer, Long> keyCounts = new TreeMap<>();
+    if (view != null && !view.getControl().absence().absences().isEmpty()) {
+      context
+          .store()
+          .getPartitionsWithData()
+          .forEach(index -> keyCounts.put(index, context.store().getKeyCount(index)));
+    }
+    return keyCounts;
   }
 }

@@ -185,6 +185,44 @@ class AbsenceTest {
   }
 
   @Test
+  void restorationCountsOneLargePartitionInFull() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(4));
+    SimulatedCluster cluster = fixture.cluster;
+    fixture.driver.writeKeys(1, "value");
+    cluster.getReplicas("key0").forEach(host -> host.getDisk().setSpace(90L << 30, 900L << 30));
+    cluster.getFallbacks("key0").get(0).getDisk().setSpace(0, 100L << 30);
+    SimulatedHost dead = cluster.getReplicas("key0").get(0);
+    dead.cutPower();
+
+    fixture.waitForObstacle(dead, Obstacle.NO_SPACE);
+
+    assertThat(cluster.getView().getControl().nextTransferId()).isOne();
+  }
+
+  @Test
+  void restorationStopsWhenItsTargetPassesTheSpaceLimit() {
+    var fixture =
+        new AbsenceFixture(
+            SimulatedCluster.builder()
+                .nodeCount(4)
+                .setting("scheduler.max_bytes_per_second", "65536"));
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedHost dead = cluster.getHost(1);
+    fixture.driver.writeKeys(40, "x".repeat(50_000));
+    dead.cutPower();
+    fixture.waitForPhase(dead, Phase.RESTORING);
+    cluster.getHosts().forEach(host -> host.getDisk().setSpace(81L << 30, 19L << 30));
+
+    fixture.waitForObstacle(dead, Obstacle.NO_SPACE);
+    cluster.getHosts().forEach(host -> host.getDisk().setSpace(50L << 30, 50L << 30));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getView().getTransferringPlacements()).isEmpty();
+
+    fixture.waitForPhase(dead, Phase.RESTORED);
+  }
+
+  @Test
   void lastRunningReplicaGetsASecondCopyAndNoQuorum() {
     var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(9));
     SimulatedCluster cluster = fixture.cluster;

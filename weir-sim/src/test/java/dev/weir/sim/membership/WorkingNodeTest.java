@@ -143,9 +143,12 @@ class WorkingNodeTest {
             .setting("scheduler.floor_bytes_per_second", "65536"));
     SimulatedHost slow = getFollower();
     SimulatedHost coordinator = fixture.driver.waitForLeader();
-    slow.getDisk().setSyncLatency(Duration.ofMillis(300)); for (int index = 0; index < 300 && cluster.getView().getFences().fencedNodes().isEmpty();
+    slow.getDisk().setSyncLatency(Duration.ofMillis(300));
+    for (int index = 0;
+        index < 300 && cluster.getView().getFences().fencedNodes().isEmpty();
         index++) {
-      cluster.submitWrite(coordinator, "key" + index, "x".repeat(200_000)); cluster.runFor(Duration.ofMillis(200));
+      cluster.submitWrite(coordinator, "key" + index, "x".repeat(200_000));
+      cluster.runFor(Duration.ofMillis(200));
     }
     cluster.runFor(Duration.ofSeconds(15));
 
