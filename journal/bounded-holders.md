@@ -98,6 +98,8 @@ The cost: a node that returns is no copy until the leader has polled it, which n
 
 The model has no third replica, so the second and third rule are not modelled.
 
+In 0.4.1 a withdrawn node is a holder again, and is released twice: see [ME-41](bugs/ME-41.md) and [ME-38](bugs/ME-38.md).
+
 ## Confirmations across a restart
 
 Seed 5001707 erased n1, let a clone of n4 take its name and stop for good, and restarted n1. The move to the clone had passed the data loss check. But a restart forgot which nodes were confirmed, and only the
