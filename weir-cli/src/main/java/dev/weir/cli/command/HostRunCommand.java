@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,9 +91,14 @@ final class HostRunCommand implements Callable<Integer> {
             node ->
                 options.createBuilder(
                     node.dataDirectory(), node.name(), template.getListenAddress(node)));
-    Map<String, Supplier<ProcessBuilder>> commands = new HashMap<>();
+    Map<String, Supervisor.NodeCommand> commands = new HashMap<>();
     for (HostLayout.HostNode node : layout.nodes()) {
-      commands.put(node.name(), () -> template.createProcessBuilder(node, layout.nodes().size()));
+      commands.put(
+          node.name(),
+          () -> {
+            layout.mountPoints().requireMountedDisk(node);
+            return template.createProcessBuilder(node, layout.nodes().size());
+          });
     }
     return new Supervisor(commands, System.err::println);
   }

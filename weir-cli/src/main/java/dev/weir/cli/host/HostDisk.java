@@ -20,8 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param savedLayout null in a new directory
  */
 record HostDisk(
-    Path directory, Object deviceId, List<Integer> nodeIndexes, @Nullable SavedLayout savedLayout) {
+    Path directory,
+    Object deviceId,
+    List<Integer> nodeIndexes,
+    @Nullable SavedLayout savedLayout,
+    Path mountPoint,
+    MountPoints savedMountPoints) {
   private static final String LAYOUT_FILE = "host.json";
+
+  /** Release 0.4.0 refuses further fields in {@link #LAYOUT_FILE}. */
+  private static final String MOUNTS_FILE = "mounts.json";
+
   private static final String NODE_PREFIX = "node-";
   private static final ObjectMapper JSON =
       new ObjectMapper()
@@ -39,6 +48,7 @@ record HostDisk(
               .formatted(directory));
     }
     Path file = directory.resolve(LAYOUT_FILE);
+    Path mountsFile = directory.resolve(MOUNTS_FILE);
     return new HostDisk(
         directory,
         Files.getAttribute(directory, "unix:dev"),
@@ -47,17 +57,24 @@ record HostDisk(
             .filter(name -> name.matches(NODE_PREFIX + "(0|[1-9][0-9]{0,2})"))
             .map(name -> Integer.valueOf(name.substring(NODE_PREFIX.length())))
             .toList(),
-        Files.exists(file) ? JSON.readValue(file.toFile(), SavedLayout.class) : null);
+        Files.exists(file) ? JSON.readValue(file.toFile(), SavedLayout.class) : null,
+        MountPoints.findMountPoint(directory),
+        Files.exists(mountsFile)
+            ? JSON.readValue(mountsFile.toFile(), MountPoints.class)
+            : MountPoints.NONE);
   }
 
   static Path getNodeDirectory(Path diskDirectory, int nodeIndex) {
     return diskDirectory.resolve(NODE_PREFIX + nodeIndex);
   }
 
-  HostDisk saveLayout(SavedLayout layout) throws IOException {
+  HostDisk saveLayout(SavedLayout layout, MountPoints mountPoints) throws IOException {
+    if (!mountPoints.equals(savedMountPoints)) {
+      DurableFiles.replaceFile(directory.resolve(MOUNTS_FILE), JSON.writeValueAsBytes(mountPoints));
+    }
     if (!layout.equals(savedLayout)) {
       DurableFiles.replaceFile(directory.resolve(LAYOUT_FILE), JSON.writeValueAsBytes(layout));
     }
-    return new HostDisk(directory, deviceId, nodeIndexes, layout);
+    return new HostDisk(directory, deviceId, nodeIndexes, layout, mountPoint, mountPoints);
   }
 }

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * order of the disks. Every disk stores the whole layout, so a failed or replaced disk affects only
  * its own nodes.
  */
-public record HostLayout(List<HostNode> nodes) {
+public record HostLayout(List<HostNode> nodes, MountPoints mountPoints) {
   private static final Logger LOG = LoggerFactory.getLogger(HostLayout.class);
   private static final int MAX_NODE_COUNT = 256;
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
@@ -84,10 +84,11 @@ public record HostLayout(List<HostNode> nodes) {
     }
     nodes.forEach(validator);
     var updated = new SavedLayout(saved.name(), nodeDisks.stream().map(Path::toString).toList());
-    if (callOnDisks(disks, disk -> () -> disk.saveLayout(updated)).isEmpty()) {
+    MountPoints mountPoints = MountPoints.collect(disks);
+    if (callOnDisks(disks, disk -> () -> disk.saveLayout(updated, mountPoints)).isEmpty()) {
       throw new CommandException("cannot write to any --data-dir: " + directories);
     }
-    return new HostLayout(List.copyOf(nodes));
+    return new HostLayout(List.copyOf(nodes), mountPoints);
   }
 
   /** A layout only grows, so the largest is the newest. */

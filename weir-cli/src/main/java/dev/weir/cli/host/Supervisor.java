@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +37,13 @@ public final class Supervisor {
   /** Exit statuses above this report a signal. */
   private static final int MAX_OWN_EXIT_STATUS = 128;
 
-  private final Map<String, Supplier<ProcessBuilder>> commands;
+  /** Prepares one start of a node. */
+  @FunctionalInterface
+  public interface NodeCommand {
+    ProcessBuilder createBuilder() throws IOException;
+  }
+
+  private final Map<String, NodeCommand> commands;
   private final Consumer<String> output;
   private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
 
@@ -50,7 +55,7 @@ public final class Supervisor {
    * @param commands by node name
    * @param output receives the nodes' log lines, each with its node's name
    */
-  public Supervisor(Map<String, Supplier<ProcessBuilder>> commands, Consumer<String> output) {
+  public Supervisor(Map<String, NodeCommand> commands, Consumer<String> output) {
     this.commands = Map.copyOf(commands);
     this.output = output;
   }
@@ -61,7 +66,7 @@ public final class Supervisor {
     return exitStatus.join();
   }
 
-  private void superviseNode(String name, Supplier<ProcessBuilder> command) {
+  private void superviseNode(String name, NodeCommand command) {
     long delayMs = MIN_RESTART_DELAY_MS;
     for (boolean isFirstStart = true; !exitStatus.isDone(); isFirstStart = false) {
       long startNanos = System.nanoTime();
@@ -80,10 +85,10 @@ public final class Supervisor {
     }
   }
 
-  private int runProcess(String name, Supplier<ProcessBuilder> command) {
+  private int runProcess(String name, NodeCommand command) {
     try {
       ProcessBuilder builder =
-          command.get().redirectInput(new File("/dev/null")).redirectErrorStream(true);
+          command.createBuilder().redirectInput(new File("/dev/null")).redirectErrorStream(true);
       Process process;
       synchronized (this) {
         if (exitStatus.isDone()) {

@@ -83,6 +83,29 @@ class HostLayoutTest {
   }
 
   @Test
+  void nodeGetsNoDirectoryBelowTheBareMountPointOfItsDisk() throws IOException {
+    List<HostNode> nodes = openLayout(null, 2, "a", "b");
+    Files.writeString(
+        root.resolve("a/mounts.json"),
+        "{\"by_data_directory\": {\"%s\": \"%s\"}}"
+            .formatted(root.resolve("b"), root.resolve("b").toRealPath()));
+    openLayout(null, 2, "a", "b");
+    MountPoints mountPoints =
+        HostLayout.open(
+                new HostLayout.Request(
+                    List.of(root.resolve("a"), root.resolve("b")), null, () -> "h", null, 2),
+                node -> {})
+            .mountPoints();
+
+    mountPoints.requireMountedDisk(nodes.get(0));
+    assertThatThrownBy(() -> mountPoints.requireMountedDisk(nodes.get(1)))
+        .hasMessageContaining("no disk is mounted");
+
+    Files.createDirectory(nodes.get(1).dataDirectory());
+    mountPoints.requireMountedDisk(nodes.get(1));
+  }
+
+  @Test
   void newDiskOrNodeCountAddsNodes() {
     openLayout(null, 2, "a");
     assertThat(listDirectories(openLayout(null, 2, "a", "b")))

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -46,7 +45,7 @@ class SupervisorTest {
     return ProcessHandle.of(Long.parseLong(lines.take().substring("a ".length()))).orElseThrow();
   }
 
-  private static Supplier<ProcessBuilder> createCommand(String script) {
+  private static Supervisor.NodeCommand createCommand(String script) {
     return () -> new ProcessBuilder("sh", "-c", script);
   }
 }

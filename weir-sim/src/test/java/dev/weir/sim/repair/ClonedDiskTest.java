@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClonedDiskTest {
   private static final String KEY = "key";
@@ -336,10 +337,9 @@ class ClonedDiskTest {
     assertThat(cluster.readValues(third, KEY)).containsExactly("value");
   }
 
-  @Test
-  void originalsThatWereReplacedByForceKeepTheirWrites() {
-    List<SimulatedHost> originals = List.of(original, second);
-    List<SimulatedHost> clones = startConnectedClones(originals);
+  /** Returns the clones, 30 s after the network has healed. */
+  private List<SimulatedHost> writeOnReplacedOriginals() {
+    List<SimulatedHost> clones = startConnectedClones(List.of(original, second));
     partitionNetwork(original, second);
     fixture.runSeconds(10);
     clones.forEach(clone -> replaceNode(third, clone, true));
@@ -348,9 +348,22 @@ class ClonedDiskTest {
 
     cluster.getNetwork().heal();
     fixture.runSeconds(30);
-    clones.forEach(SimulatedHost::crash);
+    return clones;
+  }
+
+  @Test
+  @ExpectedToFail("ME-53: a process at an unrecorded address hands off nothing")
+  void originalsThatWereReplacedByForceHandOffTheirWrites() {
+    writeOnReplacedOriginals();
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("value");
+  }
+
+  @Test
+  void originalsThatWereReplacedByForceKeepTheirWrites() {
+    writeOnReplacedOriginals().forEach(SimulatedHost::crash);
     fixture.runSeconds(10);
-    originals.forEach(host -> replaceNode(third, host, true));
+    List.of(original, second).forEach(host -> replaceNode(third, host, true));
     fixture.runSeconds(20);
 
     assertThat(cluster.readValues(third, KEY)).containsExactly("value");
