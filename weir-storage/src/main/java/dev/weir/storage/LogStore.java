@@ -173,6 +173,7 @@ public final class LogStore implements Store, AutoCloseable {
             runCollector,
             fileCheck,
             badSectorCheck,
+            new DamagedSegmentsFile(resources, dataLoss),
             unreadableValues);
     deferredDeletes =
         new DeferredDeletes(resources, writer, clientWrites, ticker::makeRoomForDeletes);

@@ -2,10 +2,10 @@ package dev.weir.storage;
 
 /** What takes disk space, in the order in which a filling disk refuses it. */
 enum SpaceUse {
-  /** A value of a hint or a repair. */
+  /** A value of a hint, or a repair of a copy that no read needs. */
   BACKGROUND_VALUE,
   CLIENT_VALUE,
-  /** A value that a copy needs before it counts for reads. Full nodes lack each other's last. */
+  /** An acknowledged value that a replica lacks. Full nodes lack each other's last. */
   CATCH_UP_VALUE,
   /** A change without a value that frees none. Repair needs these to advance the watermark. */
   METADATA,

@@ -20,6 +20,7 @@ final class StoreTicker {
   private final RunCollector runCollector;
   private final SegmentFileCheck fileCheck;
   private final BadSectorCheck badSectorCheck;
+  private final DamagedSegmentsFile damagedSegments;
   private final UnreadableValues unreadableValues;
   private volatile boolean isStopped;
 
@@ -35,6 +36,7 @@ final class StoreTicker {
       RunCollector runCollector,
       SegmentFileCheck fileCheck,
       BadSectorCheck badSectorCheck,
+      DamagedSegmentsFile damagedSegments,
       UnreadableValues unreadableValues) {
     this.resources = resources;
     this.index = index;
@@ -47,6 +49,7 @@ final class StoreTicker {
     this.runCollector = runCollector;
     this.fileCheck = fileCheck;
     this.badSectorCheck = badSectorCheck;
+    this.damagedSegments = damagedSegments;
     this.unreadableValues = unreadableValues;
   }
 
@@ -81,6 +84,7 @@ final class StoreTicker {
       runCollector.requestSearch();
       unreadableValues.startReplacement();
       badSectorCheck.startCheck();
+      damagedSegments.saveIfChanged();
       fileCheck.startCheck(checkpointer.getDurableManifest().segments());
       startReclamation();
       resources.loop.scheduleMillis(

@@ -286,6 +286,23 @@ class RunFaultTest extends RunTestBase {
   }
 
   @Test
+  void faultOfDamagedRunSurvivesRestart() throws IOException {
+    flushReports(1, 30);
+    restartWithDamage(
+        getFile(listRuns().get(0).getLayout().valueShares().get(0)), Damage.FLIPPED_BYTES);
+    assertThat(fixture.read(0, expected.firstKey())).isEqualTo(KeyState.EMPTY);
+    StoreFixture.waitUntil(() -> Files.exists(fixture.directory.resolve("damaged-segments")));
+
+    fixture.restart();
+
+    assertThat(fixture.getStatus().fault()).contains("damagedSegmentCount=1");
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && fixture.getStatus().fault() == null);
+    fixture.writeCheckpoint();
+    fixture.restart();
+    assertThat(fixture.getStatus().fault()).isNull();
+  }
+
+  @Test
   void failingDeviceDropsNothing() throws IOException {
     flushReports(16, 1);
     fixture.restart(); // Empties the caches.

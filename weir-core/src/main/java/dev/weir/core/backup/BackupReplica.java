@@ -26,6 +26,7 @@ import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LossPeriod;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -389,21 +390,37 @@ public final class BackupReplica {
         .thenApply(durable -> replica.getQuorumEpoch(partitionIndex));
   }
 
+  private OperationException createDiskFailure() {
+    return new OperationException(
+        "the disk of node %s is full or failing".formatted(context.selfId()));
+  }
+
   private CompletableFuture<Void> applyEntries(int partitionIndex, List<KeyEntry> entries) {
     var durable = new CompletableFuture<Void>();
+    // Repairs may use the room of clients on a low disk, and imported values must not.
+    List<KeyEntry> admitted =
+        store.getStatus().diskLow()
+            ? entries.stream()
+                .filter(
+                    entry ->
+                        entry.state().versions().stream()
+                            .noneMatch(it -> it.kind() == Version.Kind.VALUE))
+                .toList()
+            : entries;
+    if (admitted.isEmpty()) {
+      return CompletableFuture.failedFuture(createDiskFailure());
+    }
     store.applyRepairs(
         partitionIndex,
-        entries,
+        admitted,
         Origin.REPAIR,
         result -> {
           // The partition may have moved meanwhile.
           entries.forEach(entry -> handoff.recordHint(partitionIndex, entry.key(), false));
-          if (result.status() == ApplyResult.Status.DURABLE) {
+          if (result.status() == ApplyResult.Status.DURABLE && admitted.size() == entries.size()) {
             durable.complete(null);
           } else {
-            durable.completeExceptionally(
-                new OperationException(
-                    "the disk of node %s is full or failing".formatted(context.selfId())));
+            durable.completeExceptionally(createDiskFailure());
           }
         });
     return durable;

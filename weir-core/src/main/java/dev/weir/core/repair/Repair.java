@@ -76,14 +76,18 @@ public final class Repair {
     new SyncSource(context, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced).start();
     sync.start();
     catchUp.start();
-    context
-        .store()
-        .setCatchUpCheck(
-            index -> !catchUp.isCaughtUp(index) && context.getOwnedPartitions().contains(index));
+    context.store().setCatchUpCheck(this::needsMissingWrites);
     watermarks.start();
     exchange.start();
     catchUpMeter.start();
     new Backfill(context, sync).start();
+  }
+
+  /** A replica owes reads every acknowledged write, also after a pause that kept it caught up. */
+  private boolean needsMissingWrites(int partitionIndex) {
+    return context.getOwnedPartitions().contains(partitionIndex)
+        && (!catchUp.isCaughtUp(partitionIndex)
+            || context.getPlacement(partitionIndex).isReplica(context.node().selfId()));
   }
 
   public CollectionHolds getCollectionHolds() {

@@ -340,8 +340,8 @@ public interface Store {
   }
 
   /**
-   * {@code isCatchingUp} tells whether this node is a replica of a partition and does not count for
-   * its reads yet. Repairs of such a partition may use more of a full disk than client writes.
+   * {@code isCatchingUp} tells whether this node needs the missing writes of a partition for its
+   * reads. Repairs of such a partition may use more of a full disk than client writes.
    */
   default void setCatchUpCheck(IntPredicate isCatchingUp) {}
 

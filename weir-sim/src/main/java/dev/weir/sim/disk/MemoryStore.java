@@ -39,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -75,6 +76,7 @@ public final class MemoryStore implements Store {
   private long corruptionCount;
   private boolean isMaintenancePaused;
   private boolean isCollectionPaused;
+  private IntPredicate catchUpCheck = partitionIndex -> false;
 
   /** Recovers from the disk's image and raises its incarnation. */
   public MemoryStore(EventLoop loop, SimulatedDisk disk) {
@@ -137,7 +139,7 @@ public final class MemoryStore implements Store {
   @Override
   public void apply(
       int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
-    if (getError() != null) {
+    if (getError() != null || !hasSpace(partitionIndex, delta, origin)) {
       loop.execute(() -> callback.accept(ApplyResult.FAILED));
       return;
     }
@@ -545,8 +547,24 @@ public final class MemoryStore implements Store {
         getError(),
         0,
         null,
-        freeBytes == 0,
+        freeBytes == 0 || disk.space != SimulatedDisk.Space.AMPLE,
         disk.fault);
+  }
+
+  @Override
+  public void setCatchUpCheck(IntPredicate check) {
+    catchUpCheck = check;
+  }
+
+  private boolean hasSpace(int partitionIndex, KeyState delta, Origin origin) {
+    return switch (disk.space) {
+          case AMPLE -> true;
+          case LOW ->
+              origin == Origin.CLIENT
+                  || (origin != Origin.HINT && catchUpCheck.test(partitionIndex));
+          case EXHAUSTED -> false;
+        }
+        || delta.versions().stream().noneMatch(version -> version.kind() == Version.Kind.VALUE);
   }
 
   private @Nullable String getError() {

@@ -28,6 +28,14 @@ public final class SimulatedDisk {
     FAILING
   }
 
+  /** Which values the free space admits. A change without a value always has room. */
+  public enum Space {
+    AMPLE,
+    /** Those of clients, and the repairs that pass {@code Store.setCatchUpCheck}. */
+    LOW,
+    EXHAUSTED
+  }
+
   /** Behaviour that the {@code Store} contract allows. It affects a random part of the calls. */
   public enum Anomaly {
     /** A read of keys fails, while appends work. */
@@ -54,6 +62,7 @@ public final class SimulatedDisk {
   private KeyLimits keyLimits = KeyLimits.DEFAULT;
   private @Nullable String stalledBlobPrefix;
   @Nullable String fault;
+  Space space = Space.AMPLE;
   long usedBytes;
   long freeBytes = 1L << 40;
   private Condition condition = Condition.HEALTHY;
@@ -66,6 +75,10 @@ public final class SimulatedDisk {
   /** Returns the host's record of this disk, which is no part of an image. */
   public SimulatedEvidence getEvidence() {
     return evidence;
+  }
+
+  public void setSpace(Space newSpace) {
+    space = newSpace;
   }
 
   public KeyLimits getKeyLimits() {

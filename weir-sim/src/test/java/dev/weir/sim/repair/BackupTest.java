@@ -32,6 +32,7 @@ import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -647,6 +648,19 @@ class BackupTest {
     return target.cluster.submitCall(
         target.first,
         node -> node.getBackup().restoreEntries(view, target.getPartitionIndex("key"), body));
+  }
+
+  @Test
+  void restoreLeavesClientsTheRoomOfLowDisks() {
+    var target = new RepairFixture(configureThreeNodes());
+    target.cluster.getHosts().forEach(host -> host.getDisk().setSpace(SimulatedDisk.Space.LOW));
+    var entries = List.of(new KeyEntry(Key.of("key"), createWrite("writer", 1, 1)));
+
+    CompletableFuture<Integer> restore = submitRestore(target, createBody(entries));
+    target.waitUntil(restore::isDone, Duration.ofSeconds(60));
+
+    assertThatThrownBy(restore::join).hasMessageContaining("is full or failing");
+    assertThat(submitWrite(target, "key", "value", "a", 1, 0).isSuccess()).isTrue();
   }
 
   @Test

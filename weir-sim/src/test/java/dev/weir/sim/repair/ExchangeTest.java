@@ -12,6 +12,7 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -225,6 +226,36 @@ class ExchangeTest {
         .isBetween(1L, 10_000L);
     third.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
     assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(6));
+  }
+
+  @Test
+  void replicaWithLowDiskReceivesTheWritesThatItMissed() {
+    third.getDisk().setSpace(SimulatedDisk.Space.LOW);
+    fixture.storeKeys("key", 100, first, second);
+
+    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(6));
+  }
+
+  @Test
+  void fullReplicaAppliesTheDeletesThatFollowRefusedValues() {
+    fixture.storeKeys("old", 100, first, second, third);
+    third.getDisk().setSpace(SimulatedDisk.Space.EXHAUSTED);
+    for (int i = 0; i < 8; i++) {
+      fixture.storeKeys("new" + i + "-", 1_000, first, second);
+      fixture.runSeconds(10);
+    }
+    for (int i = 0; i < 100; i++) {
+      fixture.storeExpiringDelete("old" + i, 2, List.of(first, second));
+    }
+
+    fixture.runSeconds(30);
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(fixture.getValues(third, "old" + i)).isEmpty();
+    }
+    assertThat(fixture.getValues(third, "new0-0")).isEmpty();
+    third.getDisk().setSpace(SimulatedDisk.Space.AMPLE);
+    cluster.waitUntilConverged();
   }
 
   @Test

@@ -44,6 +44,7 @@ final class EntryFetcher {
   /** The scheduler runs no more at once. */
   private static final long MAX_UNSTORED_BYTES = 4 << 20;
 
+  final RefusedListings refusedListings;
   private final RepairContext context;
   private final Store store;
   private final LateMarkerGuard lateMarkers;
@@ -54,6 +55,7 @@ final class EntryFetcher {
   EntryFetcher(RepairContext context) {
     this.context = context;
     this.store = context.store();
+    this.refusedListings = new RefusedListings(context);
     this.lateMarkers = new LateMarkerGuard(context);
   }
 
@@ -122,6 +124,10 @@ final class EntryFetcher {
 
   boolean isStoreBehind() {
     return unstoredBytes > MAX_UNSTORED_BYTES;
+  }
+
+  boolean isBackingOff() {
+    return isBackingOff;
   }
 
   /** Throws shortly after a refused apply, so that a full or failed disk receives little. */

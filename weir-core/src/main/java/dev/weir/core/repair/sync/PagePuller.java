@@ -1,8 +1,10 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.StoreException;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * that, later requests ask for the values up to that age together with their listing. A wrong
  * prediction costs one page of values or one more request (journal/bulk-fill.md).
  *
+ * <p>Deletes come with their listing. So a pull whose values a low disk refuses can go on listing,
+ * and then fails in {@link #finishPull}.
+ *
  * <p>Thread ownership: the event loop.
  */
 final class PagePuller {
@@ -30,6 +35,7 @@ final class PagePuller {
   private final EntryFetcher fetcher;
   private final BiConsumer<KeyEntry, KeyState> observer;
   private long valuesBeforeMs;
+  private @Nullable StoreException refusal;
 
   /** {@code observer} receives each listed entry with the local state before the fetch. */
   PagePuller(SyncSession session, EntryFetcher fetcher, BiConsumer<KeyEntry, KeyState> observer) {
@@ -39,14 +45,13 @@ final class PagePuller {
     this.observer = observer;
   }
 
-  /** Completes as {@link EntryFetcher#fetchMissing} does. */
+  /** Completes as {@link EntryFetcher#fetchMissing} does, unless {@link #finishPull} throws. */
   CompletableFuture<ScanPage> pullPage(
       ScanRange range, byte @Nullable [] cursor, Set<Long> skippedRunIds) {
-    long valueCostBytes = 0;
-    if (valuesBeforeMs > 0) {
-      fetcher.checkStoreAccepts();
-      valueCostBytes = target.source().getBatchBytes();
+    if (refusal != null || fetcher.isBackingOff()) {
+      valuesBeforeMs = 0;
     }
+    long valueCostBytes = valuesBeforeMs > 0 ? target.source().getBatchBytes() : 0;
     var request =
         new ScanRequest(
             target.partitionIndex(),
@@ -63,8 +68,33 @@ final class PagePuller {
             SyncProtocol.SCAN,
             request,
             ScanRange.PAGE_COST_BYTES + valueCostBytes,
-            page -> storeLoadedEntries(page.entries(), unloaded).thenApply(stored -> page))
-        .thenCompose(page -> fetcher.fetchEntries(target, unloaded).thenApply(stored -> page));
+            page ->
+                deferRefusal(storeLoadedEntries(page.entries(), unloaded))
+                    .thenApply(stored -> page))
+        .thenCompose(
+            page ->
+                deferRefusal(fetcher.fetchEntries(target, refusal == null ? unloaded : List.of()))
+                    .thenApply(stored -> page));
+  }
+
+  private CompletableFuture<Void> deferRefusal(CompletableFuture<Void> storage) {
+    return storage.exceptionallyCompose(
+        failure -> {
+          if (OperationException.unwrap(failure) instanceof StoreException cause
+              && (refusal != null || fetcher.refusedListings.isDue(target))) {
+            refusal = cause;
+            return CompletableFuture.completedFuture(null);
+          }
+          return CompletableFuture.failedFuture(failure);
+        });
+  }
+
+  /** Throws if the store has refused a part of any page. */
+  void finishPull() {
+    if (refusal != null) {
+      fetcher.refusedListings.recordListing(target, session.startNanos);
+      throw refusal;
+    }
   }
 
   /**

@@ -139,10 +139,10 @@ final class RunPuller {
   }
 
   private CompletableFuture<Optional<RunPage>> pullPage(RunSummary run, byte @Nullable [] cursor) {
-    fetcher.checkStoreAccepts();
     if (session.context.store().getStatus().diskLow()) {
       return CompletableFuture.completedFuture(Optional.empty()); // It takes single keys only.
     }
+    fetcher.checkStoreAccepts();
     long maxBytes = Math.min(run.costBytes(), target.source().getRunPageBytes());
     var request =
         new SyncProtocol.RunPageRequest(

@@ -86,7 +86,9 @@ final class SyncRun {
   /** See {@link PartitionSync#pullBuckets}. Fresh digests exclude what other pulls have fetched. */
   CompletableFuture<SyncResult> pullBuckets(
       List<BucketDigest> buckets, BiConsumer<KeyEntry, KeyState> observer) {
-    fetcher.checkStoreAccepts();
+    if (fetcher.isBackingOff() && !fetcher.refusedListings.isDue(session.target)) {
+      fetcher.checkStoreAccepts();
+    }
     return session
         .describeSource(Dimension.WRITE_TIME)
         .thenCompose(

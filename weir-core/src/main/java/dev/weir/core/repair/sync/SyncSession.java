@@ -179,9 +179,10 @@ final class SyncSession {
   CompletableFuture<Void> pullRanges(
       List<ScanRange> ranges, PagePuller puller, Set<Long> skippedRunIds) {
     return scanRanges(
-        ranges,
-        (range, cursor) -> puller.pullPage(range, cursor, skippedRunIds),
-        entries -> CompletableFuture.completedFuture(null));
+            ranges,
+            (range, cursor) -> puller.pullPage(range, cursor, skippedRunIds),
+            entries -> CompletableFuture.completedFuture(null))
+        .thenRun(puller::finishPull);
   }
 
   private CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
