@@ -18,12 +18,11 @@ SETTINGS = [
     "tombstone.grace_ms=10000",
     "node.absence_timeout_ms=10000",
     "scheduler.floor_bytes_per_second=65536",
-    "fault_injection.enabled=true",
 ]
 
 
 def run_scenario():
-    with LoadedCluster(SETTINGS) as cluster:
+    with LoadedCluster(SETTINGS, is_small=True) as cluster:
         cluster.form_cluster(4)
         set_sync_delay(cluster, "n2", 100)
         value, batch_indexes = os.urandom(20_000), itertools.count()

@@ -217,7 +217,8 @@ final class HealthRules {
 
   private String describeForcedRemoval(NodeId node, String condition) {
     return view.getControl().absence().findAbsence(node).filter(Absence::unconfirmed).isPresent()
-        ? ("because it may hold the last copy of a write; only if its disk is destroyed, `weir node remove %s --force --accept-data-loss`")
+        ? ("because it may hold the last copy of a write; only if its disk is destroyed,"
+                + " `weir node remove %s --force --accept-data-loss`")
             .formatted(node)
         : "or if %s, `weir node remove %s --force`".formatted(condition, node);
   }
