@@ -31,16 +31,17 @@ final class BatchRead {
   /**
    * The merge of {@code copies}. A value is missing if no node sent it.
    *
-   * @param countedState the merge of {@code countedCopies}, which are those of the quorum
+   * @param requiredState the part of {@code state} that must be durable before its delivery
+   * @param countedCopies those of the quorum
    */
   record Merged(
       KeyState state,
       long watermarkMs,
       List<ReplicaCopy> copies,
-      KeyState countedState,
+      KeyState requiredState,
       List<ReplicaCopy> countedCopies) {
     Merged withState(KeyState loadedState) {
-      return new Merged(loadedState, watermarkMs, copies, countedState, countedCopies);
+      return new Merged(loadedState, watermarkMs, copies, requiredState, countedCopies);
     }
 
     boolean includesNode(NodeId node) {
@@ -225,13 +226,28 @@ final class BatchRead {
       }
       if (hasQuorum(partition.placement, replies, i + 1)) {
         KeyState state = mergeCopies(copies, copies);
-        KeyState countedState =
-            counted.size() == copies.size() ? state : mergeCopies(counted, copies);
+        KeyState requiredState =
+            counted.size() == copies.size() ? state : selectRequiredState(state, copies, counted);
         results.put(
             partition.keys.get(i),
-            new Merged(state, maxWatermarkMs, copies, countedState, counted));
+            new Merged(state, maxWatermarkMs, copies, requiredState, counted));
       }
     }
+  }
+
+  /**
+   * Only repair may decide about an uncounted copy's write below the watermark, whose replacement
+   * the quorum may have collected.
+   */
+  private KeyState selectRequiredState(
+      KeyState state, List<ReplicaCopy> copies, List<ReplicaCopy> counted) {
+    KeyState countedState = mergeCopies(counted, copies);
+    long watermarkMs = ReplicaCopy.getWatermarkMs(counted);
+    boolean hasOldWrite =
+        copies.stream()
+            .flatMap(copy -> copy.state().versions().stream())
+            .anyMatch(it -> it.horizonMs() < watermarkMs && !countedState.vector().covers(it));
+    return hasOldWrite ? countedState : state;
   }
 
   private KeyState mergeCopies(List<ReplicaCopy> copies, List<ReplicaCopy> valueSources) {

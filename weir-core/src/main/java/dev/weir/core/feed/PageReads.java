@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the keys of one page, whether change logs or the scan of {@code START} have listed them.
  *
- * <p>Invariant: {@link #findRead} returns a state only if it has its values, and the writes that it
- * has from caught-up replicas are durable on a quorum. Thread ownership: the event loop.
+ * <p>Invariant: {@link #findRead} returns a state only if it has its values, and its {@link
+ * Merged#requiredState} is durable on two nodes. Thread ownership: the event loop.
  */
 final class PageReads {
   /** A backup needs no {@code result}. */
@@ -176,11 +176,11 @@ final class PageReads {
     Merged merged = read.merged();
     boolean isOnQuorum =
         WriteBack.isOnQuorum(
-            getPlacement(read.key()), merged.countedState(), merged.countedCopies());
+            getPlacement(read.key()), merged.requiredState(), merged.countedCopies());
     if (read.isLoaded() && isOnQuorum) {
       reads.put(read.key(), read);
     } else if (!isOversized(merged)) {
-      if (read.isLoaded() && merged.countedState().isLoaded()) {
+      if (read.isLoaded() && merged.requiredState().isLoaded()) {
         writeBacks.add(writeBack(read));
       } else {
         unloadedKeys.add(read.key());
@@ -206,16 +206,24 @@ final class PageReads {
     return new WriteBack(context, Math.max(0, TimeUnit.NANOSECONDS.toMillis(remainingNanos / 2)))
         .storeOnQuorum(
             getPlacement(read.key()),
-            new KeyEntry(read.key(), read.merged().countedState()),
+            new KeyEntry(read.key(), read.merged().requiredState()),
             read.merged().countedCopies())
         .thenAccept(
             isStored -> {
-              if (isStored) {
+              if (isStored || isOnTwoDisks(read.merged())) {
                 reads.put(read.key(), read);
               } else {
                 recordFailure(read.key(), "no second replica has stored its latest write");
               }
             });
+  }
+
+  /** Replicas with full disks store nothing, and a hinted write must not stop the feed. */
+  private static boolean isOnTwoDisks(Merged merged) {
+    return merged.copies().stream()
+            .filter(copy -> !copy.state().lacksWritesOf(merged.requiredState()))
+            .count()
+        >= Placement.QUORUM_SIZE;
   }
 
   /**

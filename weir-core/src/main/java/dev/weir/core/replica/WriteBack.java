@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * correct a consumer or a backup that has a write whose only disk is then lost.
  *
  * <p>All {@code copies} are durable states of replicas that counted in the read, and {@code merged}
- * is their merge. Thread ownership: the event loop.
+ * includes their merge. Thread ownership: the event loop.
  */
 public record WriteBack(NodeContext context, long timeoutMs) {
   /** As {@link ReplicaProtocol#READ_REPAIR}, but unscheduled, because a page waits for it. */

@@ -238,13 +238,6 @@ public final class KeyOracle {
     return getAttempts(value).stream().anyMatch(it -> mayHaveExpired(it, read));
   }
 
-  /** Returns whether a disk that was lost at {@code lossNanos} may have held a write alone. */
-  public boolean hasUnacknowledgedWriteBefore(long lossNanos) {
-    return attempts.stream()
-        .anyMatch(
-            it -> it.outcome == null && !it.isSuperseded && it.interval.startNanos <= lossNanos);
-  }
-
   /** After convergence, a replica reflects every acknowledged write. */
   public Optional<String> checkConverged(Set<String> values, RequestInterval read) {
     return checkReflects(values, read, attempt -> attempt.outcome != null)

@@ -206,11 +206,6 @@ final class Workload {
 
   /** No change reports that an unacknowledged write was lost with its only disk. */
   void checkConvergedConsumer(Function<Key, List<Version>> siblings) {
-    long lossNanos =
-        cluster.getHostsAndClones().stream()
-            .mapToLong(dataLosses::getLastLossNanos)
-            .max()
-            .orElse(-1);
     for (TrackedKey tracked : keys) {
       String name = tracked.key.toString();
       SimulatedHost host = cluster.getReplicas(name).get(0);
@@ -223,8 +218,6 @@ final class Workload {
         faults.counters().increment("feed key equal to its read");
       } else if (differsOnlyByExpiry(tracked, host, values, expected)) {
         faults.counters().increment("feed key with an expired value");
-      } else if (tracked.oracle.hasUnacknowledgedWriteBefore(lossNanos)) {
-        faults.counters().increment("feed key with a lost unacknowledged write");
       } else {
         throw new AssertionError(
             "a consumer ends with %s for key %s, but a read returns %s"

@@ -295,6 +295,10 @@ class ChangeFeedTest {
     var delete = new WriteRequest(Key.of("k0"), null, "writer".getBytes(UTF_8), 2, null, 0);
     cluster.submitWrite(coordinator, delete);
     fixture.runSeconds(0.05);
+    // The running syncs stay slow, and reads become fast again.
+    cluster
+        .getHosts()
+        .forEach(host -> host.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY));
     cursor = null;
     startsWithScan = true;
     Response<ChangeResult> first = submitRead(0);
@@ -305,7 +309,6 @@ class ChangeFeedTest {
       DiskImage synced = host.getDisk().getImage().copy();
       host.cutPower();
       host.getDisk().setImage(synced);
-      host.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY);
     }
     cluster.getHosts().forEach(SimulatedHost::start);
     fixture.waitUntilCaughtUp();
@@ -327,6 +330,32 @@ class ChangeFeedTest {
     replaceDisk(fixture.first, new DiskImage());
 
     assertThat(cluster.readValues(coordinator, "k0")).containsExactly("writer:1");
+  }
+
+  @Test
+  void deliveredHintSurvivesTheLossOfItsOnlyDisk() {
+    startCluster(SimulatedCluster.builder().nodeCount(5).partitionCount(8));
+    SimulatedHost fallback = cluster.getFallbacks("k").get(0);
+    fixture.storeState("k", RepairFixture.createWrite("writer", 1, fixture.getNowMs()), fallback);
+    fixture.runSeconds(0.01);
+
+    assertThat(readEntries()).containsOnly("k=[writer:1]");
+    fallback.replaceDisk(new DiskImage());
+
+    assertThat(cluster.readValues(cluster.getReplicas("k").get(0), "k"))
+        .containsExactly("writer:1");
+  }
+
+  @Test
+  void deliversAHintedWriteThatFullReplicasCannotStore() {
+    startCluster(SimulatedCluster.builder().nodeCount(5).partitionCount(8));
+    cluster
+        .getReplicas("k")
+        .subList(0, 2)
+        .forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.FULL));
+    assertThat(cluster.writeValue(coordinator, "k", "1")).isEqualTo(WriteOutcome.HINTED);
+
+    assertThat(readEntries()).containsOnly("k=[1]");
   }
 
   private void addSibling(String value) {
