@@ -64,8 +64,8 @@ public final class ChangeSource {
   }
 
   public void start(IntPredicate isCaughtUp) {
+    log.attachStampClock(context.stamps()::getMillis);
     log.configure(context.settings().get(ChangeLog.RETENTION_MS), isCaughtUp);
-    log.recordStartStamp(context.stamps().getMillis());
     registerMethod(ChangeProtocol.LIST, this::listChanges);
     registerMethod(ChangeProtocol.READ, this::readStates);
   }
@@ -91,7 +91,6 @@ public final class ChangeSource {
   }
 
   private CompletableFuture<Listing> listChanges(NodeId sender, ListRequest request) {
-    log.raiseMaxStamp(context.stamps().getMillis());
     return new LogListing(
             log, requireView(sender), request, () -> getStatus(requireView(sender), request))
         .listChanges();

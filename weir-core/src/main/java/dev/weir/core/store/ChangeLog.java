@@ -50,7 +50,10 @@ public final class ChangeLog {
   /** For each earlier process with a retained block, the number that follows its last block. */
   private final Map<Long, Long> endNumbersByRun = new HashMap<>();
 
-  private final long uptimeOffsetMs;
+  /** Stands still until {@link #configure}, so that the blocks of a replay have no duration. */
+  private LongSupplier uptimeClockMs;
+
+  private LongSupplier stampClockMs = () -> NO_STAMP;
   private long retentionMs = Long.MAX_VALUE;
   private IntPredicate isCaughtUp = partitionIndex -> true;
   private ByteBuffer openContent;
@@ -81,7 +84,7 @@ public final class ChangeLog {
     blocks.forEach(block -> endNumbersByRun.put(block.runId(), block.number() + 1));
     ChangeBlock last = blocks.isEmpty() ? null : blocks.get(blocks.size() - 1);
     long uptimeMs = last == null ? 0 : last.sealedUptimeMs();
-    uptimeOffsetMs = uptimeMs - TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
+    uptimeClockMs = () -> uptimeMs;
     maxStampMs = last == null ? recovered.unlistedStampMs() : last.endStampMs();
     long number = last == null ? 0 : last.number() + 1;
     openBlock = new ChangeBlock(number, runId, 0, 0, maxStampMs, maxStampMs, uptimeMs);
@@ -93,6 +96,8 @@ public final class ChangeLog {
   public void configure(long retentionMs, IntPredicate isCaughtUp) {
     this.retentionMs = retentionMs;
     this.isCaughtUp = isCaughtUp;
+    long offsetMs = getUptimeMs() - TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
+    uptimeClockMs = () -> offsetMs + TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
   }
 
   /** {@code state} is the key's state after the change. */
@@ -108,8 +113,8 @@ public final class ChangeLog {
 
   /** Passes the open block to the {@link ChangeBlockStore}, also if it is empty. */
   public void sealBlock() {
-    ChangeBlock block = describeOpenBlock();
     int checksum = getEndPosition().checksum();
+    ChangeBlock block = describeOpenBlock();
     blocks.add(block);
     blockStore.appendBlock(block, openContent.array());
     openBlock =
@@ -119,6 +124,7 @@ public final class ChangeLog {
   }
 
   private ChangeBlock describeOpenBlock() {
+    maxStampMs = Math.max(maxStampMs, stampClockMs.getAsLong());
     return new ChangeBlock(
         openBlock.number(),
         runId,
@@ -130,26 +136,21 @@ public final class ChangeLog {
   }
 
   private long getUptimeMs() {
-    return uptimeOffsetMs + TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
+    return uptimeClockMs.getAsLong();
   }
 
   /**
-   * Records the time of the stamp clock at the start of the process, in a block without a duration.
-   * See {@link #hasOtherHistory}.
+   * Ends each block at the time of {@code clockMs}, and first one without a duration. {@link
+   * #hasOtherHistory} relies on both. Call it before {@link #configure}.
    */
-  public void recordStartStamp(long stampMs) {
+  public void attachStampClock(LongSupplier clockMs) {
+    stampClockMs = clockMs;
     sealBlock();
-    raiseMaxStamp(stampMs);
-    sealBlock();
-  }
-
-  public void raiseMaxStamp(long stampMs) {
-    maxStampMs = Math.max(maxStampMs, stampMs);
   }
 
   /** Applies the retention. It runs about once a second, with the time of the stamp clock. */
   public void runTick(long stampMs) {
-    raiseMaxStamp(stampMs);
+    maxStampMs = Math.max(maxStampMs, stampMs);
     long uptimeMs = getUptimeMs();
     if (openContent.position() > 0 && uptimeMs - openBlock.sealedUptimeMs() > retentionMs / 4) {
       sealBlock();
@@ -189,7 +190,7 @@ public final class ChangeLog {
 
   /** Returns at least the stamp of every change so far. */
   public long getMaxStampMs() {
-    return maxStampMs;
+    return describeOpenBlock().endStampMs();
   }
 
   /** Returns at least the stamp of every change that has no entry any more. */
