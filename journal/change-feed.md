@@ -39,7 +39,7 @@ Two rules keep a refill from delivering the whole partition again:
 
 | Rule | Reason |
 |---|---|
-| The cursor has a *resolved* stamp: the least watermark at a poll that read all logs to their ends. Fills of single writes below it are skipped. | All replicas held those writes, and two had listed them. Other states may result from a collected delete. |
+| The cursor has a *resolved* stamp: the least watermark at a poll that read all logs, or two complete ones of each partition, to their ends. Fills of single writes below it are skipped. | All replicas held those writes, and two had listed them. Other states may result from a collected delete. |
 | An unknown position jumps to the log's end, and records a *gap* until the resolved stamp passes it. With two gaps in a partition, one log is read again from the resolved stamp. | Two complete logs see every `OK` write. If neither log reaches back that far, the cursor has expired. |
 
 ## Simulation
@@ -50,6 +50,7 @@ In two, quorum reads still hid a restarted sequence. In two, a value was about t
 
 It also cannot report that an unacknowledged write was lost with its only disk: the other nodes never had it, so their history equals one without that write.
 Delivering only states that two copies hold would close this, but would delay an `OK` write whose second replica has died.
+Since [FE-14](bugs/FE-14.md), the feed writes such a state back first, and entries have their expiry times.
 
 ## Measurements
 
