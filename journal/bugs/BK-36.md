@@ -14,4 +14,4 @@ The first version counted a replay as uptime, and ended a block at its last entr
 
 **Tests.** `ChangeFeedTest.expiresACursorAfterAllDisksReturnToSnapshots` failed without the fix, for snapshots of stopped and of running nodes, at once and after the clock had passed the stamp. `ChangeLogHistoryTest` and `resumesAfterALongOutageOfAllNodes` cover the same history. `increment_after_rollback_omits_writes.py` passes.
 
-**Cost.** One more empty block for each start. Snapshots that are newer than the resolved stamp expire no cursor: all new writes are delivered, but a consumer keeps those that the rollback undid. The same holds if two replicas' disks are also replaced before its next request, and it can then miss writes too.
+**Cost.** One more empty block for each start. Snapshots that are newer than the resolved stamp can go undetected: all new writes are then delivered, but a consumer keeps those that the rollback undid. The same holds if two replicas' disks are also replaced before its next request, and it can then miss writes too.
