@@ -3,6 +3,7 @@ package dev.weir.server;
 import dev.weir.core.Node;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.NodeReport;
+import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.net.NodeDescriptor;
@@ -22,6 +23,7 @@ import dev.weir.server.logging.LogConfigurator;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.loop.StaleInputGuard;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.process.ThreadPolicies;
 import dev.weir.storage.DataDirectory;
@@ -140,8 +142,12 @@ public final class WeirServer implements AutoCloseable {
     var clientListener =
         new Listener("client", clientAddress, loop.getGroup(), clientTls, loop.getFailure());
     var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls, loop.getFailure());
-    clientListener.startAccepting(services.respServer::acceptChannel);
-    httpListener.startAccepting(httpServer::acceptChannel);
+    long graceMs = settings.get(StampClock.GRACE);
+    clientListener.startAccepting(
+        new StaleInputGuard(loop.getGroup(), graceMs, services.respServer::acceptChannel)
+            ::acceptChannel);
+    httpListener.startAccepting(
+        new StaleInputGuard(httpThread, graceMs, httpServer::acceptChannel)::acceptChannel);
     resources.push(
         () -> ServerProcess.drainRequests(loop, clientListener, services::drainRequests));
     LOG.info(

@@ -1,0 +1,95 @@
+package dev.weir.server.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.ReferenceCountUtil;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Closes the connections of one port whose input may have waited for {@code maxPauseMs}, because
+ * the process was paused. A request carries no time, so a write that its client has completed on
+ * another node would run as a new one, after its key has forgotten what replaced it.
+ *
+ * <p>Thread ownership: the port's single event loop.
+ */
+@ChannelHandler.Sharable
+public final class StaleInputGuard extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(StaleInputGuard.class);
+  private static final long TICK_MS = 500;
+
+  private final long maxPauseMs;
+  private final Consumer<Channel> acceptor;
+  private final Set<Channel> channels = new HashSet<>();
+  private long lastRunNanos = System.nanoTime();
+  private long lastRunWallMs = System.currentTimeMillis();
+  private long suspendedMs = BootClock.readSuspendedMillis();
+
+  /** {@code acceptor} gets every channel that {@link #acceptChannel} does not close. */
+  public StaleInputGuard(EventLoopGroup group, long maxPauseMs, Consumer<Channel> acceptor) {
+    this.maxPauseMs = maxPauseMs;
+    this.acceptor = acceptor;
+    group.scheduleWithFixedDelay(this::closeAfterPause, TICK_MS, TICK_MS, MILLISECONDS);
+  }
+
+  /** The kernel also completes connections, and buffers their input, during a pause. */
+  public void acceptChannel(Channel channel) {
+    closeAfterPause();
+    // Linux starts this timer when it completes the connection, and nothing has been sent since.
+    if (channel instanceof EpollSocketChannel socket
+        && socket.tcpInfo().lastDataSent() >= maxPauseMs) {
+      channel.close();
+      return;
+    }
+    channels.add(channel);
+    channel.closeFuture().addListener(closed -> channels.remove(channel));
+    channel.pipeline().addLast(this);
+    acceptor.accept(channel);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    closeAfterPause();
+    if (context.channel().isOpen()) {
+      context.fireChannelRead(message);
+    } else {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  /** A pause can also start between the check of a read and its time of receipt. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    closeAfterPause();
+    context.fireChannelReadComplete();
+  }
+
+  private void closeAfterPause() {
+    long nowNanos = System.nanoTime();
+    long wallMs = System.currentTimeMillis();
+    long pauseMs = NANOSECONDS.toMillis(nowNanos - lastRunNanos);
+    // The monotonic clock stops while the host is suspended. A step of the wall clock is no pause.
+    if (wallMs - lastRunWallMs - pauseMs > TICK_MS) {
+      long previousSuspendedMs = suspendedMs;
+      suspendedMs = BootClock.readSuspendedMillis();
+      pauseMs += suspendedMs - previousSuspendedMs;
+    }
+    lastRunNanos = nowNanos;
+    lastRunWallMs = wallMs;
+    if (pauseMs >= maxPauseMs && !channels.isEmpty()) {
+      LOG.warn("closing {} client connections after a pause of {} ms", channels.size(), pauseMs);
+      List.copyOf(channels).forEach(Channel::close);
+    }
+  }
+}
