@@ -12,6 +12,7 @@ record ClientConfig(
     long maxBatchDelayNanos,
     int maxPendingRequestCount,
     long maxPendingBytes,
+    ResultBudget resultBudget,
     boolean directRequests,
     OverdueListener overdueListener,
     ClusterIdentity cluster,

@@ -28,6 +28,14 @@ interface Command<T> {
     return true;
   }
 
+  /**
+   * Returns a command of the same kind that refers to no large argument and no result. It stands in
+   * for this one in a finished operation, and is never sent.
+   */
+  default Command<T> withoutPayload() {
+    return this;
+  }
+
   /** Returns the number of keys of a {@code KV.MGET}, and 0 for any other command. */
   default int getBatchKeyCount() {
     return 0;

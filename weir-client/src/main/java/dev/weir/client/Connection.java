@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +54,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   final InFlightTable inFlight = new InFlightTable();
   final ClockPoller clockPoller;
+  final ReplyReader replyReader;
 
   /** Whether the latest reply to a direct request had a full vote. */
   boolean isVoting = true;
@@ -74,7 +76,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   final Node node;
   private final Dispatcher dispatcher;
-  private final ReplyDecoder decoder = new ReplyDecoder();
   private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
   private final Operation<String> fingerprintQuery =
       new Operation<>(ClusterIdentity.CONTEXT_QUERY, Operation.NO_SLOT, List.of());
@@ -112,6 +113,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     openNanos = nowNanos - dispatcher.getBlockedNanos();
     lastResultNanos = nowNanos;
     clockPoller = new ClockPoller(nowNanos);
+    replyReader = new ReplyReader(inFlight, dispatcher.config.resultBudget());
     window = new SendWindow(inFlight, nowNanos);
     unsentOperations = new SendQueue(window, nowNanos);
     unsentBatches = new SendQueue(window, nowNanos);
@@ -414,7 +416,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       lastReadNanos = nowNanos;
       replyStartNanos = isWithinReply ? replyStartNanos : nowNanos;
       isWithinReply = true;
-      while (!closed && (reply = decoder.decode(input)) != null) {
+      while (!closed && (reply = replyReader.readReply(input)) != null) {
         isWithinReply = false;
         duplicateTickCount = 0;
         if (isReady() || reply instanceof Reply.Array) {
@@ -422,6 +424,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else {
           handleHandshakeReply(reply, nowNanos);
         }
+        replyReader.releaseReply();
       }
       if (!closed) {
         node.health.recordBytesReceived();
@@ -487,7 +490,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     long latencyNanos = nowNanos - inFlight.getSendNanos(index.value());
     Reply reply = pair.elements().get(1);
     boolean isOverloaded =
-        reply instanceof Reply.SimpleError error
+        reply != ReplyDecoder.DISCARDED
+            && reply instanceof Reply.SimpleError error
             && error.text().startsWith(ErrorCode.OVERLOADED.name());
     window.recordReply(index.value(), request, isOverloaded);
     inFlight.remove(index.value());
@@ -509,10 +513,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (operation == ping) {
       pingPending = false;
       node.health.recordPingReply(latencyNanos, nowNanos);
-    } else if (!operation.done) {
-      dispatcher.handleReply(operation, node, reply, latencyNanos, nowNanos);
-    } else {
+    } else if (operation.done) {
       authentication.handleReply(operation, node, reply, nowNanos);
+    } else if (reply == ReplyDecoder.DISCARDED) {
+      dispatcher.handleDiscardedReply(operation);
+    } else {
+      dispatcher.handleReply(operation, node, reply, latencyNanos, nowNanos);
     }
   }
 
@@ -544,8 +550,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     closed = true;
+    replyReader.close();
     var failure = new RefusedException(code, node + ": " + reason);
     closeFailure = failure;
+    if (channel.isActive()) {
+      // Otherwise the kernel retransmits the abandoned requests, for minutes after a partition.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
     if (channel.isRegistered()) {
       channel.close();
     }

@@ -2,6 +2,7 @@ package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
+import dev.weir.protocol.ReplyDecoder;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.direct.DirectQuorum;
 import dev.weir.protocol.direct.DirectQuorum.Decision;
@@ -44,7 +45,12 @@ final class DirectAttempt<T> {
     }
 
     boolean isRead() {
-      return attempt.command instanceof GetCommand;
+      return attempt.operation.command instanceof GetCommand;
+    }
+
+    /** Returns whether the values in a read's reply can still complete the operation. */
+    boolean needsResult() {
+      return !isFinished && attempt.isUndecided();
     }
 
     boolean isPrimary() {
@@ -53,7 +59,9 @@ final class DirectAttempt<T> {
 
     /** A prompt refusal stops the node's direct requests. A late one shows only a past queue. */
     void handleReply(Connection connection, Reply reply, long nowNanos) {
-      if (reply instanceof Reply.SimpleError error) {
+      if (reply == ReplyDecoder.DISCARDED) {
+        abandonReply(nowNanos);
+      } else if (reply instanceof Reply.SimpleError error) {
         WeirException failure = WeirException.fromReply(error);
         if (failure.isTemporary() && nowNanos - attempt.startNanos < MAX_PROMPT_NANOS) {
           connection.clockPoller.recordRefusal(nowNanos);
@@ -77,7 +85,7 @@ final class DirectAttempt<T> {
 
     @Override
     public void encode(ByteBuf output) {
-      attempt.command.encodeDirect(output, role, attempt.time, attempt.recipients);
+      attempt.getCommand().encodeDirect(output, role, attempt.time, attempt.recipients);
     }
 
     @Override
@@ -88,7 +96,6 @@ final class DirectAttempt<T> {
 
   private final Dispatcher dispatcher;
   private final Operation<T> operation;
-  private final DirectCommand<T> command;
   private final List<Connection> replicas;
   private final @Nullable Connection fallback;
   private final Recipients recipients;
@@ -97,6 +104,10 @@ final class DirectAttempt<T> {
 
   final long startNanos;
   private int unfinishedCount;
+
+  /** What the results in {@link #quorum} hold of the {@link ResultBudget}. */
+  private long reservedBytes;
+
   private boolean lacksVote;
   private boolean hasError;
   private boolean isRequestInvalid;
@@ -112,13 +123,11 @@ final class DirectAttempt<T> {
   DirectAttempt(
       Dispatcher dispatcher,
       Operation<T> operation,
-      DirectCommand<T> command,
       List<Connection> replicas,
       @Nullable Connection fallback,
       long nowNanos) {
     this.dispatcher = dispatcher;
     this.operation = operation;
-    this.command = command;
     this.replicas = replicas;
     this.fallback = fallback;
     startNanos = nowNanos;
@@ -135,8 +144,25 @@ final class DirectAttempt<T> {
     quorum = new DirectQuorum<>(replicas.size(), fallback != null, nowNanos);
   }
 
+  private DirectCommand<T> getCommand() {
+    return (DirectCommand<T>) operation.command;
+  }
+
+  private boolean isWrite() {
+    return operation.command instanceof WriteCommand;
+  }
+
+  /** Frees a read's values, once the operation has finished or the read has fallen back. */
+  void releaseResults() {
+    if (!isWrite()) {
+      quorum.releaseReplies();
+      dispatcher.config.resultBudget().release(reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
   void sendCopies(long nowNanos) {
-    for (int index = 0; index < replicas.size(); index++) {
+    for (int index = 0; index < replicas.size() && !operation.done; index++) {
       DirectRole role = index == 0 ? DirectRole.PRIMARY : DirectRole.SECONDARY;
       sendCopy(replicas.get(index), role, nowNanos);
     }
@@ -153,7 +179,7 @@ final class DirectAttempt<T> {
     if (holder == null
         || fallback != null
         || !isUndecided()
-        || !(command instanceof WriteCommand)
+        || !isWrite()
         || operation.activeAttemptCount > 1
         || operation.sentAttemptCount > 0) {
       return hasRetry;
@@ -165,8 +191,7 @@ final class DirectAttempt<T> {
     hasFallenBack = true;
     hasRetry = true;
     dispatcher.counters.retries.increment();
-    var retry =
-        new DirectAttempt<>(dispatcher, operation, command, List.of(holder), newFallback, nowNanos);
+    var retry = new DirectAttempt<>(dispatcher, operation, List.of(holder), newFallback, nowNanos);
     retry.isRetry = true;
     // A primary would forward the write to the late replicas, which already have it in a queue.
     retry.sendCopy(holder, DirectRole.SECONDARY, nowNanos);
@@ -209,7 +234,7 @@ final class DirectAttempt<T> {
 
   /** Returns whether the outcome of {@code copy} still matters. */
   private boolean tryFinishCopy(Copy copy) {
-    boolean countsLate = command instanceof WriteCommand && copy.role != DirectRole.FALLBACK;
+    boolean countsLate = isWrite() && copy.role != DirectRole.FALLBACK;
     if (!copy.isFinished) {
       copy.isFinished = true;
       unfinishedCount--;
@@ -224,7 +249,7 @@ final class DirectAttempt<T> {
   private void handleResult(Copy copy, Connection connection, Reply reply, long nowNanos) {
     DirectReply<T> parsed;
     try {
-      parsed = command.parseDirectReply(reply);
+      parsed = getCommand().parseDirectReply(reply);
     } catch (RuntimeException malformed) {
       connection.close("malformed reply: " + malformed);
       copy.abandonReply(nowNanos);
@@ -237,12 +262,17 @@ final class DirectAttempt<T> {
       return;
     }
     connection.isVoting = Vote.isFull(parsed.vote());
-    if (command instanceof WriteCommand) {
+    if (isWrite()) {
       connection.isStoringCopies = parsed.vote() != Vote.NONE;
     }
     lacksVote |= parsed.vote() == Vote.NONE;
     if (tryFinishCopy(copy)) {
-      applyDecision(quorum.recordReply(connection, parsed, nowNanos), nowNanos);
+      long replyBytes = connection.replyReader.takeReservedBytes();
+      reservedBytes += replyBytes;
+      Decision decision = quorum.recordReply(connection, parsed, nowNanos);
+      boolean hasRoom =
+          decision == Decision.SUCCEED || dispatcher.config.resultBudget().canRetain(replyBytes);
+      applyDecision(hasRoom ? decision : Decision.FALL_BACK, nowNanos);
       if (fallback != null && isUndecided() && quorum.tryStartFallback()) {
         sendCopy(fallback, DirectRole.FALLBACK, nowNanos);
       }
@@ -296,7 +326,7 @@ final class DirectAttempt<T> {
       dispatcher.completeDirectly(operation, quorum.getResult());
     } else if (decision == Decision.HINTED) {
       dispatcher.directRouter.recordLatency(nowNanos - startNanos);
-      dispatcher.completeDirectly(operation, command.getHintedResult());
+      dispatcher.completeDirectly(operation, getCommand().getHintedResult());
     } else if (decision == Decision.FETCH) {
       sendCopy(quorum.getSource(), DirectRole.FETCH, nowNanos);
     } else if (decision == Decision.FALL_BACK && (!isRequestInvalid || unfinishedCount == 0)) {
@@ -305,6 +335,7 @@ final class DirectAttempt<T> {
         return;
       }
       hasFallenBack = true;
+      releaseResults();
       if (lacksVote) {
         dispatcher.directRouter.suspendRange(operation, nowNanos);
       }

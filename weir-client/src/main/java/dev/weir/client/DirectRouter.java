@@ -75,8 +75,7 @@ final class DirectRouter {
     if (!isEligible(operation, selected, nowNanos)) {
       return Result.NEEDS_COORDINATOR;
     }
-    var command = (DirectCommand<T>) operation.command;
-    boolean isWrite = command instanceof WriteCommand;
+    boolean isWrite = operation.command instanceof WriteCommand;
     Node[] replicas = router.getReplicas(operation.slot);
     List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
     int reliableCount = 0;
@@ -127,8 +126,8 @@ final class DirectRouter {
       return Result.NEEDS_COORDINATOR;
     }
     operation.replaceWithDirectAttempt(selected);
-    var attempt =
-        new DirectAttempt<>(dispatcher, operation, command, recipients, fallback, nowNanos);
+    var attempt = new DirectAttempt<>(dispatcher, operation, recipients, fallback, nowNanos);
+    operation.directAttempt = attempt;
     attempt.sendCopies(nowNanos);
     if (fallback != null && reliableCount < 2) {
       attempt.handleLateQuorum(nowNanos);

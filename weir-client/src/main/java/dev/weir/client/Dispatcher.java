@@ -34,6 +34,10 @@ final class Dispatcher {
       new RefusedException(
           ErrorCode.OVERLOADED, "the replicas gave no quorum, and no node accepts another attempt");
 
+  private final RefusedException resultRefusal =
+      new RefusedException(
+          ErrorCode.OVERLOADED, "the client's heap has no room for the result of this read");
+
   final SingleThreadEventLoop eventLoop;
   final ClientConfig config;
   final Counters counters;
@@ -197,15 +201,24 @@ final class Dispatcher {
     if (result instanceof MultiGetBatch.Results results) {
       retryKeys(operation, node, results, nowNanos);
     }
-    finishOperation(operation);
-    operation.future.complete(result);
+    finishOperation(operation).complete(result);
+  }
+
+  /**
+   * Ends an attempt whose result did not fit the {@link ResultBudget}. A retry would not either.
+   */
+  void handleDiscardedReply(Operation<?> operation) {
+    operation.recordCoordinatorReply();
+    if (operation.activeAttemptCount == 0) {
+      operation.possiblyStoredCount = 0; // Only a read has a result of that size.
+      failOperation(operation, resultRefusal);
+    }
   }
 
   /** Records no latency, which would put the hedge delay below that of a coordinator. */
   <T> void completeDirectly(Operation<T> operation, T result) {
     counters.directResults.increment();
-    finishOperation(operation);
-    operation.future.complete(result);
+    finishOperation(operation).complete(result);
   }
 
   /** Ends a direct attempt. A coordinator takes over, unless a hedge has already reached one. */
@@ -259,7 +272,7 @@ final class Dispatcher {
   private void startBatchRetry(Operation<?> batch, MultiGetBatch retry, Node node, long nowNanos) {
     var operation =
         new Operation<>(retry.createCommand(), retry.getFirstSlot(), List.of(), batch.startNanos);
-    operation.future.whenComplete(retry::completeFutures);
+    operation.getFuture().whenComplete(retry::completeFutures);
     admission.reserveContinuation(operation.command.getSizeBytes());
     pending.addAfter(batch, operation);
     startRetry(operation, node, nowNanos);
@@ -478,13 +491,12 @@ final class Dispatcher {
     } else if (reported instanceof RefusedException && operation.possiblyStoredCount > 0) {
       reported = new OutcomeUnknownException(ErrorCode.UNAVAILABLE, failure.getDetail());
     }
-    finishOperation(operation);
-    operation.future.completeExceptionally(reported);
+    finishOperation(operation).completeExceptionally(reported);
   }
 
-  private void finishOperation(Operation<?> operation) {
-    operation.done = true;
+  private <T> CompletableFuture<T> finishOperation(Operation<T> operation) {
     pending.remove(operation);
     admission.release(operation.command.getSizeBytes());
+    return operation.finish();
   }
 }

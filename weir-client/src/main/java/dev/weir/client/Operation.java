@@ -5,6 +5,7 @@ import dev.weir.protocol.SupersededTerm;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,10 @@ final class Operation<T> implements OutboundRequest {
   /** The slot of an operation that names its own targets. */
   static final int NO_SLOT = -1;
 
-  final Command<T> command;
-  final CompletableFuture<T> future = new CompletableFuture<>();
+  /** Has no payload after {@link #finish}. */
+  Command<T> command;
+
+  private @Nullable CompletableFuture<T> future = new CompletableFuture<>();
   final int slot;
 
   /** What the operation counts for in a {@link SendWindow} and a {@link SendQueue}. */
@@ -50,6 +53,9 @@ final class Operation<T> implements OutboundRequest {
   boolean hasFinalAttempt;
 
   boolean hasDirectAttempt;
+
+  /** The first direct attempt, which can hold a read's values. */
+  @Nullable DirectAttempt<T> directAttempt;
 
   /** It was due for failover. A hedge is never refunded, because both of its attempts run. */
   boolean isRefundable;
@@ -90,8 +96,32 @@ final class Operation<T> implements OutboundRequest {
     this.targets = targets;
   }
 
+  /** Call before the operation is submitted. */
+  CompletableFuture<T> getFuture() {
+    return Objects.requireNonNull(future);
+  }
+
+  /**
+   * Returns the future to complete, and drops every reference to the arguments and the result. A
+   * silent node's {@link InFlightTable} keeps this object for seconds, while no budget counts it.
+   */
+  CompletableFuture<T> finish() {
+    CompletableFuture<T> result = getFuture();
+    done = true;
+    future = null;
+    command = command.withoutPayload();
+    if (directAttempt != null) {
+      directAttempt.releaseResults();
+      directAttempt = null;
+    }
+    return result;
+  }
+
   @Override
   public void encode(ByteBuf output) {
+    if (future == null) {
+      throw new IllegalStateException("a finished operation has no payload to send");
+    }
     // Release 0.3.0 refuses ATTEMPT, so only the retry of an inconclusive refusal has it.
     if (hasFinalAttempt && command instanceof WriteCommand write) {
       write.encodeAttempt(output, 2);

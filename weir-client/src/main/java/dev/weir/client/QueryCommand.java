@@ -36,6 +36,18 @@ record QueryCommand<T>(
     return parser.apply(reply);
   }
 
+  /** The parser of a batch refers to the futures of its keys. */
+  @Override
+  public Command<T> withoutPayload() {
+    return new QueryCommand<>(
+        List.of(),
+        reply -> {
+          throw new IllegalStateException("a finished operation parses no reply");
+        },
+        isHedged,
+        batchKeyCount);
+  }
+
   @Override
   public int getSizeBytes() {
     int sizeBytes = 0;

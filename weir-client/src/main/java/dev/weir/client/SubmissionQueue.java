@@ -58,9 +58,10 @@ final class SubmissionQueue {
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
+    CompletableFuture<T> future = operation.getFuture();
     submitted.add(operation);
     queueDrain();
-    return operation.future;
+    return future;
   }
 
   private void queueDrain() {

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class WeirClientBuilder {
   private int maxPendingRequestCount = 200_000;
   private long maxPendingBytes = 256L << 20;
   private boolean directRequests = true;
+  private Supplier<ResultBudget> resultBudgetFactory = ResultBudget::createForHeap;
   private boolean warmUp = true;
   private OverdueListener overdueListener = (node, wasResponsive) -> {};
 
@@ -161,6 +163,12 @@ public final class WeirClientBuilder {
     return client;
   }
 
+  /** Replaces the budget that follows from the heap's size. For tests. */
+  WeirClientBuilder resultBudget(ResultBudget resultBudget) {
+    resultBudgetFactory = () -> resultBudget;
+    return this;
+  }
+
   ClientConfig createConfig(boolean isInProcess) {
     return new ClientConfig(
         seeds,
@@ -170,6 +178,7 @@ public final class WeirClientBuilder {
         maxBatchDelay.toNanos(),
         maxPendingRequestCount,
         maxPendingBytes,
+        resultBudgetFactory.get(),
         directRequests,
         overdueListener,
         new ClusterIdentity(),

@@ -31,6 +31,14 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   private static final byte[] TTL = encodeWord("TTL");
   private static final byte[] ATTEMPT = encodeWord("ATTEMPT");
 
+  private static final WriteCommand FINISHED =
+      new WriteCommand(new byte[0], null, WriteOptions.NONE);
+
+  @Override
+  public Command<WriteOutcome> withoutPayload() {
+    return FINISHED;
+  }
+
   @Override
   public void encode(ByteBuf output) {
     encodeAttempt(output, 1);

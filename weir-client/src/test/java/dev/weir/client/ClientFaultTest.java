@@ -670,6 +670,18 @@ class ClientFaultTest extends ClientTestBase {
     assertThat(refusal.get()).hasMessageContaining("not in a cluster");
   }
 
+  @Test
+  void resetsAConnectionThatItAbandons() {
+    connectClient();
+    firstNode.fixedReply = "not RESP\r\n";
+
+    waitUntil(
+        () -> {
+          client.put(key, VALUE, WRITER).join();
+          return firstNode.resetCount.get() > 0;
+        });
+  }
+
   private ClientConfig createConfig(long timeoutNanos) {
     return new ClientConfig(
         List.of(firstNode.address),
@@ -679,6 +691,7 @@ class ClientFaultTest extends ClientTestBase {
         0,
         100,
         1 << 20,
+        ResultBudget.createForHeap(),
         true,
         null,
         new ClusterIdentity(),

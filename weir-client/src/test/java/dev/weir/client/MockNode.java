@@ -78,6 +78,12 @@ final class MockNode {
   /** If set, the node gives clock samples, and this is its raw vote or error. */
   volatile String directReply;
 
+  /** If set, the value of every key. */
+  volatile byte[] fixedValue;
+
+  /** Connections that ended with an error, such as a TCP reset. */
+  final AtomicLong resetCount = new AtomicLong();
+
   volatile long stampMs;
 
   private final MockCluster cluster;
@@ -217,6 +223,7 @@ final class MockNode {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      resetCount.incrementAndGet();
       context.close();
     }
   }
@@ -263,7 +270,7 @@ final class MockNode {
       return;
     }
     output.writeCharSequence("*3\r\n$3\r\nctx\r\n*1\r\n*4\r\n", UTF_8);
-    RespWriter.writeBulkString(output, key);
+    RespWriter.writeBulkString(output, fixedValue == null ? key : fixedValue);
     output.writeCharSequence("$-1\r\n$-1\r\n:5\r\n", UTF_8);
     RespWriter.writeBulkString(output, source);
   }

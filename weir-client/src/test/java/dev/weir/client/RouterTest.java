@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
  */
 class RouterTest {
   private final ClientConfig config =
-      new ClientConfig(List.of(), null, 0, 1, 0, 0, 0, true, null, null, false);
+      new ClientConfig(List.of(), null, 0, 1, 0, 0, 0, null, true, null, null, false);
   private final Dispatcher dispatcher =
       new Dispatcher(null, config, new Counters(), null, new SlowReplies(), () -> {});
   private final Router router = new Router(address -> new Node(address, dispatcher));

@@ -19,12 +19,45 @@ public final class ReplyDecoder {
   private static final int MAX_INITIAL_CAPACITY = 1024;
   private static final Reply OK = new Reply.SimpleString("OK");
 
-  private record OpenArray(List<Reply> elements, int expectedCount) {}
+  /** Replaces all but the first element of an array that the {@link Filter} has rejected. */
+  public static final Reply DISCARDED = new Reply.SimpleError("OVERLOADED the reply was discarded");
+
+  /** Decides whether the rest of an array reply is allocated. */
+  @FunctionalInterface
+  public interface Filter {
+    /**
+     * Runs before each bulk string that follows {@code firstElement} of the outermost array, until
+     * it returns false. {@code replyBytes} estimates the reply's heap, including that string.
+     */
+    boolean tryAccept(Reply firstElement, long replyBytes);
+  }
+
+  private static final class OpenArray {
+    final List<Reply> elements;
+    int remainingCount;
+
+    OpenArray(int elementCount) {
+      elements = new ArrayList<>(Math.min(elementCount, MAX_INITIAL_CAPACITY));
+      remainingCount = elementCount;
+    }
+  }
 
   private final LineReader line = new LineReader();
   private final BulkReader bulk = new BulkReader();
   private final ArrayDeque<OpenArray> openArrays = new ArrayDeque<>();
+  private final Filter filter;
   private @Nullable Reply openBulk;
+  private long replyBytes;
+  private boolean isDiscarding;
+
+  /** Creates a decoder that discards nothing. */
+  public ReplyDecoder() {
+    this((firstElement, replyBytes) -> true);
+  }
+
+  public ReplyDecoder(Filter filter) {
+    this.filter = filter;
+  }
 
   /**
    * Returns the next reply, or null once all of {@code input} is consumed. Keeps no reference to
@@ -42,6 +75,7 @@ public final class ReplyDecoder {
         value = openBulk;
         openBulk = null;
       } else if (line.readLine(input)) {
+        replyBytes += Reply.ELEMENT_OVERHEAD_BYTES + line.getLength();
         value = parseLine();
       } else {
         return null;
@@ -49,13 +83,30 @@ public final class ReplyDecoder {
       while (value != null) {
         OpenArray parent = openArrays.peek();
         if (parent == null) {
+          replyBytes = 0;
+          isDiscarding = false;
           return value;
         }
-        parent.elements.add(value);
-        boolean full = parent.elements.size() == parent.expectedCount;
-        value = full ? new Reply.Array(openArrays.pop().elements) : null;
+        if (!isDiscarding) {
+          parent.elements.add(value);
+        }
+        value = --parent.remainingCount == 0 ? new Reply.Array(openArrays.pop().elements) : null;
       }
     }
+  }
+
+  /** Frees what an incomplete reply holds after its first element, and skips the rest of it. */
+  public void discardReply() {
+    OpenArray outermost = openArrays.peekLast();
+    if (outermost == null || outermost.elements.isEmpty()) {
+      return;
+    }
+    Reply firstElement = outermost.elements.get(0);
+    openArrays.forEach(array -> array.elements.clear());
+    outermost.elements.addAll(List.of(firstElement, DISCARDED));
+    bulk.discardPayload();
+    openBulk = DISCARDED;
+    isDiscarding = true;
   }
 
   /** Returns null if the line is the header of a value that is still incomplete. */
@@ -87,8 +138,16 @@ public final class ReplyDecoder {
     if (length < 0) {
       return Reply.Null.INSTANCE;
     }
-    byte[] bytes = new byte[length];
-    openBulk = new Reply.BulkString(bytes);
+    replyBytes += length;
+    OpenArray outermost = openArrays.peekLast();
+    if (!isDiscarding
+        && outermost != null
+        && !outermost.elements.isEmpty()
+        && !filter.tryAccept(outermost.elements.get(0), replyBytes)) {
+      discardReply();
+    }
+    byte[] bytes = isDiscarding ? null : new byte[length];
+    openBulk = bytes == null ? DISCARDED : new Reply.BulkString(bytes);
     bulk.startPayload(length, bytes);
     return null;
   }
@@ -100,8 +159,7 @@ public final class ReplyDecoder {
     if (openArrays.size() == MAX_DEPTH) {
       throw line.createError("nesting exceeds maxDepth=" + MAX_DEPTH);
     }
-    int capacity = Math.min(elementCount, MAX_INITIAL_CAPACITY);
-    openArrays.push(new OpenArray(new ArrayList<>(capacity), elementCount));
+    openArrays.push(new OpenArray(elementCount));
     return null;
   }
 }

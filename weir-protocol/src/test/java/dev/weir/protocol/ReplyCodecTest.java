@@ -34,6 +34,30 @@ class ReplyCodecTest {
         new ReplyDecoder()::decode, stream.getBytes(ISO_8859_1), fragmentBytes);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 10_000})
+  void discardsOnlyTheReplyThatItsFilterRejects(int fragmentBytes) {
+    String value = "$600\r\n" + "v".repeat(600) + "\r\n";
+    String stream =
+        "*2\r\n:1\r\n*2\r\n*2\r\n"
+            + value
+            + value
+            + "*2\r\n:5\r\n"
+            + value
+            + "*2\r\n:2\r\n"
+            + value;
+    var decoder = new ReplyDecoder((firstElement, replyBytes) -> replyBytes < 1200);
+
+    List<Reply> replies =
+        Fragments.decodeAll(decoder::decode, stream.getBytes(ISO_8859_1), fragmentBytes);
+
+    assertThat(replies).hasSize(2);
+    assertThat(((Reply.Array) replies.get(0)).elements())
+        .containsExactly(new Reply.Int(1), ReplyDecoder.DISCARDED);
+    var accepted = (Reply.BulkString) ((Reply.Array) replies.get(1)).elements().get(1);
+    assertThat(accepted.bytes()).hasSize(600);
+  }
+
   private static void writeReply(ByteBuf output, Reply reply, RespVersion version) {
     if (reply instanceof Reply.SimpleString simple) {
       RespWriter.writeSimpleString(output, simple.text());

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +56,7 @@ public final class ProxyServer implements AutoCloseable {
       String advertisedHost,
       Settings settings,
       Map<String, String> environment,
-      Function<EventLoop, Upstream> connector) {}
+      BiFunction<EventLoop, ValueBudget, Upstream> connector) {}
 
   private final Deque<AutoCloseable> resources;
   private final NettyEventLoop loop;
@@ -76,18 +76,14 @@ public final class ProxyServer implements AutoCloseable {
     resources.push(worker::shutdownNow);
     loop = new NettyEventLoop("proxy-loop", settings);
     resources.push(loop);
-    Upstream upstream = options.connector().apply(loop);
+    var valueBudget = new ValueBudget(Runtime.getRuntime().maxMemory());
+    Upstream upstream = options.connector().apply(loop, valueBudget);
     resources.push(upstream);
 
     var self = new NodeDescriptor(new NodeId("proxy"), options.advertisedHost(), listen.port(), "");
     var context =
         new RespServer.Context(
-            self,
-            settings,
-            credentials.getAuthenticator(),
-            loop,
-            new ValueBudget(Runtime.getRuntime().maxMemory()),
-            worker);
+            self, settings, credentials.getAuthenticator(), loop, valueBudget, worker);
     long timeoutMs = settings.get(TIMEOUT_MS);
     RespServer server =
         ServerProcess.callOnLoop(

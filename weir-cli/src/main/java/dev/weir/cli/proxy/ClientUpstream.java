@@ -9,6 +9,7 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
@@ -29,8 +30,11 @@ final class ClientUpstream implements Upstream {
   /** Lets each connection use the full depth of a pipeline. The client paces each node. */
   private static final int ADMISSION_LIMIT = 8_192;
 
-  /** The size of a result is unknown until it arrives. This many values of 1 MiB fit the heap. */
+  /** Past this many running reads, each connection's further reads wait in the port. */
   private static final int READ_BACKLOG_COUNT = 256;
+
+  /** An upper estimate of a sibling's objects and its writer. */
+  private static final int SIBLING_OVERHEAD_BYTES = 320;
 
   private static final String NO_COPY_MESSAGE =
       "a proxy stores no copy; send this command to a node";
@@ -44,16 +48,17 @@ final class ClientUpstream implements Upstream {
   private final PendingRequests reads;
   private boolean isDraining;
 
-  private ClientUpstream(EventLoop loop, WeirClient client, Duration timeout) {
+  private ClientUpstream(EventLoop loop, ValueBudget budget, WeirClient client, Duration timeout) {
     this.client = client;
     monitor = new ClusterMonitor(client);
-    writes = new PendingRequests(loop, timeout.toNanos());
-    reads = new PendingRequests(loop, timeout.toNanos());
+    writes = new PendingRequests(loop, budget, timeout.toNanos());
+    reads = new PendingRequests(loop, budget, timeout.toNanos());
   }
 
   /** Takes ownership of {@code client}. Blocks until the first health probes have a result. */
-  static ClientUpstream start(EventLoop loop, WeirClient client, Duration timeout) {
-    var upstream = new ClientUpstream(loop, client, timeout);
+  static ClientUpstream start(
+      EventLoop loop, ValueBudget budget, WeirClient client, Duration timeout) {
+    var upstream = new ClientUpstream(loop, budget, client, timeout);
     upstream.monitor.startProbing(loop);
     return upstream;
   }
@@ -72,7 +77,7 @@ final class ClientUpstream implements Upstream {
       long deadlineStartNanos,
       ResultCallback<WriteOutcome> callback) {
     if (request.checkLimits(callback)) {
-      writes.startRequest(() -> sendWrite(request), deadlineStartNanos, callback);
+      writes.startRequest(() -> sendWrite(request), outcome -> 0, deadlineStartNanos, callback);
     }
   }
 
@@ -110,8 +115,17 @@ final class ClientUpstream implements Upstream {
                             result.context().getBytes(ISO_8859_1),
                             result.siblings().stream().map(ClientUpstream::convertSibling).toList(),
                             result.source())),
+        ClientUpstream::estimateResultBytes,
         deadlineStartNanos,
         callback);
+  }
+
+  private static long estimateResultBytes(ReadResult result) {
+    long resultBytes = result.context().length;
+    for (Version sibling : result.siblings()) {
+      resultBytes += SIBLING_OVERHEAD_BYTES + sibling.valueLength();
+    }
+    return resultBytes;
   }
 
   private static Version convertSibling(Sibling sibling) {
@@ -123,7 +137,11 @@ final class ClientUpstream implements Upstream {
   @Override
   public void forwardQuery(
       List<byte[]> arguments, long deadlineStartNanos, ResultCallback<Reply> callback) {
-    reads.startRequest(() -> client.forwardQuery(arguments), deadlineStartNanos, callback);
+    reads.startRequest(
+        () -> client.forwardQuery(arguments),
+        Reply::estimateSizeBytes,
+        deadlineStartNanos,
+        callback);
   }
 
   @Override

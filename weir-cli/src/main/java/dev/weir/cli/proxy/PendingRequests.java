@@ -8,17 +8,21 @@ import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RetryAdvice;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the client's results to the event loop. The client's timeout starts at the call, so this
  * class enforces the earlier deadline of a command that has waited behind another.
  *
- * <p>Invariant: each callback gets exactly one result, at most one tick after its deadline.
+ * <p>Invariant: each callback gets exactly one result, at most one tick after its deadline. The
+ * budget counts every result that waits for the loop.
  *
  * <p>Thread ownership: the event loop only.
  */
@@ -26,6 +30,7 @@ final class PendingRequests {
   private static final long TICK_NANOS = 20_000_000;
 
   private final EventLoop loop;
+  private final ValueBudget budget;
   private final long timeoutNanos;
 
   /** A tick is scheduled exactly while this is not empty. It removes the finished requests. */
@@ -33,7 +38,8 @@ final class PendingRequests {
 
   private int activeCount;
 
-  PendingRequests(EventLoop loop, long timeoutNanos) {
+  PendingRequests(EventLoop loop, ValueBudget budget, long timeoutNanos) {
+    this.budget = budget;
     this.loop = loop;
     this.timeoutNanos = timeoutNanos;
   }
@@ -48,8 +54,12 @@ final class PendingRequests {
     return nowNanos - deadlineStartNanos > timeoutNanos - timeoutNanos / 10;
   }
 
+  /** {@code sizeEstimator} gives the heap of a result in bytes, on any thread. */
   <T> void startRequest(
-      Supplier<CompletableFuture<T>> sender, long deadlineStartNanos, ResultCallback<T> callback) {
+      Supplier<CompletableFuture<T>> sender,
+      ToLongFunction<T> sizeEstimator,
+      long deadlineStartNanos,
+      ResultCallback<T> callback) {
     long nowNanos = loop.getNanos();
     if (isExpired(deadlineStartNanos, nowNanos)) {
       callback.onFailure(
@@ -67,7 +77,27 @@ final class PendingRequests {
     activeCount++;
     Futures.startAction(sender)
         .whenComplete(
-            (result, failure) -> loop.execute(() -> request.finishRequest(result, failure)));
+            (result, failure) ->
+                queueResult(
+                    request,
+                    result,
+                    failure,
+                    failure == null ? sizeEstimator.applyAsLong(result) : 0));
+  }
+
+  /** Runs on the client's thread, which can decode results faster than the loop encodes them. */
+  private <T> void queueResult(
+      Request<T> request, T result, @Nullable Throwable failure, long resultBytes) {
+    ValueBudget.Reservation reservation = budget.createReservation(ValueBudget.Use.RESULT);
+    if (reservation.tryAddBytes(resultBytes)) {
+      loop.execute(
+          () -> {
+            reservation.release(); // The callback reserves what it keeps.
+            request.finishRequest(result, failure);
+          });
+    } else {
+      loop.execute(request::refuseResult);
+    }
   }
 
   private void runTick() {
@@ -128,6 +158,15 @@ final class PendingRequests {
       } else {
         loop.reportRequestFailure("the proxy's client", failure);
         receiver.onFailure(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+      }
+    }
+
+    void refuseResult() {
+      ResultCallback<T> receiver = callback;
+      if (receiver != null) {
+        releaseCallback();
+        receiver.onFailure(
+            ErrorCode.OVERLOADED, "too many result bytes are queued" + RetryAdvice.READ_FEWER_KEYS);
       }
     }
 

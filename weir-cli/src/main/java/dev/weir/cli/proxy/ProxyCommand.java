@@ -89,7 +89,7 @@ public final class ProxyCommand implements Callable<Integer> {
         advertise == null ? address.host() : HostPort.parseHost("--advertise", advertise),
         settings,
         environment,
-        loop -> ClientUpstream.start(loop, builder.build(), timeout));
+        (loop, budget) -> ClientUpstream.start(loop, budget, builder.build(), timeout));
   }
 
   /** The proxy refuses to start if the sources of the password disagree. */

@@ -145,6 +145,12 @@ public final class DirectQuorum<N, T> {
     return Objects.requireNonNull(Objects.requireNonNull(confirmed).reply().result());
   }
 
+  /** Frees the recorded replies. No further reply may be recorded. */
+  public void releaseReplies() {
+    counted.clear();
+    confirmed = null;
+  }
+
   private void tryConfirm(Counted<N, T> candidate, Counted<N, T> other) {
     if ((confirmed == null || candidate.reply().result() != null)
         && candidate.reply().isConfirmedBy(other.reply())) {

@@ -8,9 +8,6 @@ import java.util.List;
 
 /** A read that a proxy passes to a node unparsed. Thread ownership: the event loop only. */
 final class ForwardedRead extends PageRead<Reply> {
-  /** An upper estimate of an element's RESP framing, or of an integer with its framing. */
-  private static final int ELEMENT_OVERHEAD_BYTES = 24;
-
   private final Upstream upstream;
   private final List<byte[]> arguments;
 
@@ -38,12 +35,7 @@ final class ForwardedRead extends PageRead<Reply> {
 
   @Override
   long estimateReplyBytes(Reply reply) {
-    if (reply instanceof Reply.Array array) {
-      return ELEMENT_OVERHEAD_BYTES
-          + array.elements().stream().mapToLong(this::estimateReplyBytes).sum();
-    }
-    return ELEMENT_OVERHEAD_BYTES
-        + (reply instanceof Reply.BulkString bulk ? bulk.bytes().length : 0L);
+    return reply.estimateSizeBytes();
   }
 
   @Override
