@@ -179,15 +179,6 @@ def parse_options():
         help="Unix times between which most nodes' wall clocks are wrong, so that values may expire late",
     )
     add(
-        "--partition",
-        type=float,
-        nargs=2,
-        action="append",
-        default=[],
-        metavar=("START", "END"),
-        help="external: Unix times between which you cut some nodes off from the others without interruption",
-    )
-    add(
         "--outage",
         type=parse_outage,
         action="append",
@@ -257,11 +248,8 @@ def main():
     print(f"seed {options.seed}; a failed run keeps its logs and record in {directory}", flush=True)
     offset_seconds = time.time() - time.monotonic()
     print(f"times are monotonic seconds; add {offset_seconds:.3f} for Unix time", flush=True)
-    clock_windows, partition_windows = (
-        tuple((start - offset_seconds, end - offset_seconds) for start, end in windows)
-        for windows in (options.wrong_clocks, options.partition)
-    )
-    record = Record(Conditions(options.grace_ms / 1000, clock_windows, partition_windows), offset_seconds)
+    clock_windows = tuple((start - offset_seconds, end - offset_seconds) for start, end in options.wrong_clocks)
+    record = Record(Conditions(options.grace_ms / 1000, clock_windows), offset_seconds)
     path = options.record or directory / "record.pickle"
     with ExitStack() as pending_save:
         with ExitStack() as stack:

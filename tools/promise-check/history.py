@@ -57,14 +57,10 @@ class Violation:
 
 @dataclass(frozen=True)
 class Conditions:
-    """`wrong_clock_windows` holds the (start, end) of each period in which most wall clocks were wrong.
-
-    `partition_windows` holds those of each network partition between nodes.
-    """
+    """`wrong_clock_windows` holds the (start, end) of each period in which most wall clocks were wrong."""
 
     grace_seconds: float
     wrong_clock_windows: tuple = ()
-    partition_windows: tuple = ()
 
 
 def has_lower_sequence(lower, higher):
@@ -73,39 +69,25 @@ def has_lower_sequence(lower, higher):
 
 
 class KeyHistory:
-    """The writes of one key. `replaced_writes` maps each to all that it may have replaced.
-
-    `handoff_times` maps (later, earlier) to the time before which that replacement cannot happen.
-    """
+    """The writes of one key. `replaced_writes` maps each to all that it may have replaced."""
 
     def __init__(self, writes, conditions):
         self.conditions = conditions
         self.writes = [write for write in writes if write.outcome not in NEVER_STORED]
         self.writes_by_value = {write.value: write for write in self.writes}
-        self.handoff_times = {}
         self.replaced_writes = {write: self.list_replaceable_writes(write) for write in self.writes}
 
     def get_retention_seconds(self, write):
         """Returns the least time for which the key remembers `write`."""
         return math.inf if write.is_permanent() else (write.ttl_seconds or 0) + self.conditions.grace_seconds
 
-    def find_handoff_time(self, write):
-        """Returns the end of the network partition that may keep `write` from its replicas, or -inf."""
-        windows = () if write.outcome in ("OK", "SUPERSEDED") else self.conditions.partition_windows
-        return max((end for start, end in windows if start <= write.start < end), default=-math.inf)
-
     def list_replaceable_writes(self, later):
-        """A fault extends the retention of `later`, but an OK for a lower sequence after it shows that it has ended.
-
-        The exception is an OK during the network partition in which `later` got no OK.
-        """
+        """A fault extends the retention of `later`, but an OK for a lower sequence after it shows that it has ended."""
         lower_writes = [write for write in self.writes if has_lower_sequence(write, later)]
         arrival_time = math.inf if later.has_unanswered_attempt else later.end
         retention_end = arrival_time + self.get_retention_seconds(later) * 17 / 16 + CLOCK_TOLERANCE_SECONDS
         restarts = [write for write in lower_writes if write.outcome == "OK" and write.start > retention_end]
-        handoff_time = self.find_handoff_time(later)
-        self.handoff_times.update({(later, write): handoff_time for write in restarts if write.start < handoff_time})
-        restart_time = min((write.start for write in restarts if write.start >= handoff_time), default=math.inf)
+        restart_time = min((write.start for write in restarts), default=math.inf)
         seen_writes = [self.writes_by_value[value] for value in later.seen_values if value in self.writes_by_value]
         return seen_writes + [write for write in lower_writes if write.start < restart_time]
 
@@ -169,11 +151,7 @@ class KeyHistory:
             write = pending.pop()
             if write not in explained:
                 explained.add(write)
-                pending += [
-                    earlier
-                    for earlier in self.replaced_writes[write]
-                    if read.end > self.handoff_times.get((write, earlier), -math.inf)
-                ]
+                pending += self.replaced_writes[write]
         return explained
 
     def can_supersede(self, later, write):

@@ -95,21 +95,12 @@ class HistoryTest(unittest.TestCase):
         writes.append(create_write("b", 35, "SUPERSEDED", writer="w", sequence=2))
         self.assertEqual(list_violations(writes, ["a"], start=40), ["false SUPERSEDED"])
 
-    def test_allows_handoff_to_replace_only_a_lower_sequence_of_the_same_partition(self):
-        for outcome, windows, expected in (
-            ("HINTED", [(0, 35)], []),
-            ("HINTED", [], ["lost write"]),
-            ("HINTED", [(0, 29)], ["lost write"]),
-            ("HINTED", [(0, 10), (25, 35)], ["lost write"]),
-            ("HINTED", [(0, 50)], ["lost write"]),
-            ("OK", [(0, 35)], ["lost write"]),
-        ):
-            writes = [
-                create_write("high", 0, outcome, writer="w", sequence=9, ttl_seconds=1),
-                create_write("a", 30, writer="w", sequence=1),
-            ]
-            with self.subTest(outcome=outcome, windows=windows):
-                self.assertEqual(list_violations(writes, [], start=40, partition_windows=windows), expected)
+    def test_reports_restart_that_an_expired_hint_removed(self):
+        writes = [
+            create_write("high", 0, "HINTED", writer="w", sequence=9, ttl_seconds=1),
+            create_write("a", 30, writer="w", sequence=1),
+        ]
+        self.assertEqual(list_violations(writes, [], start=40), ["lost write"])
 
     def test_requires_permanent_marker_of_delete_with_writer(self):
         delete = create_write(None, 0, writer="w", sequence=9)

@@ -129,6 +129,7 @@ public final class Node {
             handoff,
             repair.getCatchUp()::countsForQuorum,
             repair::countsWithAllReplicas,
+            repair::hasPendingBackfill,
             repair::getCompleteTimeMs,
             health::isUsable);
     coordinator = new Coordinator(context, topology, health);

@@ -154,6 +154,7 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final Settings settings;
   private final KeyLimits keyLimits;
+  private boolean hasScarceDiskSpace;
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedHost> clones = new ArrayList<>();
   private int previousProtocolVersion;
@@ -248,8 +249,21 @@ public final class SimulatedCluster {
         new NodeDescriptor(
             new NodeId("n" + hosts.size()), "h" + hosts.size() / nodesPerHost, 7400, zone);
     var host = new SimulatedHost(this, descriptor, settings);
+    if (hasScarceDiskSpace) {
+      host.getDisk().makeSpaceScarce();
+    }
     hosts.add(host);
     return host;
+  }
+
+  /** Lets the present and future hosts purge, but leaves them room for spare copies. */
+  public void makeDiskSpaceScarce() {
+    hasScarceDiskSpace = true;
+    hosts.forEach(host -> host.getDisk().makeSpaceScarce());
+  }
+
+  public boolean hasScarceDiskSpace() {
+    return hasScarceDiskSpace;
   }
 
   VersionRange getPreviousVersions() {

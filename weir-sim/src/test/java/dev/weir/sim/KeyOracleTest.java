@@ -314,16 +314,16 @@ class KeyOracleTest {
     assertThat(checkRead("a").isEmpty()).isEqualTo(isAccepted);
   }
 
-  /** A TTL of 10 s, the grace period and the absence timeout add up to 100 s. */
+  /** A TTL of 10 s and the grace period add up to 70 s. */
   @ParameterizedTest
   @CsvSource({
-    "101, 10, HINTED, 0, true",
-    "100, 10, HINTED, 0, false",
+    "71, 10, HINTED, 0, true",
+    "70, 10, HINTED, 0, false",
     "0, 10, HINTED, 0, false",
-    "101, 0, HINTED, 0, false",
-    "101, 10, OK, 0, true",
-    "100, 10, OK, 0, false",
-    "101, 10, HINTED, 1, false"
+    "71, 0, HINTED, 0, false",
+    "71, 10, OK, 0, true",
+    "70, 10, OK, 0, false",
+    "71, 10, HINTED, 1, false"
   })
   void acceptsSiblingOfLaggingSuccessorOnlyWithinTheDocumentedLimit(
       long downtimeSeconds,

@@ -93,13 +93,36 @@ final class DeltaFactory {
   KeyState generateDelta(
       WriteRequest request, VersionVector replaced, DotGenerator generator, long scope) {
     WriteTime time = context.stamps().getWriteTime();
-    long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
-    generator.followOrigin(Objects.requireNonNull(topology.getView()).getGeneratedOrigin());
-    generator.followClocks(time.stampMs() - monotonicMs, time.wallMs() - monotonicMs);
+    long monotonicMs = updateGenerator(generator, time);
     DotGenerator.Generated generated =
         generator.generateDot(
             request.key(), scope, request.value() == null ? 0 : getTtlMs(request), monotonicMs);
     return createDelta(request, replaced.merge(generated.expired()), time, generated.dot());
+  }
+
+  /** As {@link #generateDelta}, with {@link DotGenerator#generateSingleDot}. */
+  KeyState generateSingleDelta(
+      WriteRequest request, VersionVector replaced, DotGenerator generator) {
+    WriteTime time = context.stamps().getWriteTime();
+    updateGenerator(generator, time);
+    long requestHash =
+        Key.HASHER
+            .hashStream()
+            .putLong(request.key().getHash())
+            .putLong(time.stampMs())
+            .putLong(replaced.getHash())
+            .putLong(request.value() == null ? 0 : getTtlMs(request))
+            .putByteArray(Objects.requireNonNullElse(request.value(), new byte[0]))
+            .getAsLong();
+    return createDelta(request, replaced, time, generator.generateSingleDot(requestHash));
+  }
+
+  /** Returns the monotonic time. */
+  private long updateGenerator(DotGenerator generator, WriteTime time) {
+    long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
+    generator.followOrigin(Objects.requireNonNull(topology.getView()).getGeneratedOrigin());
+    generator.followClocks(time.stampMs() - monotonicMs, time.wallMs() - monotonicMs);
+    return monotonicMs;
   }
 
   private static long getTtlMs(WriteRequest request) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * TokenSession}'s token, and counts only the witnesses' copies.
  *
  * <p>No write depends on one peer: if a witness is late, the write takes a dot of a set without it.
+ * A write that no set has confirmed in time gets an actor of its own, which costs its key a
+ * metadata entry.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -108,7 +110,17 @@ final class DotAllocator {
       return;
     }
     // Release 0.3.0 issues no tokens.
-    KeyState delta = write.tryGenerateDelta(generator, DotGenerator.DEFAULT_SCOPE);
+    KeyState delta =
+        write.tryGenerateDelta(it -> it.generateDelta(generator, DotGenerator.DEFAULT_SCOPE));
+    if (delta != null) {
+      write.acceptDelta(generator, null, delta);
+    }
+  }
+
+  /** Ends the wait of a write for its witnesses. The copy of any holder then counts. */
+  void assignSingleDot(WriteOperation write) {
+    removeWrite(write);
+    KeyState delta = write.tryGenerateDelta(it -> it.generateSingleDelta(generator));
     if (delta != null) {
       write.acceptDelta(generator, null, delta);
     }
@@ -131,7 +143,8 @@ final class DotAllocator {
         || (previous != null && witnesses.sessions().containsAll(previous.pendingSessions))) {
       return;
     }
-    KeyState delta = write.tryGenerateDelta(generator, witnesses.actorScope());
+    KeyState delta =
+        write.tryGenerateDelta(it -> it.generateDelta(generator, witnesses.actorScope()));
     if (delta == null) {
       return;
     }

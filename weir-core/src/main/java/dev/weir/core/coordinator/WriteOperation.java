@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
     AWAITING_WALL_CLOCK,
     REPLICATING
   }
+
+  /** Leaves a write without a writer most of its timeout for its own round trip. */
+  private static final int TIMEOUT_PER_DOT_WAIT = 4;
 
   final WriteDelta delta;
   final WriteCopies copies;
@@ -129,10 +133,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
     return allocation;
   }
 
-  /** Returns this write with the next dot of {@code source}, or fails it and returns null. */
-  @Nullable KeyState tryGenerateDelta(DotGenerator source, long scope) {
+  /** Returns the delta that {@code generation} creates, or fails this write and returns null. */
+  @Nullable KeyState tryGenerateDelta(Function<WriteDelta, KeyState> generation) {
     try {
-      return delta.generateDelta(source, scope);
+      return generation.apply(delta);
     } catch (RefusedException e) {
       fail(e.code, e.reason);
       return null;
@@ -332,7 +336,11 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     if (dotAllocation != null) {
-      dispatcher.dots.advanceWrite(this);
+      if (nowNanos - startNanos < timeoutNanos / TIMEOUT_PER_DOT_WAIT) {
+        dispatcher.dots.advanceWrite(this);
+      } else {
+        dispatcher.dots.assignSingleDot(this);
+      }
       return;
     }
     switch (phase) {

@@ -11,6 +11,9 @@ public enum CopyEffect {
   CONCURRENT_READ,
   /** This replica may have given the write's value to a recent read. */
   VALUE_READ,
-  /** A copy leaves a marker with a later bound than that of the higher sequence. */
+  /**
+   * A copy leaves a marker with a later bound than that of the higher sequence, or may be
+   * preserved.
+   */
   LATER_BOUND
 }

@@ -45,6 +45,7 @@ public final class Replica {
   private final Topology topology;
   private final IntPredicate isCaughtUp;
   private final IntPredicate countsWithAllReplicas;
+  private final IntPredicate hasPendingBackfill;
   private final IntToLongFunction completeTimesMs;
   private final WriteService writeService;
   private final ReadService readService;
@@ -59,12 +60,14 @@ public final class Replica {
       Handoff handoff,
       IntPredicate isCaughtUp,
       IntPredicate countsWithAllReplicas,
+      IntPredicate hasPendingBackfill,
       IntToLongFunction completeTimesMs,
       Predicate<NodeId> isUsable) {
     this.context = context;
     this.topology = topology;
     this.isCaughtUp = isCaughtUp;
     this.countsWithAllReplicas = countsWithAllReplicas;
+    this.hasPendingBackfill = hasPendingBackfill;
     this.completeTimesMs = completeTimesMs;
     this.writeService =
         new WriteService(context, topology, this, scheduler, handoff, isCaughtUp, isUsable);
@@ -152,13 +155,12 @@ public final class Replica {
     if (result.status() != ApplyResult.Status.SUPERSEDED) {
       return CopyEffect.NONE;
     }
-    return result.isOutlasted()
+    int partitionIndex =
+        Objects.requireNonNull(topology.getView()).getPartitionIndex(key.getSlot());
+    // Until a backfill ends, the higher sequence may be late for a replica, which preserves a copy.
+    return result.isOutlasted() || hasPendingBackfill.test(partitionIndex)
         ? CopyEffect.LATER_BOUND
-        : recentReads.recordRefusal(
-            Objects.requireNonNull(topology.getView()).getPartitionIndex(key.getSlot()),
-            key,
-            dot,
-            result);
+        : recentReads.recordRefusal(partitionIndex, key, dot, result);
   }
 
   public WriteService getWriteService() {

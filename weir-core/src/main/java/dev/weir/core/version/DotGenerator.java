@@ -188,6 +188,14 @@ public final class DotGenerator {
         replaced == null ? VersionVector.EMPTY : VersionVector.of(replaced));
   }
 
+  /**
+   * Returns the only dot of a new actor. A process that resumes from a memory snapshot repeats it
+   * only for the same {@code requestHash}, so it needs no confirmation.
+   */
+  public Dot generateSingleDot(long requestHash) {
+    return new Dot(createActor(requestHash), 0, 0);
+  }
+
   private static void evictExcessEntry(Map<Long, ?> cache) {
     if (cache.size() > MAX_COUNTER_COUNT) {
       cache.remove(cache.keySet().iterator().next());

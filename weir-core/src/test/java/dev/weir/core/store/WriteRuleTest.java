@@ -2,6 +2,7 @@ package dev.weir.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.Key;
@@ -16,6 +17,8 @@ import dev.weir.protocol.SupersededTerm;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteRuleTest {
@@ -147,6 +150,22 @@ class WriteRuleTest {
     assertThat(full.vector().countMarkers()).isEqualTo(TINY_LIMITS.getMaxMarkerCount());
     Version delete = createDelete(-1, 1, TIMESTAMP_MS).versions().get(0);
     assertThat(decideWithTinyLimits(full, KeyState.ofWrite(delete, full.vector())).result())
+        .isEqualTo(ApplyResult.DURABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void expiredValuesDoNotCountTowardsTheMetadataLimit(boolean hasWriters) {
+    KeyState state = KeyState.EMPTY;
+    for (int index = 0; index < TINY_LIMITS.maxEntryCount(); index++) {
+      var dot = new Dot(new Actor(hasWriters, new byte[] {(byte) index, 1}), 1, 0);
+      Version expired = Version.ofValue(dot, 0, 1, new byte[1]);
+      state = state.merge(KeyState.ofWrite(expired, VersionVector.EMPTY));
+    }
+    state = state.merge(createWrite(1, 1));
+    Version later = createWrite(2, 1).versions().get(0).withStamp(10_000, 10_000);
+
+    assertThat(decideWithTinyLimits(state, KeyState.ofWrite(later, VersionVector.EMPTY)).result())
         .isEqualTo(ApplyResult.DURABLE);
   }
 

@@ -174,19 +174,11 @@ public final class KeyOracle {
             && Math.min(read.endNanos, purgeEndNanos) > retentionEndNanos + absenceTimeoutNanos);
   }
 
-  /** A write that got {@code SUPERSEDED} has an effect only within those two limits. */
-  private boolean mayTakeEffect(WriteAttempt attempt) {
-    return !attempt.isSuperseded
-        || orphanCandidates.contains(attempt.write.name())
-        || writesBeforePurge.contains(attempt.write.name());
-  }
-
   /** The second limit of docs/guarantees.md#absent-nodes. */
   private boolean mayLagBeyondItsBound(WriteAttempt successor, WriteAttempt attempt) {
     long gapNanos = Math.max(0, successor.interval.startNanos - attempt.interval.endNanos);
     return !isPermanent(successor.write)
-        && successor.interval.pairDowntimeNanos - gapNanos
-            > getRetentionNanos(successor.write) + absenceTimeoutNanos;
+        && successor.interval.pairDowntimeNanos - gapNanos > getRetentionNanos(successor.write);
   }
 
   /** Any read returns only values that were written, and none beside one that replaces it. */
@@ -400,9 +392,7 @@ public final class KeyOracle {
                   .findFirst()
                   .map(
                       other -> "(" + attempt + ") is visible although replaced by (" + other + ")");
-      if (violation.isEmpty()
-          && attempt.isSuperseded
-          && attempts.stream().noneMatch(it -> mayOutlast(attempt, it.write, read))) {
+      if (violation.isEmpty() && attempt.isSuperseded) {
         violation = Optional.of("superseded value is visible: " + attempt);
       }
       // No retry brings back a value without a TTL that was stored and replaced.
@@ -610,7 +600,7 @@ public final class KeyOracle {
       if (!unaccountedAttempts.contains(attempt) && visited.add(attempt)) {
         for (int i = attempts.size() - 1; i >= 0; i--) {
           WriteAttempt replacer = attempts.get(i);
-          if (mayTakeEffect(replacer)
+          if (!replacer.isSuperseded
               && mayRemove(replacer, attempt)
               && isAccountedFor(replacer, visited)) {
             accountedAttempts.add(attempt);

@@ -139,6 +139,11 @@ public final class SimulatedDisk {
 
   /** Returns whether every append and blob write becomes durable at the healthy latency. */
   /** Sets the space that the store reports while the disk is not full. */
+  /** Reports that 70% of the space is used. */
+  public void makeSpaceScarce() {
+    setSpace(700L << 30, 300L << 30);
+  }
+
   public void setSpace(long newUsedBytes, long newFreeBytes) {
     usedBytes = newUsedBytes;
     freeBytes = newFreeBytes;

@@ -98,6 +98,9 @@ public final class RandomSimulation {
                         countsDowntime,
                         faults.faults(),
                         cluster.getView().getPlacements()));
+    if (seed % 7 > 1) {
+      cluster.makeDiskSpaceScarce();
+    }
     injector = new FaultInjector(cluster, faults, hasLongRounds, countsDowntime);
     var sender = new RequestSender(cluster, counters, injector.health, injector.clocks);
     workload = new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "key");

@@ -92,12 +92,13 @@ final class Workload {
   }
 
   private void recordOverdueMembers() {
-    if (Stream.concat(
-            Stream.of(cluster.getView()),
-            cluster.getHosts().stream()
-                .filter(SimulatedHost::isRunning)
-                .map(SimulatedHost::getView))
-        .anyMatch(view -> view != null && !view.getOverdueNodes().isEmpty())) {
+    if (cluster.hasScarceDiskSpace()
+        && Stream.concat(
+                Stream.of(cluster.getView()),
+                cluster.getHosts().stream()
+                    .filter(SimulatedHost::isRunning)
+                    .map(SimulatedHost::getView))
+            .anyMatch(view -> view != null && !view.getOverdueNodes().isEmpty())) {
       long nextCheckNanos = simulator.getNanos() + Duration.ofSeconds(1).toNanos();
       keys.forEach(tracked -> tracked.oracle.recordOverdueMember(nextCheckNanos));
     }

@@ -33,6 +33,24 @@ class PurgeTest {
   private final List<SimulatedHost> zone = fixture.getHosts(2, 5);
   private final List<SimulatedHost> survivors = fixture.getHosts(0, 1, 3, 4);
 
+  PurgeTest() {
+    cluster.makeDiskSpaceScarce();
+  }
+
+  @Test
+  void replacedValueOfAnIsolatedZoneStaysReplacedWhileTheDisksHaveRoom() {
+    cluster.getHosts().forEach(host -> host.getDisk().setSpace(600L << 30, 400L << 30));
+    fixture.isolateHosts(zone);
+    assertThat(putSequence(zone.get(0), KEY, 5, 0)).isEqualTo(WriteOutcome.HINTED);
+    putSequence(coordinator, KEY, 6, 1);
+    cluster.runFor(Duration.ofSeconds(120));
+
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
+  }
+
   @Test
   void newNodeStampsAboveAnyPurgeFloorBeforeItsFirstRound() {
     var driver =

@@ -7,6 +7,7 @@ import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
@@ -99,6 +100,27 @@ class LateMarkerTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
 
     assertReplicasHold("writer:1", "other");
+  }
+
+  /** The third replica stores the lower sequence, and preserves it when the orphan arrives. */
+  @Test
+  void lowerSequenceIsNotSupersededWhileAReplicaLacksTheOrphan() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) -> id != RepairFixture.FETCH_MESSAGE_ID || !from.equals(third.getId()));
+    restored.replaceDisk(oldImage);
+    restored.start();
+    fixture.waitUntil(() -> !getState(first).isEmpty() && !getState(second).isEmpty(), TIMEOUT);
+    fixture.runSeconds(5);
+
+    Response<WriteOutcome> response = putSequence(third, 1, 0);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1", "writer:50");
+    assertThat(response.getResult()).isEqualTo(WriteOutcome.HINTED);
   }
 
   /** The other replicas have acknowledged sequence 1, and fetch nothing. */

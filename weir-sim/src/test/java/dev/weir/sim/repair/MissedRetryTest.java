@@ -70,6 +70,21 @@ class MissedRetryTest extends SingleKeyScenario {
     assertThat(getState(third)).isEqualTo(merged);
   }
 
+  /** Each store measures the TTL by its own uptime, which the outage has stopped on one. */
+  @Test
+  void valueThatOnlyTheReturnedReplicaStillHoldsPassesTheVerification() {
+    third.crash();
+    fixture.runSeconds(5);
+    writeKey(first, null, 0, "value", null, 35).getResult();
+    fixture.runSeconds(35);
+    third.start();
+    waitUntilCollected(List.of(first, second));
+
+    assertThat(getState(third).versions()).hasSize(1);
+    assertThat(cluster.callNode(first, node -> node.getRepair().verifyReplicas()).failures())
+        .isEmpty();
+  }
+
   private void runWithoutThirdReplica(Runnable write) {
     third.crash();
     write.run();

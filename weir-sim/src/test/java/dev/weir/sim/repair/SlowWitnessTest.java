@@ -11,23 +11,20 @@ import dev.weir.sim.runtime.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes without a writer, while round trips to all peers vary around the maximum hedge delay. */
 class SlowWitnessTest {
-  private static final long MAX_FRAME_DELAY_MS = 170;
-
+  /** The median latency follows the delay within 10 s. */
   @ParameterizedTest
-  @ValueSource(ints = {4, 8})
-  void everyWriteIsAcknowledgedWhileAllPeersAreSlow(int nodeCount) {
+  @CsvSource({"4, 170, 10", "8, 170, 10", "4, 200, 0", "8, 200, 0", "4, 300, 0", "8, 300, 0"})
+  void everyWriteIsAcknowledgedWhileAllPeersAreSlow(
+      int nodeCount, long maxFrameDelayMs, int waitSeconds) {
     var fixture =
         new RepairFixture(SimulatedCluster.builder().nodeCount(nodeCount).partitionCount(8));
     SimulatedCluster cluster = fixture.cluster;
-    cluster
-        .getNetwork()
-        .setConditions(new SimulatedNetwork.Conditions(0, 0, 1, MAX_FRAME_DELAY_MS));
-    // The median latency follows within this time.
-    fixture.runSeconds(10);
+    cluster.getNetwork().setConditions(new SimulatedNetwork.Conditions(0, 0, 1, maxFrameDelayMs));
+    fixture.runSeconds(waitSeconds);
 
     List<Response<WriteOutcome>> responses = new ArrayList<>();
     for (int index = 0; index < 200; index++) {

@@ -1,10 +1,8 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.clock.StampClock;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
@@ -82,9 +80,7 @@ final class VerifyRun {
             session.target,
             entries,
             (entry, local) -> {
-              KeyState merged = fetcher.collectState(session.target, local.merge(entry.state()));
-              KeyState collected = fetcher.collectState(session.target, local);
-              if (collected.lacksWritesOf(omitCollectedWrites(merged, collected))) {
+              if (collectState(local).lacksWritesOf(collectState(local.merge(entry.state())))) {
                 missing.add(entry);
               }
             })
@@ -92,17 +88,16 @@ final class VerifyRun {
   }
 
   /**
-   * A retry raises the bound of its marker but keeps the first stamp, so repair by write time does
-   * not deliver it. This node may have collected the expired write at the bound of that stamp.
+   * No read shows a value whose bound the watermark has passed. Each store collects it once its own
+   * uptime has measured the TTL, so the replicas do that at different times.
    */
-  private KeyState omitCollectedWrites(KeyState merged, KeyState local) {
+  private KeyState collectState(KeyState state) {
     long watermarkMs = session.context.store().getWatermarkMs(session.target.partitionIndex());
-    long graceMs = session.context.node().settings().get(StampClock.GRACE);
-    return merged.retainVersions(
-        version ->
-            local.hasVersion(version.dot())
-                || version.expiresAtMs() == Version.NEVER_EXPIRES
-                || !version.dot().actor().isWriter()
-                || Bounds.computeBoundMs(version, version.timestampMs(), graceMs) >= watermarkMs);
+    return fetcher.collectState(
+        session.target,
+        state.retainVersions(
+            version ->
+                version.expiresAtMs() == Version.NEVER_EXPIRES
+                    || state.getBoundMs(version) >= watermarkMs));
   }
 }

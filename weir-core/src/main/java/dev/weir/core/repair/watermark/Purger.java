@@ -11,6 +11,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.StoreStatus;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -18,7 +19,7 @@ import java.util.Set;
 
 /**
  * Lets the store drop the keys of which everything has expired, while an overdue member stops the
- * watermark. See journal/purge.md and model/purge.pml.
+ * watermark and the disk runs short of space. See journal/purge.md and model/purge.pml.
  *
  * <p>Invariant: below the purge time of a partition, this node durably refuses new writes, and its
  * copy has merged every write that got {@code OK}. So no purged marker covers a write that this
@@ -80,6 +81,9 @@ final class Purger {
         .node()
         .stamps()
         .raiseHorizonFloor((computeHorizonMs() - floorDelayMs) / stepMs * stepMs);
+    if (!isDiskSpaceScarce()) {
+      return;
+    }
     long purgeTimeMs = savedFloorMs / stepMs * stepMs;
     for (int partitionIndex : context.getOwnedPartitions()) {
       if (purgeTimeMs > context.store().getPurgeTimeMs(partitionIndex)
@@ -87,6 +91,15 @@ final class Purger {
         advancePartition(view, partitionIndex, purgeTimeMs);
       }
     }
+  }
+
+  /**
+   * A purge can let a replaced value return, so it waits until the store has taken two thirds of
+   * the space that it can use. The last third lasts until the purged keys have left the disk.
+   */
+  private boolean isDiskSpaceScarce() {
+    StoreStatus status = context.store().getStatus();
+    return status.diskLow() || status.freeDiskBytes() < status.diskBytes() / 2;
   }
 
   /** After a data loss, a restore may bring values that the expired writes have replaced. */
