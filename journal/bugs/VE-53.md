@@ -1,0 +1,14 @@
+# VE-53: An expired hint removed a later write that got `OK`
+
+Status: fixed
+
+**Found by** the promise check, and accepted in [VE-50](VE-50.md). The independent versions tester (a model) showed it on 0.4.0.
+
+**How it showed.** Two cut-off fallbacks held sequence 1000 with a TTL of 1 s. Three grace periods later, sequence 1 got `OK`. After the partition, 50 of 50 keys were empty.
+
+**Cause.** A write carried the cluster's horizon, which stalls during a partition. The ended marker therefore covered it.
+
+**Fix.** The horizon [follows the write's stamp](../restarted-sequences.md#the-horizon), once every member runs 0.4.1. That entry has the other options, and the cost.
+
+**Tests.** `LateSequenceTest.expiredHigherSequenceKeepsALowerOneThatWasWrittenDuringTheSamePartition` replaces the test that expected the loss.
+`KeyOracle` let a marker remove a value at any time after a fault, and now only within its period. The promise check's `--partition` is deleted.

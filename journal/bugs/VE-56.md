@@ -1,0 +1,16 @@
+# VE-56: The purge revived replaced values although the disks had room
+
+Status: fixed
+
+**Found by** an audit of the documented limits. The independent versions tester (a model) showed it on 0.4.0.
+
+**How it showed.** Cut-off fallbacks held sequence 5. Sequence 6 expired on the replicas and was [purged](../purge.md). After the partition, 50 of 50 keys showed sequence 5.
+
+**Cause.** The purge started with the absence timeout, whatever the free space.
+
+**Fix.** A node purges only once its store has two thirds of the space that it can use, or its disk is low. The share of the whole volume was rejected, since other files on a shared one would start the purge.
+A replaced value can still return after a purge; [that limit](../purge.md#limits-that-any-purge-has) has a proof.
+
+**Tests.** `PurgeTest.replacedValueOfAnIsolatedZoneStaysReplacedWhileTheDisksHaveRoom`. The other cases of that class now run on disks that are 70% full, as do five of seven seeds. The oracle has no excuse for the other two.
+
+**Cost.** During a long outage, expired keys fill up to two thirds of each disk.

@@ -1,0 +1,19 @@
+# VE-57: Writes without a `WRITER` failed on a slow network
+
+Status: partly fixed
+
+**Found by** the simulation ([dot-tokens.md](../dot-tokens.md#when-all-peers-are-slow)). The independent versions tester (a model) showed it on 0.4.0.
+
+**How it showed.** With 0 to 300 ms per packet on 8 nodes, 38 and 90 of 400 such writes failed, and none with a writer.
+
+**Cause.** A write waited for up to two round trips with its slowest witness, and started again whenever the set of witnesses changed.
+
+**Fix.** After a quarter of its timeout, it takes an actor of its own, whose id includes a hash of the key, the value, the context and the stamp.
+A process that resumes from a memory snapshot repeats that id only for the same write in the same millisecond, so it needs no witness.
+Sending the write to each witness as that one confirms was rejected by reasoning: a resumed coordinator could get the same dot confirmed by the others.
+
+**What remains.** A write whose dot was confirmed still counts only its witnesses. It fails if all but one of them then fail, beside a holder that had been left out as slow.
+
+**Tests.** `SlowWitnessTest` now has delays of up to 200 and 300 ms, from their onset.
+
+**Cost.** Each such write adds a metadata entry to its key, until a context or the collection removes it.
