@@ -180,7 +180,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** Starts again with the current times. No reply to an earlier stamp counts. */
   private void restampWrite(boolean isDotReused, long nowNanos) {
     WriteTime time = dispatcher.context.stamps().getWriteTime();
-    // The horizon decides what replaces the write, so its copies keep the same one if they can.
+    // A floor covers a generated dot by its horizon, so its copies keep the same one. A writer's
+    // old horizon would let an ended marker cover the write.
     long horizonMs = delta.getVersion().horizonMs();
     // A node that stored the old stamp lags too, and its copy has the dot already.
     boolean renewsDot =
@@ -191,6 +192,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     mayHaveEarlierCopy = copies.hasPossibleCopy() && !renewsDot;
     if (copies.hasPossibleCopy()
         && !renewsDot
+        && !delta.hasWriter()
         && horizonMs >= dispatcher.context.stamps().getState().horizonFloorMs()) {
       time = new WriteTime(time.stampMs(), horizonMs, time.wallMs());
     } else if (copies.hasPossibleCopy() && !isDotReused && !delta.hasWriter()) {

@@ -23,7 +23,7 @@ public final class WriteAttempt {
     isSuperseded = true;
   }
 
-  boolean isOkBefore(long nanos) {
+  public boolean isOkBefore(long nanos) {
     return outcome == WriteOutcome.OK && interval.endNanos < nanos;
   }
 

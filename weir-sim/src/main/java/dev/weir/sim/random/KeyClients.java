@@ -143,6 +143,10 @@ final class KeyClients {
     return addWrite(isDelete, 0, Long.MAX_VALUE, null, isDelete ? 0 : 1);
   }
 
+  Write createPermanentHighSequence() {
+    return addWrite(false, 0, Long.MAX_VALUE, null, 0);
+  }
+
   private Write addWrite(
       boolean isDelete, int index, long sequence, @Nullable ReadResult context, long ttlSeconds) {
     String writer = index == NO_WRITER ? null : "writer" + index;

@@ -22,6 +22,9 @@ public final class RandomSimulation {
   /** Two runs of one seed have the same {@code traceHash}. */
   public record Result(long traceHash, Counters counters) {}
 
+  /** The seeds from this one to {@link #FIRST_FEED_SEED} also restart writers after each fault. */
+  public static final long FIRST_RESTART_SEED = 800_000_000;
+
   /** The seeds from this one to {@link #FIRST_TINY_LIMITS_SEED} also consume the change feed. */
   public static final long FIRST_FEED_SEED = 900_000_000;
 
@@ -106,6 +109,9 @@ public final class RandomSimulation {
     workload = new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "key");
     healingWorkload =
         new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "load");
+    if (seed >= FIRST_RESTART_SEED && seed < FIRST_FEED_SEED) {
+      workload.enableRestartsAfterFaults();
+    }
     if (seed >= FIRST_FEED_SEED && seed < FIRST_TINY_LIMITS_SEED) {
       for (long maxPauseMs : new long[] {0, 40_000}) {
         consumers.add(

@@ -68,6 +68,8 @@ final class Workload {
   /** Rises on every start and stop, which ends the timers of the previous run. */
   private int generation;
 
+  private boolean restartsAfterFaults;
+
   Workload(
       SimulatedCluster cluster,
       RequestSender sender,
@@ -136,6 +138,10 @@ final class Workload {
   void start(long meanIntervalMs) {
     generation++;
     runClients(addsKeys ? meanIntervalMs : 3 * meanIntervalMs);
+  }
+
+  void enableRestartsAfterFaults() {
+    restartsAfterFaults = true;
   }
 
   void stop() {
@@ -310,6 +316,42 @@ final class Workload {
     }
   }
 
+  /**
+   * Writes a high sequence. If that gets no {@code OK}, one low sequence follows some time after
+   * the grace period, so that the high one can reach the replicas late.
+   */
+  private void restartWriterAfterFault(Request request) {
+    TrackedKey added = addIdleKey();
+    Write high =
+        random.nextBoolean()
+            ? added.clients.createHighSequence(/* isDelete= */ false)
+            : added.clients.createPermanentHighSequence();
+    WriteAttempt attempt = sendAttempt(added, high, request, null);
+    scheduleWhileRunning(
+        gracePeriod.toMillis() + random.nextLong(2_000, 16_000),
+        () -> {
+          if (attempt.isOkBefore(simulator.getNanos())) {
+            return;
+          }
+          sendWrite(added, added.clients.createNextPut(), MAX_RETRY_COUNT);
+          for (int i = 1; i <= RESTARTED_WRITE_COUNT; i++) {
+            scheduleWhileRunning(
+                200L * i,
+                () ->
+                    sender
+                        .openRequest()
+                        .ifPresent(
+                            it ->
+                                sendRangeRead(
+                                    added.key,
+                                    KeyRange.ofPrefix(
+                                        added.key.getOrderHash(), added.key.getBytes(), false),
+                                    it)));
+            scheduleWhileRunning(200L * i, () -> sendRead(added));
+          }
+        });
+  }
+
   /** New keys keep arriving and old ones become idle, so that later writes do not hide a loss. */
   private TrackedKey pickHotKey() {
     if (addsKeys && random.nextInt(20) == 0) {
@@ -321,6 +363,9 @@ final class Workload {
 
   private void runClients(long meanIntervalMs) {
     injectClientFault(pickRandom(random, keys));
+    if (restartsAfterFaults && random.nextInt(3) == 0) {
+      sender.openRequest().ifPresent(this::restartWriterAfterFault);
+    }
     checkDurability(pickRandom(random, keys));
     TrackedKey tracked = pickHotKey();
     if (random.nextInt(16) == 0) {
@@ -371,7 +416,7 @@ final class Workload {
   }
 
   /** {@code directAttempt} precedes this one, where the Java client would have fallen back. */
-  private void sendAttempt(
+  private WriteAttempt sendAttempt(
       TrackedKey tracked, Write write, Request request, @Nullable WriteAttempt directAttempt) {
     WriteAttempt attempt = tracked.oracle.addAttempt(write.record(), request.interval);
     request.sendWrite(
@@ -417,6 +462,7 @@ final class Workload {
                         .ifPresent(next -> sendAttempt(tracked, write, next, attempt)));
           }
         });
+    return attempt;
   }
 
   private void checkDurability(TrackedKey tracked) {
@@ -451,6 +497,10 @@ final class Workload {
   /** A page reports the keys that it passes over as having no value. */
   private void sendRangeRead(Key tagKey, Request request) {
     KeyRange range = KeyRange.ofPrefix(tagKey.getOrderHash(), new byte[0], random.nextBoolean());
+    sendRangeRead(tagKey, range, request);
+  }
+
+  private void sendRangeRead(Key tagKey, KeyRange range, Request request) {
     request.sendRangeRead(
         new RangeQuery(tagKey, range, random.nextInt(1, 6)),
         page -> {

@@ -97,6 +97,23 @@ class LateSequenceTest extends SingleKeyScenario {
     assertReadsReturn("writer:3", replicas);
   }
 
+  /** The coordinator first stamps the write with a clock that has missed its own downtime. */
+  @Test
+  void expiredHigherSequenceKeepsALowerOneThatIsStampedAgain() {
+    third.cutPower();
+    writeHigherSequenceToFallbacks();
+    fixture.runSeconds(30);
+    cluster.isolateHost(third);
+    third.start();
+    fixture.runSeconds(3);
+    var write = submitWrite(third, "writer", 2, "writer:2", null, 0);
+    fixture.runSeconds(0.8);
+    cluster.getNetwork().heal();
+
+    cluster.waitForResponse(write).getResult();
+    assertReplicasHold("writer:2");
+  }
+
   @Test
   void higherSequenceReplacesALowerOneThatWasWrittenWithinItsPeriod() {
     writeHigherSequenceToFallbacks();
