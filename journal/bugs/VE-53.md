@@ -10,5 +10,8 @@ Status: fixed
 
 **Fix.** The horizon [follows the write's stamp](../restarted-sequences.md#the-horizon), once every member runs 0.4.1. That entry has the other options, and the cost.
 
+**The first fix was incomplete.** A coordinator that stamped a write again kept its old horizon. After a reboot in isolation, the ended marker still removed that write.
+The new seeds from 800,000,000 found it in 800000003 of `PURGES`. A writer's write now gets a current horizon (`expiredHigherSequenceKeepsALowerOneThatIsStampedAgain`).
+
 **Tests.** `LateSequenceTest.expiredHigherSequenceKeepsALowerOneThatWasWrittenDuringTheSamePartition` replaces the test that expected the loss.
 `KeyOracle` let a marker remove a value at any time after a fault, and now only within its period. The promise check's `--partition` is deleted.

@@ -123,7 +123,7 @@ public final class KeyOracle {
     WriteAttempt last = sends.get(sends.size() - 1);
     if (attempts.stream()
         .filter(it -> it.write.followsInSequence(last.write))
-        .filter(it -> it.interval.startNanos < last.interval.startNanos)
+        .filter(it -> it.interval.startNanos < last.interval.endNanos)
         .noneMatch(
             it ->
                 orphanCandidates.contains(it.write.name())
