@@ -22,6 +22,9 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
   /** No budget counts error messages. */
   private static final int MAX_ERROR_CONTEXT_BYTES = 3800;
 
+  /** A sibling's objects on the heap. Its framing and numbers in RESP or JSON are smaller. */
+  private static final int SIBLING_OVERHEAD_BYTES = 192;
+
   private static final Comparator<Version> NEWEST_FIRST =
       Comparator.comparingLong(Version::writtenAtMs).thenComparing(Version::dot).reversed();
 
@@ -41,6 +44,21 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
 
   public long getValueBytes() {
     return siblings.stream().mapToLong(Version::valueLength).sum();
+  }
+
+  /** Returns the size of the context, the values and their actors' ids. */
+  public long getContentBytes() {
+    long contentBytes = context.length;
+    for (int i = 0; i < siblings.size(); i++) {
+      Version sibling = siblings.get(i);
+      contentBytes += (long) sibling.valueLength() + sibling.dot().actor().id().length;
+    }
+    return contentBytes;
+  }
+
+  /** Returns the size that a holder of this result must reserve. */
+  public long estimateHeapBytes() {
+    return getContentBytes() + (long) SIBLING_OVERHEAD_BYTES * siblings.size();
   }
 
   /** No client gets a result that lacks a value. */

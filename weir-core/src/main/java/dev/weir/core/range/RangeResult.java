@@ -13,5 +13,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record RangeResult(
     List<Entry> entries, @Nullable Key lastKey, @Nullable ScanCursor scanCursor) {
-  public record Entry(Key key, ReadResult result) {}
+  public record Entry(Key key, ReadResult result) {
+    /** An entry's objects on the heap. Its framing in RESP or JSON is smaller. */
+    private static final int OVERHEAD_BYTES = 160;
+
+    public long estimateHeapBytes() {
+      return OVERHEAD_BYTES + key.getBytes().length + result.estimateHeapBytes();
+    }
+  }
+
+  /** Returns the size that a holder of {@code entries} must reserve. */
+  public static long estimateHeapBytes(List<Entry> entries) {
+    return entries.stream().mapToLong(Entry::estimateHeapBytes).sum();
+  }
 }

@@ -34,7 +34,7 @@ public final class Glob {
           "the pattern has " + pattern.length + " bytes; the limit is " + MAX_PATTERN_BYTES);
     }
     this.pattern = pattern;
-    wordCount = pattern.length / Long.SIZE + 1;
+    wordCount = getWordCount(pattern.length);
     advancingStates = new long[BYTE_VALUE_COUNT * wordCount];
     loopingStates = new long[wordCount];
     int state = 0;
@@ -49,6 +49,17 @@ public final class Glob {
       }
     }
     finalState = state;
+  }
+
+  private static int getWordCount(int patternBytes) {
+    return patternBytes / Long.SIZE + 1;
+  }
+
+  /** Returns the heap that the tables of a pattern of {@code patternBytes} take. */
+  public static int getTableBytes(int patternBytes) {
+    return (BYTE_VALUE_COUNT + 1)
+        * getWordCount(Math.min(patternBytes, MAX_PATTERN_BYTES))
+        * Long.BYTES;
   }
 
   /** Returns the pattern's own array, which the caller must not modify. */

@@ -19,6 +19,16 @@ public record ScanArguments(
   private static final Glob ANY_KEY = new Glob(new byte[] {'*'});
   private static final int MAX_SLOT = Slots.SLOT_COUNT - 1;
 
+  /**
+   * A node's entry in a feed cursor has at least 17 characters, and about 130 bytes when parsed.
+   */
+  private static final int CURSOR_EXPANSION_FACTOR = 8;
+
+  /** Returns an upper estimate of the heap that {@code token} takes when it is parsed. */
+  public static int estimateCursorBytes(byte[] token) {
+    return CURSOR_EXPANSION_FACTOR * token.length;
+  }
+
   /** Throws {@link RequestException} if an argument is invalid. */
   public ScanQuery toQuery() {
     long first = firstSlot == null ? 0 : Arguments.parseInteger("SLOTS", firstSlot, 0);

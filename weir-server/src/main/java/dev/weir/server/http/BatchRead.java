@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.ValueBudget.Reservation;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
@@ -17,13 +18,14 @@ final class BatchRead {
   /** A congested coordinator admits this many reads at once. */
   private static final int MAX_KEY_COUNT = 256;
 
-  private static final long MAX_VALUE_BYTES = 4 << 20;
+  private static final long MAX_CONTENT_BYTES = 4 << 20;
 
   private record FailureBody(byte[] key, ErrorCode error, String message) {}
 
   private final HttpCall call;
   private final Reservation reservation;
-  private long valueBytes;
+  private long contentBytes;
+  private long resultBytes;
 
   BatchRead(HttpCall call, Reservation reservation) {
     this.call = call;
@@ -47,7 +49,7 @@ final class BatchRead {
                 HttpReply.ofValues(
                     200,
                     Map.of("entries", entries.stream().map(CompletableFuture::join).toList()),
-                    valueBytes));
+                    resultBytes));
   }
 
   private CompletableFuture<Record> readKey(DataService service, byte[] key, boolean allowsStale) {
@@ -60,8 +62,10 @@ final class BatchRead {
         new ResultCallback<>() {
           @Override
           public void onSuccess(ReadResult result) {
-            if (valueBytes < MAX_VALUE_BYTES && reservation.tryAddBytes(result.getValueBytes())) {
-              valueBytes += result.getValueBytes();
+            long entryBytes = new RangeResult.Entry(new Key(key), result).estimateHeapBytes();
+            if (contentBytes < MAX_CONTENT_BYTES && reservation.tryAddBytes(entryBytes)) {
+              contentBytes += result.getContentBytes();
+              resultBytes += entryBytes;
               entry.complete(DataRoutes.describeEntry(key, result));
             } else {
               onFailure(ErrorCode.OVERLOADED, "the reply is full" + RetryAdvice.READ_FEWER_KEYS);
@@ -70,6 +74,7 @@ final class BatchRead {
 
           @Override
           public void onFailure(ErrorCode code, String message) {
+            resultBytes += (long) key.length + message.length();
             entry.complete(new FailureBody(key, code, message));
           }
 

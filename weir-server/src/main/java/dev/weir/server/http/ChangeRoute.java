@@ -6,10 +6,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.server.data.ChangeArguments;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.RequestException;
+import dev.weir.server.data.ScanArguments;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -21,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/changes}: one page of the change feed, or server-sent events of one page each. */
-record ChangeRoute(DataService service) implements Route {
+record ChangeRoute(DataService service, ValueBudget valueBudget) implements Route {
   static final String PATH = "/v1/changes";
 
   /** A closed connection is noticed at a write. */
@@ -49,7 +52,15 @@ record ChangeRoute(DataService service) implements Route {
                 cursor, DataRoutes.parseScanArguments(call, null), call.parameters().get("block"))
             .toQuery();
     // The first event gives a stream its id at once, so that a reconnection misses nothing.
-    return readPage(call, isStream ? query.withCursor(query.cursor(), 0) : query, isStream);
+    ChangeQuery firstQuery = isStream ? query.withCursor(query.cursor(), 0) : query;
+    return valueBudget.runWithReservation(
+        ValueBudget.Use.RESULT,
+        reservation -> {
+          if (!reservation.tryAddBytes(ScanArguments.estimateCursorBytes(cursor))) {
+            throw HttpError.of(ErrorCode.OVERLOADED, "too many large cursors are in flight");
+          }
+          return readPage(call, firstQuery, isStream);
+        });
   }
 
   private static boolean acceptsEvents(HttpHeaders headers) {
@@ -106,7 +117,7 @@ record ChangeRoute(DataService service) implements Route {
             page.cursor().encodeToken(),
             page.cursor().isCaughtUp(),
             DataRoutes.describeChanges(page.entries())),
-        DataRoutes.sumEntryBytes(page.entries()));
+        RangeResult.estimateHeapBytes(page.entries()));
   }
 
   private HttpReply describeEvent(ChangeQuery query, ChangeResult page) {
@@ -134,7 +145,7 @@ record ChangeRoute(DataService service) implements Route {
               .put(EVENT_END)
               .array();
         },
-        json.valueBytes(),
+        json.resultBytes(),
         nextEvent);
   }
 }

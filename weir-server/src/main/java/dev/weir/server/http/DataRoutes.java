@@ -67,7 +67,7 @@ public final class DataRoutes {
         .addRoute("GET", "/v1/hot-keys", Access.OPERATOR, call -> listHotKeys(service, call))
         .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call))
         .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call))
-        .addRoute("GET", ChangeRoute.PATH, Access.CLIENT, new ChangeRoute(service));
+        .addRoute("GET", ChangeRoute.PATH, Access.CLIENT, new ChangeRoute(service, valueBudget));
   }
 
   private static CompletableFuture<HttpReply> write(
@@ -167,14 +167,16 @@ public final class DataRoutes {
 
   private static HttpReply describeResult(ReadResult result) {
     return HttpReply.ofValues(
-        result.siblings().isEmpty() ? 404 : 200, createReadBody(result), result.getValueBytes());
+        result.siblings().isEmpty() ? 404 : 200,
+        createReadBody(result),
+        result.estimateHeapBytes());
   }
 
   private static HttpReply describePage(RangeResult page) {
     return HttpReply.ofValues(
         200,
         new RangeBody(RangeArguments.encodeCursor(page), describeEntries(page.entries())),
-        sumEntryBytes(page.entries()));
+        RangeResult.estimateHeapBytes(page.entries()));
   }
 
   static List<EntryBody> describeEntries(List<RangeResult.Entry> entries) {
@@ -191,12 +193,6 @@ public final class DataRoutes {
                 new EntryBody(
                     it.key().getBytes(), createReadBody(it.result(), /* showsExpiry= */ true)))
         .toList();
-  }
-
-  static long sumEntryBytes(List<RangeResult.Entry> entries) {
-    return entries.stream()
-        .mapToLong(entry -> entry.key().getBytes().length + entry.result().getValueBytes())
-        .sum();
   }
 
   static EntryBody describeEntry(byte[] key, ReadResult result) {

@@ -363,8 +363,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Only reads have values, so a write that succeeded is never reported as refused. */
   private HttpReply reserveReply(HttpReply reply) {
-    if (reply.valueBytes() > 0) {
-      reservation.addBytes(reply.valueBytes());
+    if (reply.resultBytes() > 0) {
+      reservation.addBytes(reply.resultBytes());
     }
     return reply;
   }
@@ -373,7 +373,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       ChannelHandlerContext context, HttpReply reply) {
     return CompletableFuture.supplyAsync(
         () -> context.channel().isOpen() ? reply.serializeBody() : ABANDONED,
-        reply.valueBytes() > BodyBudget.GUARANTEED_BYTES
+        reply.resultBytes() > BodyBudget.GUARANTEED_BYTES
             ? resources.serializer()
             : context.executor());
   }
@@ -499,7 +499,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     cancelBodyTimer();
-    reservation.release();
+    // A running route still refers to its bytes. The failed write of its reply releases them.
+    if (!isRouteRunning) {
+      reservation.release();
+    }
   }
 
   @Override

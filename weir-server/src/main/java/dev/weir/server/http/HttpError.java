@@ -6,6 +6,7 @@ import dev.weir.protocol.ErrorCode;
 public final class HttpError extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  private static final int MAX_QUOTING_MESSAGE_LENGTH = 4096;
   private final int status;
   private final String code;
 
@@ -16,7 +17,17 @@ public final class HttpError extends RuntimeException {
   }
 
   public static HttpError createBadRequest(String message) {
-    return of(ErrorCode.ERR, message);
+    return createQuoting(400, ErrorCode.ERR, message);
+  }
+
+  /** Truncates a {@code message} that quotes the request, because no budget counts an error. */
+  static HttpError createQuoting(int status, ErrorCode code, String message) {
+    return new HttpError(
+        status,
+        code.name(),
+        message.length() <= MAX_QUOTING_MESSAGE_LENGTH
+            ? message
+            : message.substring(0, MAX_QUOTING_MESSAGE_LENGTH) + "...");
   }
 
   public static HttpError of(ErrorCode code, String message) {

@@ -17,14 +17,15 @@ import org.jspecify.annotations.Nullable;
  * The reply of a {@link Route}.
  *
  * @param body called on the HTTP thread, which keeps serialization off the node's event loop
- * @param valueBytes the size of the stored values that {@code body} refers to
+ * @param resultBytes the heap that {@code body} refers to, with metadata. Its encoding is at most
+ *     4/3 of that.
  * @param nextEvent continues a stream of server-sent events once {@code body} is sent
  */
 public record HttpReply(
     int status,
     String contentType,
     Supplier<byte[]> body,
-    long valueBytes,
+    long resultBytes,
     @Nullable Route nextEvent) {
   static final String EVENT_STREAM_TYPE = "text/event-stream";
 
@@ -32,23 +33,23 @@ public record HttpReply(
   public static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
-  public HttpReply(int status, String contentType, Supplier<byte[]> body, long valueBytes) {
-    this(status, contentType, body, valueBytes, null);
+  public HttpReply(int status, String contentType, Supplier<byte[]> body, long resultBytes) {
+    this(status, contentType, body, resultBytes, null);
   }
 
   public HttpReply(int status, String contentType, Supplier<byte[]> body) {
     this(status, contentType, body, 0);
   }
 
-  /** As {@link #ofJson}, for a {@code value} that holds {@code valueBytes} of stored values. */
-  static HttpReply ofValues(int status, Object value, long valueBytes) {
+  /** As {@link #ofJson}, for a {@code value} that holds {@code resultBytes} of read results. */
+  static HttpReply ofValues(int status, Object value, long resultBytes) {
     return new HttpReply(
-        status, "application/json", () -> encodeValues(value, valueBytes), valueBytes);
+        status, "application/json", () -> encodeValues(value, resultBytes), resultBytes);
   }
 
   /** Jackson's own buffer would be a second copy of the encoding on the heap. */
-  private static byte[] encodeValues(Object value, long valueBytes) {
-    ByteBuf buffer = PooledByteBufAllocator.DEFAULT.directBuffer((int) (valueBytes * 3 / 2));
+  private static byte[] encodeValues(Object value, long resultBytes) {
+    ByteBuf buffer = PooledByteBufAllocator.DEFAULT.directBuffer((int) (resultBytes * 3 / 2));
     try (OutputStream output = new ByteBufOutputStream(buffer)) {
       JSON.writeValue(output, value);
       return ByteBufUtil.getBytes(buffer);

@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.weir.protocol.ErrorCode;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Authenticator.Protocol;
 import dev.weir.server.config.Credentials;
@@ -76,9 +77,9 @@ public final class RequestGuard {
         && !host.equalsIgnoreCase(advertisedHost)
         && !NetUtil.isValidIpV4Address(host)
         && !NetUtil.isValidIpV6Address(host)) {
-      throw new HttpError(
+      throw HttpError.createQuoting(
           403,
-          "NOAUTH",
+          ErrorCode.NOAUTH,
           "without a password, Host must be localhost, an IP address or %s, but is '%s'"
               .formatted(advertisedHost, host));
     }

@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
@@ -96,9 +97,10 @@ public final class Router {
       throw HttpError.createBadRequest("malformed URI: " + e.getMessage());
     }
     if (allowedMethods.isEmpty()) {
-      throw new HttpError(404, "ERR", "no such path: " + decoder.rawPath());
+      throw HttpError.createQuoting(404, ErrorCode.ERR, "no such path: " + decoder.rawPath());
     }
-    throw new HttpError(405, "ERR", "method " + method + " is not one of " + allowedMethods);
+    throw HttpError.createQuoting(
+        405, ErrorCode.ERR, "method " + method + " is not one of " + allowedMethods);
   }
 
   private static Map<String, byte[]> decodeParameters(

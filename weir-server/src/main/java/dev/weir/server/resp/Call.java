@@ -16,6 +16,9 @@ final class Call {
    */
   boolean usesSloppyQuorum;
 
+  /** It is no write, so an error may replace a large reply. */
+  boolean isReplyRefusable;
+
   /** The size of the read results that {@link #reply} refers to. */
   long reservedBytes;
 

@@ -36,7 +36,7 @@ final class ChangeRead extends PageRead<ChangeResult> {
 
   @Override
   long estimateReplyBytes(ChangeResult page) {
-    return RangeRead.estimateEntryBytes(page.entries())
+    return RangeResult.estimateHeapBytes(page.entries())
         + (showsExpiry
             ? EXPIRY_BYTES_PER_SIBLING
                 * page.entries().stream().mapToLong(it -> it.result().siblings().size() + 1L).sum()

@@ -63,6 +63,7 @@ record CommandDispatcher(
       return;
     }
     Call call = session.replies.startCall(receipt, requestBytes);
+    call.isReplyRefusable = command == null || !command.isWrite();
     ReplyWriter reply;
     try {
       if (command == null) {
@@ -92,6 +93,9 @@ record CommandDispatcher(
         command == Command.KV_MGET || command == Command.KV_MGETSTALE
             ? arguments.length * KEY_OPERATION_BYTES
             : 0;
+    if (command == Command.KV_SCAN || command == Command.KV_CHANGES) {
+      requestBytes += ScanOptions.estimateQueryBytes(command, arguments);
+    }
     for (byte[] argument : arguments) {
       requestBytes += RequestDecoder.ARGUMENT_OVERHEAD_BYTES + argument.length;
     }

@@ -44,9 +44,6 @@ final class DataCommands {
    */
   private static final long MAX_BATCH_RESULT_BYTES = 1 << 20;
 
-  /** An upper estimate of the RESP framing and numbers of one sibling. */
-  private static final int SIBLING_OVERHEAD_BYTES = 80;
-
   /** A sequence of 19 digits with its RESP framing. */
   private static final int MAX_SEQUENCE_BYTES = 26;
 
@@ -322,7 +319,7 @@ final class DataCommands {
       if (result.source() == ReadSource.QUORUM) {
         session.progress.recordSuccess(startedNanos, loop.getNanos());
       }
-      long replyBytes = estimateResultBytes(result);
+      long replyBytes = result.estimateHeapBytes();
       if (!session.replies.tryReserve(call, replyBytes)) {
         receiver.accept(ReplyQueue.REPLIES_FULL);
       } else if (command == Command.GET) {
@@ -416,15 +413,6 @@ final class DataCommands {
         ? ReplyWriter.NULL
         : (output, version) ->
             RespWriter.writeBulkString(output, Objects.requireNonNull(siblings.get(0).value()));
-  }
-
-  static long estimateResultBytes(ReadResult result) {
-    long replyBytes = result.context().length;
-    for (Version sibling : result.siblings()) {
-      replyBytes +=
-          SIBLING_OVERHEAD_BYTES + sibling.valueLength() + sibling.dot().actor().id().length;
-    }
-    return replyBytes;
   }
 
   static CompositeReply describeResult(ReadResult result) {

@@ -181,7 +181,7 @@ record DirectCommands(DataCommands data, DataService service) {
     public void onSuccess(DirectReply<ReadResult> reply) {
       boolean hasMemory = true;
       if (reply.result() != null) {
-        long replyBytes = DataCommands.estimateResultBytes(reply.result());
+        long replyBytes = reply.result().estimateHeapBytes();
         hasMemory = session.replies.tryReserve(call, replyBytes);
         session.sequencer.recordResult(replyBytes);
       }

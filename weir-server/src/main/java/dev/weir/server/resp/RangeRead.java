@@ -36,16 +36,7 @@ final class RangeRead extends PageRead<RangeResult> {
 
   @Override
   long estimateReplyBytes(RangeResult page) {
-    return estimateEntryBytes(page.entries());
-  }
-
-  static long estimateEntryBytes(List<RangeResult.Entry> entries) {
-    long replyBytes = 0;
-    for (RangeResult.Entry entry : entries) {
-      replyBytes +=
-          entry.key().getBytes().length + DataCommands.estimateResultBytes(entry.result());
-    }
-    return replyBytes;
+    return RangeResult.estimateHeapBytes(page.entries());
   }
 
   @Override

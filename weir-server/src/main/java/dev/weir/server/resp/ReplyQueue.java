@@ -10,6 +10,7 @@ import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.OutputBuffer;
 import dev.weir.server.resp.DeadlinePolicy.Receipt;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +145,28 @@ final class ReplyQueue {
     if (remainingParts.isEmpty()) {
       writeReadyReplies(1);
     }
+    if (call.replyCount > 0
+        && call.isReplyRefusable
+        && call.reservedBytes == 0
+        && channel.isOpen()) {
+      call.reply = encodeWaitingReply(call, reply);
+    }
+  }
+
+  /**
+   * The objects of a reply such as that of {@code COMMAND} have no known size, but its bytes do.
+   */
+  private ReplyWriter encodeWaitingReply(Call call, ReplyWriter reply) {
+    ByteBuf buffer = Unpooled.buffer();
+    try {
+      reply.writeTo(buffer, version);
+    } catch (RuntimeException e) {
+      return reportFailure("RESP encoding", e);
+    }
+    int replyBytes = buffer.readableBytes();
+    return replyBytes <= CALL_OVERHEAD_BYTES || tryReserve(call, replyBytes)
+        ? ReplyWriter.copyEncoded(buffer)
+        : REPLIES_FULL;
   }
 
   /** Answers commands that do not run. A series of equal refusals takes constant memory. */

@@ -32,6 +32,10 @@ interface ReplyWriter {
   static ReplyWriter ofEncoded(Consumer<ByteBuf> encoder) {
     ByteBuf buffer = Unpooled.buffer();
     encoder.accept(buffer);
+    return copyEncoded(buffer);
+  }
+
+  static ReplyWriter copyEncoded(ByteBuf buffer) {
     byte[] bytes = ByteBufUtil.getBytes(buffer);
     return (output, version) -> output.writeBytes(bytes);
   }

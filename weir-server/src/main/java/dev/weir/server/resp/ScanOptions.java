@@ -2,6 +2,8 @@ package dev.weir.server.resp;
 
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.range.ScanQuery;
+import dev.weir.core.store.Glob;
+import dev.weir.server.data.Arguments;
 import dev.weir.server.data.ChangeArguments;
 import dev.weir.server.data.ScanArguments;
 import java.util.ArrayList;
@@ -35,6 +37,20 @@ final class ScanOptions {
     return new ChangeArguments(
             arguments[1], options.getScanArguments(), options.getArgument("BLOCK", 1))
         .toQuery();
+  }
+
+  /** Returns the heap that the parsed query adds to {@code arguments}, which may be invalid. */
+  static int estimateQueryBytes(Command command, byte[][] arguments) {
+    int queryBytes =
+        command == Command.KV_CHANGES && arguments.length > 1
+            ? ScanArguments.estimateCursorBytes(arguments[1])
+            : 0;
+    for (int index = 1; index + 1 < arguments.length; index++) {
+      if (Arguments.matchesKeyword(arguments[index], "MATCH")) {
+        queryBytes += Glob.getTableBytes(arguments[index + 1].length);
+      }
+    }
+    return queryBytes;
   }
 
   static boolean hasExpiryOption(byte[][] arguments) {

@@ -139,6 +139,14 @@ public final class SimulatedClientPort implements AutoCloseable {
     };
   }
 
+  long getRequestBytes() {
+    return resources.requestBudget().getUsedBytes();
+  }
+
+  long getReplyBytes() {
+    return resources.replyBudget().getUsedBytes();
+  }
+
   public void runFor(Duration duration) {
     TestSupport.runOnLoop(outputLoop, () -> cluster.runFor(duration));
   }

@@ -1,0 +1,85 @@
+package dev.weir.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.weir.core.Node;
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ValueBudget;
+import dev.weir.server.data.DataService;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reply's reservation covers its body, also if that is mostly metadata. */
+class ReplySizeTest {
+  @AutoClose private final NettyEventLoop loop = new NettyEventLoop("test", Settings.DEFAULTS);
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
+  private final SimulatedHost host = cluster.getHost(0);
+  private final Router router = new Router();
+
+  ReplySizeTest() {
+    Node node = host.getNode();
+    var service =
+        new DataService(
+            loop, node.getCoordinator(), node.getDirect(), node.getRanges(), node.getChanges());
+    DataRoutes.register(router, service, new ValueBudget(1 << 30));
+  }
+
+  private HttpReply sendRequest(String method, String uri) {
+    Router.Match match = router.findRoute(method, uri);
+    long nowNanos = host.getLoop().getNanos();
+    var call =
+        new HttpCall(
+            match.parameters(),
+            match.repeatedValues(),
+            EmptyHttpHeaders.INSTANCE,
+            new byte[1],
+            "",
+            nowNanos,
+            nowNanos,
+            () -> true,
+            () -> true);
+    return cluster.callNode(host, node -> match.route().handle(call));
+  }
+
+  private void writeSiblings(String key) {
+    for (int index = 0; index < 60; index++) {
+      assertThat(
+              sendRequest("PUT", "/v1/kv/" + key + "?seq=1&writer=" + "w".repeat(125) + index)
+                  .status())
+          .isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/v1/kv/{t}k",
+        "/v1/kv?key={t}k",
+        "/v1/range/t",
+        "/v1/scan",
+        "/v1/changes?cursor=START"
+      })
+  void reservesTheMetadataOfSiblings(String uri) {
+    writeSiblings("{t}k");
+
+    HttpReply reply = sendRequest("GET", uri);
+
+    assertThat((long) reply.body().get().length).isBetween(60L * 125, reply.resultBytes() * 4 / 3);
+  }
+
+  @Test
+  void errorQuotesLittleOfTheRequest() {
+    HttpError error =
+        catchThrowableOfType(
+            HttpError.class, () -> router.findRoute("GET", "/" + "x".repeat(80_000)));
+
+    assertThat(error.toReply().body().get()).hasSizeLessThan((int) BodyBudget.GUARANTEED_BYTES);
+  }
+}
