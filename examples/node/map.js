@@ -9,6 +9,7 @@ const { pipeline } = require("node:stream/promises");
 const { isTransient, openClient } = require("./connection");
 
 const PAGE = readFileSync(`${__dirname}/map.html`);
+const LOOPBACK_HOST = /^(localhost|127\.0\.0\.1|\[::1\])(:\d+)?$/i;
 const FEED_OPTIONS = ["MATCH", "vehicle:*:position", "BLOCK", 1000, "WITHEXPIRY"];
 
 /** A blocked read delays the later replies of its connection, so each stream has its own. */
@@ -34,6 +35,11 @@ async function* generateEvents(address, cursor) {
 }
 
 function handleRequest(address, request, response) {
+  // After DNS rebinding, another site's page reaches this server under that site's host name.
+  if (!LOOPBACK_HOST.test(request.headers.host ?? "")) {
+    response.writeHead(403).end("Host must be localhost or 127.0.0.1\n");
+    return;
+  }
   if (request.url !== "/positions") {
     response.writeHead(200, { "content-type": "text/html; charset=utf-8" }).end(PAGE);
     return;
