@@ -8,6 +8,7 @@ import dev.weir.cli.export.CursorFile;
 import dev.weir.cli.export.JsonLines;
 import dev.weir.cli.export.PageSource;
 import dev.weir.cli.export.StandardOutput;
+import dev.weir.cli.export.TerminalEscaper;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
 import dev.weir.client.WeirClient;
@@ -96,7 +97,8 @@ public final class ChangesCommand implements Callable<Integer> {
           remainingCount == 0 || (stopsWhenCaughtUp && page.isCaughtUp())
               ? null
               : readPage(client, query.after(page.cursor()).limit(remainingCount));
-      byte[] lines = JsonLines.encodeEntries(page.entries());
+      byte[] lines =
+          TerminalEscaper.ofStandardOutput().escapeLines(JsonLines.encodeEntries(page.entries()));
       System.out.write(lines);
       if (System.out.checkError()) {
         return;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.api.CommandException;
+import dev.weir.cli.export.TerminalEscaper;
 import dev.weir.client.ReadResult;
 import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
@@ -183,7 +184,7 @@ public final class DataCommands {
       }
       printNotes(result);
       for (Sibling sibling : result.siblings()) {
-        System.out.write(sibling.value());
+        System.out.write(TerminalEscaper.ofStandardOutput().escapeLines(sibling.value()));
         System.out.println();
       }
       return result.siblings().isEmpty() ? 1 : 0;

@@ -3,6 +3,7 @@ package dev.weir.cli.command;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.weir.cli.export.TerminalEscaper;
 import dev.weir.client.RangePage;
 import dev.weir.client.RangeQuery;
 import dev.weir.client.Sibling;
@@ -60,7 +61,8 @@ public final class RangeCommand implements Callable<Integer> {
       if (options.json) {
         printJson(client, query, output);
       } else {
-        printEntries(client, query, entry -> printLines(entry, output));
+        var escaper = TerminalEscaper.ofStandardOutput();
+        printEntries(client, query, entry -> printLines(entry, escaper, output));
       }
     } finally {
       output.flush();
@@ -113,11 +115,12 @@ public final class RangeCommand implements Callable<Integer> {
     json.flush();
   }
 
-  private static void printLines(RangePage.Entry entry, OutputStream output) throws IOException {
+  private static void printLines(
+      RangePage.Entry entry, TerminalEscaper escaper, OutputStream output) throws IOException {
     for (Sibling sibling : entry.result().siblings()) {
-      output.write(entry.key());
+      output.write(escaper.escapeField(entry.key()));
       output.write('\t');
-      output.write(sibling.value());
+      output.write(escaper.escapeField(sibling.value()));
       output.write('\n');
     }
   }

@@ -6,6 +6,7 @@ import dev.weir.cli.export.Export;
 import dev.weir.cli.export.JsonLines;
 import dev.weir.cli.export.PageSource;
 import dev.weir.cli.export.ScanSelection;
+import dev.weir.cli.export.TerminalEscaper;
 import dev.weir.client.RangePage;
 import dev.weir.client.WeirClient;
 import dev.weir.server.backup.SlotRange;
@@ -75,7 +76,9 @@ public final class ScanCommands {
             page.cursor() == null || remainingCount == 0
                 ? null
                 : source.readPage(selection, page.cursor(), remainingCount);
-        System.out.write(JsonLines.encodeEntries(page.entries()));
+        System.out.write(
+            TerminalEscaper.ofStandardOutput()
+                .escapeLines(JsonLines.encodeEntries(page.entries())));
         if (System.out.checkError()) {
           return;
         }

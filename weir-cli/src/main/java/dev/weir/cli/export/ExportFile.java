@@ -16,9 +16,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,10 @@ final class ExportFile implements Closeable {
   record Checkpoint(
       ScanSelection selection, List<Position> positions, long keyCount, long byteCount) {}
 
+  /** The checkpoint's cursors contain keys, so it is private too. */
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
   private final Path file;
   private final Path partialFile;
   private final Path checkpointFile;
@@ -56,7 +63,7 @@ final class ExportFile implements Closeable {
     checkpointFile = Path.of(file + ".checkpoint");
     current =
         new Checkpoint(selection, Collections.nCopies(shardCount, new Position(null, false)), 0, 0);
-    channel = FileChannel.open(partialFile, CREATE, WRITE);
+    channel = FileChannel.open(partialFile, Set.of(CREATE, WRITE), OWNER_ONLY);
   }
 
   /** Locks the output, and continues from an earlier export's checkpoint if there is one. */
@@ -121,7 +128,8 @@ final class ExportFile implements Closeable {
   void saveCheckpoint() throws IOException {
     Checkpoint checkpoint = current;
     channel.force(true);
-    DurableFiles.replaceFile(checkpointFile, new ObjectMapper().writeValueAsBytes(checkpoint));
+    DurableFiles.replaceFile(
+        checkpointFile, new ObjectMapper().writeValueAsBytes(checkpoint), OWNER_ONLY);
   }
 
   void publishFile() throws IOException {

@@ -13,13 +13,22 @@ public final class StandardOutput {
   // The file types of st_mode.
   private static final int TYPE_MASK = 0xF000;
   private static final int PIPE_TYPE = 0x1000;
+  private static final int CHARACTER_DEVICE_TYPE = 0x2000;
   private static final int REGULAR_FILE_TYPE = 0x8000;
 
   private StandardOutput() {}
 
+  private static int readFileType() throws IOException {
+    return Files.exists(PATH) ? (Integer) Files.getAttribute(PATH, "unix:mode") & TYPE_MASK : 0;
+  }
+
+  /** Returns true for any character device. {@link System#console} also needs standard input. */
+  public static boolean isTerminal() throws IOException {
+    return readFileType() == CHARACTER_DEVICE_TYPE;
+  }
+
   public static CursorFile.Output detectOutput() throws IOException {
-    int mode = Files.exists(PATH) ? (Integer) Files.getAttribute(PATH, "unix:mode") : 0;
-    return switch (mode & TYPE_MASK) {
+    return switch (readFileType()) {
       case REGULAR_FILE_TYPE ->
           () -> {
             FileDescriptor.out.sync();

@@ -16,6 +16,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -110,5 +111,17 @@ class ExportTest {
     assertThat(line).hasLineCount(1).contains("é", "🚚");
     assertThat(entry.get("key").asText()).isEqualTo(text);
     assertThat(entry.at("/siblings/0/value_base64").binaryValue()).isEqualTo(encodedSurrogate);
+  }
+
+  @Test
+  void onlyTheOwnerCanReadItsFiles() throws Exception {
+    runExport("complete", SELECTION, createSource(NO_SLOT));
+    assertThatThrownBy(() -> runExport("out", SELECTION, createSource(15)))
+        .hasMessageContaining("no quorum");
+
+    for (String name : List.of("complete", "out.partial", "out.checkpoint")) {
+      assertThat(Files.getPosixFilePermissions(directory.resolve(name)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
   }
 }

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -31,10 +32,12 @@ public final class DurableFiles {
   private DurableFiles() {}
 
   /** Atomically replaces the content of {@code file}. */
-  public static void replaceFile(Path file, byte[] content) throws IOException {
+  public static void replaceFile(Path file, byte[] content, FileAttribute<?>... attributes)
+      throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
     // One descriptor for both: Linux may not report a writeback error to one opened later.
-    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, TRUNCATE_EXISTING, WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(temporaryFile, Set.of(CREATE, TRUNCATE_EXISTING, WRITE), attributes)) {
       Channels.newOutputStream(channel).write(content);
       channel.force(true);
     }
