@@ -70,7 +70,9 @@ final class DataCommands {
   /** {@code value} is null for a delete. */
   @Nullable ReplyWriter startWrite(
       Session session, Call call, byte[][] arguments, byte @Nullable [] value) {
-    if (!admitWrite(session, call) || session.writeWindow.isOverflowing()) {
+    if (!admitWrite(session, call)
+        || (session.writeWindow.isOverflowing()
+            && (session.replies.isUnordered() || session.isStalled(loop.getNanos())))) {
       return QUEUE_FULL;
     }
     WriteRequest request = parseWrite(arguments, value);
@@ -199,7 +201,7 @@ final class DataCommands {
     private final Session session;
     private final Call call;
     private final WriteRequest request;
-    private final int weight;
+    private final int requestBytes;
     private long startedNanos;
 
     Write(Session session, Call call, WriteRequest request) {
@@ -207,13 +209,13 @@ final class DataCommands {
       this.session = session;
       this.call = call;
       this.request = request;
-      weight = WriteWindows.computeWeight(call.requestBytes);
+      requestBytes = call.requestBytes;
       call.usesSloppyQuorum = request.writer() == null || request.context() == null;
     }
 
     @Override
     void start() {
-      session.writeWindow.startWrite(weight, loop.getNanos());
+      session.writeWindow.startWrite(requestBytes, loop.getNanos());
       if (writerQueues == null || request.writer() == null) {
         recordStart();
         sendRequest(this);
@@ -243,7 +245,7 @@ final class DataCommands {
     public void onSuccess(WriteOutcome outcome) {
       long nowNanos = loop.getNanos();
       session.progress.recordSuccess(startedNanos, nowNanos);
-      session.writeWindow.recordSuccess(weight, startedNanos, nowNanos);
+      session.writeWindow.recordSuccess(requestBytes, startedNanos, nowNanos);
       finishWrite(outcome == WriteOutcome.OK ? ReplyWriter.OK : HINTED);
     }
 
@@ -251,7 +253,7 @@ final class DataCommands {
     public void onFailure(ErrorCode code, String message) {
       long nowNanos = loop.getNanos();
       session.recordFailure(session.progress, code, startedNanos, nowNanos);
-      session.writeWindow.recordFailure(weight, nowNanos - startedNanos);
+      session.writeWindow.recordFailure(requestBytes, nowNanos - startedNanos);
       finishWrite(ReplyWriter.ofError(code, message));
     }
 

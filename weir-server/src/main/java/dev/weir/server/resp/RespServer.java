@@ -86,6 +86,7 @@ public final class RespServer {
         service,
         new Commands(data, new NodeCommands(context.loop(), service, data, cluster), cluster),
         DirectMemoryLimits.of(settings),
+        settings.get(Coordinator.MAX_WRITE_BYTES),
         settings.get(Coordinator.TIMEOUT_MS));
   }
 
@@ -99,6 +100,7 @@ public final class RespServer {
         upstream,
         new Commands(data, new ProxyCommands(context.loop(), upstream, data), cluster),
         new DirectMemoryLimits(PlatformDependent.maxDirectMemory()),
+        (long) upstream.getAdmissionLimit() * WriteWindows.BYTES_PER_WEIGHT,
         timeoutMs);
   }
 
@@ -107,6 +109,7 @@ public final class RespServer {
       DataBackend backend,
       Commands commands,
       DirectMemoryLimits limits,
+      long maxWriteBytes,
       long timeoutMs) {
     loop = context.loop();
     Settings settings = context.settings();
@@ -137,7 +140,7 @@ public final class RespServer {
             budget,
             dispatcher,
             deadlines,
-            new WriteWindows(backend::getAdmissionLimit, loop.getNanos()),
+            new WriteWindows(backend::getAdmissionLimit, maxWriteBytes, loop.getNanos()),
             backend::hasReadBacklog);
     loop.scheduleRepeating(TICK_MS, this::runTick);
   }

@@ -29,7 +29,7 @@ final class WriteWindows {
   private static final int MAX_HELD_TO_FREE_RATIO = 15;
 
   /** The ratio of the default admission limits for bytes and for requests. */
-  private static final int BYTES_PER_WEIGHT = 4096;
+  static final int BYTES_PER_WEIGHT = 4096;
 
   private static final double MIN_TARGET_DELAY_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(16);
 
@@ -39,7 +39,10 @@ final class WriteWindows {
   private static final double MIN_GAIN = -0.5;
 
   private final IntSupplier admissionLimit;
+  private final long maxWriteBytes;
   private int totalWeight;
+  private int totalCount;
+  private long totalBytes;
   private int activeWindowCount;
   private int baseSampleCount;
 
@@ -49,12 +52,13 @@ final class WriteWindows {
   /** The moving mean of the latency that the pipelines of this node do not cause. */
   private double baseLatencyNanos;
 
-  WriteWindows(IntSupplier admissionLimit, long nowNanos) {
+  WriteWindows(IntSupplier admissionLimit, long maxWriteBytes, long nowNanos) {
+    this.maxWriteBytes = maxWriteBytes;
     lastExcessNanos = nowNanos;
     this.admissionLimit = admissionLimit;
   }
 
-  static int computeWeight(int requestBytes) {
+  private static int computeWeight(int requestBytes) {
     return 1 + requestBytes / BYTES_PER_WEIGHT;
   }
 
@@ -70,6 +74,8 @@ final class WriteWindows {
   /** The running writes of one connection. */
   final class Window {
     private int runningWeight;
+    private int runningCount;
+    private long runningBytes;
 
     /** Falls below 0, so that lasting lateness ends its use until the base latency is measured. */
     private double earnedWeight;
@@ -80,11 +86,15 @@ final class WriteWindows {
 
     /**
      * Returns whether a further write must be refused, to leave admission for lighter connections.
-     * Only a connection without backpressure gets that far: an unordered or a stalled one.
+     * It applies only to a connection without backpressure: an unordered or a stalled one.
      */
     boolean isOverflowing() {
-      return runningWeight
-          > MAX_HELD_TO_FREE_RATIO * Math.max(0L, admissionLimit.getAsInt() - totalWeight);
+      return exceedsShare(runningCount, (long) admissionLimit.getAsInt() - totalCount)
+          || exceedsShare(runningBytes, maxWriteBytes - totalBytes);
+    }
+
+    private static boolean exceedsShare(long heldAmount, long freeAmount) {
+      return heldAmount > (double) MAX_HELD_TO_FREE_RATIO * Math.max(0, freeAmount);
     }
 
     private boolean isWithinShare(int extraWeight) {
@@ -92,38 +102,46 @@ final class WriteWindows {
       return runningWeight == 0 || runningWeight < baseWeight / activeWindowCount + extraWeight;
     }
 
-    void startWrite(int weight, long nowNanos) {
+    void startWrite(int requestBytes, long nowNanos) {
       if (!isWithinShare(0)) {
         lastExcessNanos = nowNanos;
       }
       activeWindowCount += runningWeight == 0 ? 1 : 0;
-      runningWeight += weight;
-      totalWeight += weight;
+      addRunningWrites(1, requestBytes);
     }
 
-    void recordSuccess(int weight, long startedNanos, long nowNanos) {
+    private void addRunningWrites(int count, int requestBytes) {
+      int weight = count * computeWeight(requestBytes);
+      runningWeight += weight;
+      totalWeight += weight;
+      runningCount += count;
+      totalCount += count;
+      runningBytes += (long) count * requestBytes;
+      totalBytes += (long) count * requestBytes;
+    }
+
+    void recordSuccess(int requestBytes, long startedNanos, long nowNanos) {
       long latencyNanos = nowNanos - startedNanos;
       // A write waits for earlier ones, and for later ones of its batch.
       if (baseSampleCount == 0 || startedNanos - lastExcessNanos > latencyNanos) {
         baseSampleCount = Math.min(BASE_WEIGHT, baseSampleCount + 1);
         baseLatencyNanos += (latencyNanos - baseLatencyNanos) / baseSampleCount;
       }
-      finishWrite(weight, latencyNanos, MAX_GAIN);
+      finishWrite(requestBytes, latencyNanos, MAX_GAIN);
     }
 
     /** A fast failure is no evidence of capacity, so it earns nothing. */
-    void recordFailure(int weight, long latencyNanos) {
-      finishWrite(weight, latencyNanos, 0);
+    void recordFailure(int requestBytes, long latencyNanos) {
+      finishWrite(requestBytes, latencyNanos, 0);
     }
 
-    private void finishWrite(int weight, long latencyNanos, double maxGain) {
+    private void finishWrite(int requestBytes, long latencyNanos, double maxGain) {
       double minGain = runningWeight < MIN_USED_FRACTION * earnedWeight ? 0 : MIN_GAIN;
-      runningWeight -= weight;
-      totalWeight -= weight;
+      addRunningWrites(-1, requestBytes);
       activeWindowCount -= runningWeight == 0 ? 1 : 0;
       double targetDelayNanos = Math.max(MIN_TARGET_DELAY_NANOS, baseLatencyNanos / 2);
       double gain = 1 - (latencyNanos - baseLatencyNanos) / targetDelayNanos;
-      earnedWeight += weight * Math.max(minGain, Math.min(maxGain, gain));
+      earnedWeight += computeWeight(requestBytes) * Math.max(minGain, Math.min(maxGain, gain));
       earnedWeight = Math.max(-BASE_WEIGHT, Math.min(MAX_EARNED_WEIGHT, earnedWeight));
     }
   }

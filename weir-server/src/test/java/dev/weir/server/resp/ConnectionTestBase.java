@@ -77,7 +77,7 @@ abstract class ConnectionTestBase {
             replyBudget,
             dispatcher,
             deadlines,
-            new WriteWindows(() -> 8, nowNanos),
+            new WriteWindows(() -> 8, 32 << 20, nowNanos),
             () -> false);
     var connection = new ClientConnection(resources, channel, 1);
     connections.add(connection);

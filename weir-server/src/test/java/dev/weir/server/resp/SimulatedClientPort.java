@@ -84,7 +84,10 @@ public final class SimulatedClientPort implements AutoCloseable {
                 null),
             new DeadlinePolicy(
                 MILLISECONDS.toNanos(node.getContext().settings().get(Coordinator.TIMEOUT_MS))),
-            new WriteWindows(service::getAdmissionLimit, loop.getNanos()),
+            new WriteWindows(
+                service::getAdmissionLimit,
+                node.getContext().settings().get(Coordinator.MAX_WRITE_BYTES),
+                loop.getNanos()),
             service::hasReadBacklog);
     loop.scheduleRepeating(
         RespServer.TICK_MS, () -> resources.runTick(connections, loop.getNanos(), Long.MAX_VALUE));

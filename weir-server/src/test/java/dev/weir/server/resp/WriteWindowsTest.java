@@ -20,8 +20,8 @@ class WriteWindowsTest {
 
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
   private int admissionLimit = 8192;
-  private final WriteWindows windows = new WriteWindows(() -> admissionLimit, 0);
-  private int weight = 1;
+  private final WriteWindows windows = new WriteWindows(() -> admissionLimit, 32 << 20, 0);
+  private int requestBytes = 100;
   private long serviceNanos = MICROSECONDS.toNanos(10);
   private long delayNanos = MILLISECONDS.toNanos(3);
   private long nowNanos;
@@ -37,7 +37,7 @@ class WriteWindowsTest {
       while (window.hasCapacity()) {
         idleNanos = Math.max(idleNanos, nowNanos) + serviceNanos;
         writes.add(new Write(this, nowNanos, idleNanos + delayNanos));
-        window.startWrite(weight, nowNanos);
+        window.startWrite(requestBytes, nowNanos);
       }
     }
   }
@@ -58,7 +58,7 @@ class WriteWindowsTest {
       nowNanos = write.endNanos;
       maxLatencyNanos = Math.max(maxLatencyNanos, nowNanos - write.startNanos);
       write.pipeline.successCount++;
-      write.pipeline.window.recordSuccess(weight, write.startNanos, nowNanos);
+      write.pipeline.window.recordSuccess(requestBytes, write.startNanos, nowNanos);
       write.pipeline.fillWindow();
     }
     return pipelines.stream().mapToInt(pipeline -> pipeline.successCount).sum();
@@ -117,10 +117,34 @@ class WriteWindowsTest {
   @CsvSource({"256, 100, 255", "8192, 1048576, 31"})
   void pipelinesLeaveAdmissionForOtherClients(int limit, int requestBytes, int maxCount) {
     admissionLimit = limit;
-    weight = WriteWindows.computeWeight(requestBytes);
+    this.requestBytes = requestBytes;
 
     runForOneSecond(startPipelines(6));
 
     assertThat(maxRunningCount).isBetween(maxCount / 2, maxCount);
+  }
+
+  @Test
+  void largeWriteCountsOnceTowardsTheLimitOfRequests() {
+    admissionLimit = 256;
+    windows.createWindow().startWrite(1 << 20, 0);
+    WriteWindows.Window window = windows.createWindow();
+
+    window.startWrite(100, 0);
+
+    assertThat(window.isOverflowing()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 7681", "8191, 3841", "1048576, 31"})
+  void oneConnectionOverflowsBeforeEitherAdmissionLimit(int writeBytes, int expectedCount) {
+    WriteWindows.Window window = windows.createWindow();
+    int count = 0;
+
+    for (; !window.isOverflowing(); count++) {
+      window.startWrite(writeBytes, 0);
+    }
+
+    assertThat(count).isEqualTo(expectedCount);
   }
 }
