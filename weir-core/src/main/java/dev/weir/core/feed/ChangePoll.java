@@ -1,5 +1,6 @@
 package dev.weir.core.feed;
 
+import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.feed.ChangeProtocol.Change;
 import dev.weir.core.feed.ChangeProtocol.ListRequest;
 import dev.weir.core.feed.ChangeProtocol.Listing;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Fills one page: it lists the next keys of every owner's change log, and reads their states.
@@ -30,6 +32,7 @@ final class ChangePoll {
   private static final double LISTING_FACTOR = 1.5;
 
   private static final int MIN_LISTED_COUNT = 16;
+  private static final long MAX_METADATA_BYTES = 1 << 20;
 
   private final PageReads.Dependencies dependencies;
   private final ChangeQuery query;
@@ -109,10 +112,11 @@ final class ChangePoll {
             unused -> {
               Set<Key> deliveredKeys = new HashSet<>();
               ChangeCursor next =
-                  rule.advanceCursor(
-                      cursor,
-                      listings,
-                      (node, listing) -> deliverPrefix(node, listing, reads, deliveredKeys));
+                  deliverKeys(cursor, reads, selectWithinMetadataLimit(keys, reads), deliveredKeys);
+              if (deliveredKeys.isEmpty()) {
+                // The keys within the limit may all follow an unread key in their logs.
+                next = deliverKeys(cursor, reads, key -> true, deliveredKeys);
+              }
               if (deliveredKeys.isEmpty()) {
                 keys.forEach(reads::throwFailure);
                 Map<NodeId, Listing> answered = new LinkedHashMap<>(selected);
@@ -124,6 +128,30 @@ final class ChangePoll {
               keys.retainAll(deliveredKeys);
               return CompletableFuture.completedFuture(createPage(next, keys, reads));
             });
+  }
+
+  /** A listing has only the sizes of values, so the metadata is known only after the reads. */
+  private static Predicate<Key> selectWithinMetadataLimit(Set<Key> keys, PageReads reads) {
+    Set<Key> excessKeys = new HashSet<>();
+    long metadataBytes = 0;
+    for (Key key : keys) {
+      KeyRead read = reads.findRead(key);
+      ReadResult result = read == null ? null : read.result();
+      if (metadataBytes >= MAX_METADATA_BYTES) {
+        excessKeys.add(key);
+      } else if (result != null) {
+        metadataBytes += result.estimateHeapBytes() - result.getValueBytes();
+      }
+    }
+    return key -> !excessKeys.contains(key);
+  }
+
+  private ChangeCursor deliverKeys(
+      ChangeCursor cursor, PageReads reads, Predicate<Key> isIncluded, Set<Key> deliveredKeys) {
+    return rule.advanceCursor(
+        cursor,
+        listings,
+        (node, listing) -> deliverPrefix(node, listing, reads, isIncluded, deliveredKeys));
   }
 
   private ChangeCursor createCursorAfter(ChangeCursor cursor, Key key) {
@@ -150,11 +178,15 @@ final class ChangePoll {
 
   /** Returns how many changes of {@code listing} it has added to {@code deliveredKeys}. */
   private static int deliverPrefix(
-      NodeId node, Listing listing, PageReads reads, Set<Key> deliveredKeys) {
+      NodeId node,
+      Listing listing,
+      PageReads reads,
+      Predicate<Key> isIncluded,
+      Set<Key> deliveredKeys) {
     int count = 0;
     for (Change change : listing.changes()) {
       KeyRead read = reads.findRead(change.key());
-      if (read == null || !read.merged().includesNode(node)) {
+      if (read == null || !isIncluded.test(change.key()) || !read.merged().includesNode(node)) {
         break;
       }
       deliveredKeys.add(change.key());

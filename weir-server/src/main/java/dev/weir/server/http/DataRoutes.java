@@ -63,7 +63,7 @@ public final class DataRoutes {
             call ->
                 valueBudget.runWithReservation(
                     ValueBudget.Use.RESULT,
-                    reservation -> new BatchRead(call, reservation).readKeys(service)))
+                    reservation -> new BatchRead(service, call, reservation).readKeys()))
         .addRoute("GET", "/v1/hot-keys", Access.OPERATOR, call -> listHotKeys(service, call))
         .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call))
         .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call))

@@ -1,8 +1,10 @@
 package dev.weir.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.Node;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
@@ -11,6 +13,12 @@ import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +40,12 @@ class ReplySizeTest {
   }
 
   private HttpReply sendRequest(String method, String uri) {
+    CompletableFuture<HttpReply> reply = submitRequest(method, uri);
+    cluster.runUntil(reply::isDone, SimulatedCluster.REQUEST_TIMEOUT);
+    return reply.join();
+  }
+
+  private CompletableFuture<HttpReply> submitRequest(String method, String uri) {
     Router.Match match = router.findRoute(method, uri);
     long nowNanos = host.getLoop().getNanos();
     var call =
@@ -45,7 +59,7 @@ class ReplySizeTest {
             nowNanos,
             () -> true,
             () -> true);
-    return cluster.callNode(host, node -> match.route().handle(call));
+    return cluster.submitCall(host, node -> match.route().handle(call));
   }
 
   private void writeSiblings(String key) {
@@ -81,5 +95,49 @@ class ReplySizeTest {
             HttpError.class, () -> router.findRoute("GET", "/" + "x".repeat(80_000)));
 
     assertThat(error.toReply().body().get()).hasSizeLessThan((int) BodyBudget.GUARANTEED_BYTES);
+  }
+
+  @Test
+  void feedPageEndsAtItsMetadataLimit() throws IOException {
+    String cursor =
+        HttpReply.JSON
+            .readTree(sendRequest("GET", "/v1/changes?cursor=NOW").body().get())
+            .path("cursor")
+            .asText();
+    int keyCount = 100;
+    for (int index = 0; index < keyCount; index++) {
+      writeSiblings("k" + index);
+    }
+
+    Set<String> keys = new HashSet<>();
+    for (int pageCount = 0; pageCount < 20; pageCount++) {
+      byte[] body = sendRequest("GET", "/v1/changes?cursor=" + cursor).body().get();
+      assertThat(body.length).isLessThan(1 << 20);
+      JsonNode page = HttpReply.JSON.readTree(body);
+      keys.addAll(page.findValuesAsText("key"));
+      cursor = page.path("cursor").asText();
+    }
+    assertThat(keys).hasSize(keyCount);
+  }
+
+  @Test
+  void batchReadsWaitOutsideTheCoordinatorDuringABacklog() {
+    String uri = "/v1/kv?" + "key=k&".repeat(256);
+    List<CompletableFuture<HttpReply>> replies =
+        Stream.generate(() -> submitRequest("GET", uri)).limit(20).toList();
+    int[] maxCount = {0};
+
+    cluster.runUntil(
+        () -> {
+          maxCount[0] =
+              Math.max(
+                  maxCount[0], host.getNode().getCoordinator().getStatus().reads().inFlightCount());
+          return replies.stream().allMatch(CompletableFuture::isDone);
+        },
+        SimulatedCluster.REQUEST_TIMEOUT);
+
+    assertThat(maxCount[0]).isBetween(256, 20 * 256 / 2);
+    assertThat(replies)
+        .noneMatch(it -> new String(it.join().body().get(), US_ASCII).contains("error"));
   }
 }
