@@ -35,6 +35,7 @@ public final class Tls {
     if (contexts != null) {
       addHandler(
           channel, contexts.get().server().newHandler(channel.alloc(), createExecutor(channel)));
+      channel.pipeline().addFirst(new TlsAlertInterceptor());
     }
   }
 
