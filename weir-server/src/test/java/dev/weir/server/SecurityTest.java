@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -188,6 +189,16 @@ class SecurityTest {
         // Sends close_notify and half-closes the socket before the reply exists.
         assertThat(client.appendCommand("KV.PUT", "k", "last").readRawToEnd()).isEqualTo("+OK\r\n");
       }
+      var oldSocket = (SSLSocket) sockets.createSocket("127.0.0.1", firstPort);
+      oldSocket.setEnabledProtocols(new String[] {"TLSv1.2"});
+      try (var client = new RespTestClient(oldSocket)) {
+        assertThat(
+                client
+                    .appendRaw("KV.PUT old v WRITER w SEQ 1\r\n".repeat(50))
+                    .readRawToEnd()
+                    .lines())
+            .hasSize(50);
+      }
     }
   }
 
@@ -208,6 +219,31 @@ class SecurityTest {
       }
       assertThatThrownBy(idle::readReply).isInstanceOf(EOFException.class);
       assertThat(authenticated.call("PING")).isEqualTo("+PONG");
+    }
+  }
+
+  @Test
+  void onlyAConnectionThatMayWriteDisplacesAReadOnlyOne() throws IOException {
+    Map<String, String> environment = new HashMap<>(SECRETS);
+    environment.put("WEIR_READ_ONLY_PASSWORD", "for-readers");
+    WeirServer server =
+        WeirServer.start(
+            TestCluster.createOptions(directory, "n0", port, List.of("client.max_connections=1"))
+                .environment(environment)
+                .build());
+    try (server;
+        var reader = new RespTestClient(port)) {
+      assertThat(reader.call("AUTH", "for-readers")).isEqualTo("+OK");
+      try (var excess = new RespTestClient(port)) {
+        assertThat(excess.appendRaw("AUTH for-readers\r\nPING\r\n").readRawToEnd())
+            .startsWith("+OK\r\n-OVERLOADED client.max_connections=1");
+      }
+      assertThat(reader.call("PING")).isEqualTo("+PONG");
+      try (var writer = new RespTestClient(port)) {
+        assertThat(writer.call("AUTH", "for-clients")).isEqualTo("+OK");
+        assertThat(writer.call("PING")).isEqualTo("+PONG");
+      }
+      assertThatThrownBy(reader::readReply).isInstanceOf(EOFException.class);
     }
   }
 }

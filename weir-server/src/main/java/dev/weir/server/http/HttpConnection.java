@@ -217,7 +217,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               && !(match.parameters().containsKey("writer")
                   && match.parameters().containsKey("context"));
       resources.guard().checkAccess(match.access(), request, context.channel().remoteAddress());
-      if (!resources.slots().tryClassify(context.channel(), match.access())) {
+      if (!resources.slots().tryClassify(context.channel(), match.access(), isWrite)) {
         isKeepAlive = false;
         throw HttpError.of(
             ErrorCode.OVERLOADED,

@@ -53,6 +53,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final ReadBufferSizer readSizer = new ReadBufferSizer(this::isReadSizeLimited);
   private long authenticationStartNanos;
   private Request.@Nullable Command waitingBarrier;
+  private @Nullable Runnable authenticationListener;
   private int turnArgumentCount;
   private boolean isTurnRequested;
   private long turnRequestNanos;
@@ -163,6 +164,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         && (!isExpiredOnly || isExpired(nowNanos))
         && limits.hasCapacity(nowNanos)) {
       hasRequest = processRequest(readyNanos, nowNanos);
+      notifyIfAuthenticated();
       if (!wasReader && session.isReader() && !isExpiredOnly) {
         turnArgumentCount = MAX_ARGUMENTS_PER_TURN; // It continues in the readers' rotation.
       }
@@ -252,7 +254,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       shedCommands(1, nowNanos);
       return;
     }
-    turnArgumentCount += 1 + arguments.length;
+    turnArgumentCount +=
+        command != null && command.isExpensive(arguments)
+            ? MAX_ARGUMENTS_PER_TURN
+            : 1 + arguments.length;
     session.recordCommand(command, arguments.length);
     if (command != null && command.isBarrier(replies.isUnordered())) {
       waitingBarrier = request;
@@ -324,6 +329,21 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       isTurnRequested = true;
       turnRequestNanos = scheduler.getNanos();
       scheduler.requestTurn(this);
+    }
+  }
+
+  /** {@code listener} runs before the next command of the authenticated session. */
+  void runAfterAuthentication(Runnable listener) {
+    authenticationListener = listener;
+    notifyIfAuthenticated();
+    requestTurn();
+  }
+
+  private void notifyIfAuthenticated() {
+    Runnable listener = authenticationListener;
+    if (listener != null && isAuthenticated()) {
+      authenticationListener = null;
+      listener.run();
     }
   }
 

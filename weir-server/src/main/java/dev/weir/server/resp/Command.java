@@ -108,6 +108,19 @@ enum Command {
     return kind == Kind.BARRIER && !(this == AUTH && isUnordered);
   }
 
+  /**
+   * Returns whether its work grows with the node's keys, connections or ring, and not with {@code
+   * arguments}.
+   */
+  boolean isExpensive(byte[][] arguments) {
+    return this == KV_HOTKEYS
+        || this == CLUSTER
+        || (this == CLIENT
+            && arguments.length > 1
+            && (Arguments.matchesKeyword(arguments[1], "LIST")
+                || Arguments.matchesKeyword(arguments[1], "KILL")));
+  }
+
   boolean isAllowedBeforeAuthentication() {
     return this == AUTH || this == HELLO || this == QUIT;
   }

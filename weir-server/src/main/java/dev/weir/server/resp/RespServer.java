@@ -7,7 +7,7 @@ import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.RespVersion;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Tls;
 import dev.weir.server.data.DataBackend;
@@ -64,13 +64,16 @@ public final class RespServer {
 
   private final NettyEventLoop loop;
   private final ConnectionResources resources;
-  private final EvictingChannelSet refusedChannels;
+
+  /** Beyond the limit: they receive their refusal, or have yet to show that they may write. */
+  private final EvictingChannelSet excessChannels;
+
   private final InputScheduler scheduler;
   private final ReplyBudget budget;
   private final int maxConnectionCount;
   private final long outputTimeoutNanos;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
-  private final Set<ClientConnection> evictionCandidates = new LinkedHashSet<>();
+  private final ConnectionLimit connectionLimit;
   private long lastConnectionId;
   private long refusedConnectionCount;
 
@@ -118,7 +121,8 @@ public final class RespServer {
         new InputScheduler(loop::getNanos, loop::executeAfterNextRead, limits.getInputBytes());
     var descriptors = DescriptorLimits.ofProcess();
     maxConnectionCount = descriptors.getClientConnectionCount(settings, MAX_CONNECTIONS);
-    refusedChannels = new EvictingChannelSet(descriptors.getReserveCount());
+    connectionLimit = new ConnectionLimit(maxConnectionCount, loop::getNanos);
+    excessChannels = new EvictingChannelSet(descriptors.getReserveCount());
     budget =
         new ReplyBudget(settings.get(MAX_REPLY_BYTES), maxConnectionCount, limits, valueBudget);
     outputTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.get(OUTPUT_TIMEOUT_MS));
@@ -147,47 +151,50 @@ public final class RespServer {
 
   /** Takes over a socket accepted on the client port. */
   public void acceptChannel(Channel channel) {
-    if (connections.size() >= maxConnectionCount && !evictUnauthenticated()) {
+    if (!connectionLimit.hasCapacityForWriter()) {
       refuseChannel(channel);
       return;
     }
     var connection = new ClientConnection(resources, channel, ++lastConnectionId);
     connections.add(connection);
-    evictionCandidates.add(connection);
     channel
         .closeFuture()
         .addListener(
             closed -> {
               connections.remove(connection);
-              evictionCandidates.remove(connection);
+              connectionLimit.removeConnection(connection);
             });
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.pipeline().addLast(connection);
+    if (!connectionLimit.tryAdmit(connection)) {
+      excessChannels.addChannel(channel);
+      connection.runAfterAuthentication(() -> admitOrRefuse(connection, channel));
+    }
   }
 
-  /** Closes the oldest connection that has not authenticated; returns false if there is none. */
-  private boolean evictUnauthenticated() {
-    while (!evictionCandidates.isEmpty()) {
-      ClientConnection oldest = evictionCandidates.iterator().next();
-      evictionCandidates.remove(oldest);
-      if (!oldest.isAuthenticated()) {
-        oldest.closeConnection();
-        return true;
-      }
+  private void admitOrRefuse(ClientConnection connection, Channel channel) {
+    if (channel.isOpen() && connectionLimit.tryAdmit(connection)) {
+      excessChannels.removeChannel(channel);
+    } else {
+      refusedConnectionCount++;
+      Session session = connection.getSession();
+      session.replies.refuseCommands(describeConnectionLimit(), 1, loop.getNanos());
+      session.isClosing = true;
     }
-    return false;
+  }
+
+  private ReplyWriter describeConnectionLimit() {
+    return ReplyWriter.ofError(
+        ErrorCode.OVERLOADED, MAX_CONNECTIONS.name() + "=" + maxConnectionCount + " is reached");
   }
 
   private void refuseChannel(Channel channel) {
     refusedConnectionCount++;
     // With TLS, the reply waits for a handshake that the client may never finish.
-    refusedChannels.addChannel(channel);
+    excessChannels.addChannel(channel);
     ByteBuf reply = channel.alloc().buffer();
-    RespWriter.writeError(
-        reply,
-        ErrorCode.OVERLOADED,
-        MAX_CONNECTIONS.name() + "=" + maxConnectionCount + " is reached");
+    describeConnectionLimit().writeTo(reply, RespVersion.RESP2);
     channel.writeAndFlush(reply).addListener(ChannelFutureListener.CLOSE);
   }
 

@@ -129,8 +129,12 @@ final class Session {
     return writerCredit == 0;
   }
 
+  boolean hasWritten() {
+    return writerRole != Role.UNCLASSIFIED;
+  }
+
   boolean isWriter() {
-    return !isReader() && writerRole != Role.UNCLASSIFIED;
+    return !isReader() && hasWritten();
   }
 
   Role getRole() {

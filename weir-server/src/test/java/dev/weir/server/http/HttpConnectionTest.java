@@ -114,7 +114,7 @@ class HttpConnectionTest {
   @Test
   void answersAnEventStreamAboveTheConnectionLimitWithAFailureEvent() {
     for (int i = 0; i < resources.slots().getMaxClientCount(); i++) {
-      resources.slots().tryClassify(new EmbeddedChannel(), Access.CLIENT);
+      resources.slots().tryClassify(new EmbeddedChannel(), Access.CLIENT, /* isWrite= */ false);
     }
 
     assertThat(String.join("", requestEvents(createEventRoute("data: 1\n\n", 0), "")))

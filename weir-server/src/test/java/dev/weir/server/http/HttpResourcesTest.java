@@ -167,6 +167,18 @@ class HttpResourcesTest {
   }
 
   @Test
+  void writeDisplacesTheLeastRecentlyUsedReader() {
+    sendRequest(openConnection(), formatPut("/data", 0));
+    for (int index = 1; index < SLOT_COUNT; index++) {
+      sendRequest(openConnection(), READ);
+    }
+    sendRequest(channels.get(1), READ);
+
+    assertThat(sendRequest(openConnection(), formatPut("/data", 0))).contains(" 200 ");
+    assertThat(channels).filteredOn(it -> !it.isOpen()).containsExactly(channels.get(2));
+  }
+
+  @Test
   void routeThatThrowsFailsAlone() {
     EmbeddedChannel channel = openConnection();
     assertThat(sendRequest(channel, "GET /bug HTTP/1.1\r\n\r\n" + READ))

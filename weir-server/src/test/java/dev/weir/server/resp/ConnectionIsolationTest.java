@@ -179,4 +179,14 @@ class ConnectionIsolationTest extends ConnectionTestBase {
     runAllPasses();
     assertThat(readReplies(writer)).startsWith(INTERNAL_ERROR).endsWith("+PONG\r\n");
   }
+
+  @Test
+  void commandWhoseWorkGrowsWithTheNodeEndsItsTurn() {
+    EmbeddedChannel channel = openConnection();
+
+    sendBytes(channel, "CLIENT KILL ID 7\r\n".repeat(100));
+    runOnLoop(passes.remove());
+
+    assertThat(readReplies(channel)).isEqualTo(":0\r\n");
+  }
 }
