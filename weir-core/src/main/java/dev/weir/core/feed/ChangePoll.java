@@ -130,7 +130,10 @@ final class ChangePoll {
             });
   }
 
-  /** A listing has only the sizes of values, so the metadata is known only after the reads. */
+  /**
+   * A listing has only the sizes of values, so contexts and writers are counted only after the
+   * reads.
+   */
   private static Predicate<Key> selectWithinMetadataLimit(Set<Key> keys, PageReads reads) {
     Set<Key> excessKeys = new HashSet<>();
     long metadataBytes = 0;
@@ -140,7 +143,7 @@ final class ChangePoll {
       if (metadataBytes >= MAX_METADATA_BYTES) {
         excessKeys.add(key);
       } else if (result != null) {
-        metadataBytes += result.estimateHeapBytes() - result.getValueBytes();
+        metadataBytes += result.getContentBytes() - result.getValueBytes();
       }
     }
     return key -> !excessKeys.contains(key);

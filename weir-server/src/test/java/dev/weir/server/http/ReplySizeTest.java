@@ -112,7 +112,7 @@ class ReplySizeTest {
     Set<String> keys = new HashSet<>();
     for (int pageCount = 0; pageCount < 20; pageCount++) {
       byte[] body = sendRequest("GET", "/v1/changes?cursor=" + cursor).body().get();
-      assertThat(body.length).isLessThan(1 << 20);
+      assertThat(body.length).isLessThan(3 << 19);
       JsonNode page = HttpReply.JSON.readTree(body);
       keys.addAll(page.findValuesAsText("key"));
       cursor = page.path("cursor").asText();
