@@ -32,11 +32,11 @@ class RequestFailureTest extends SharedCluster {
           },
           Codec.BOOLEAN::decode);
   private static final RpcMethod<Boolean, Boolean> UNDECODABLE =
-      createMethod(125, BROKEN_DECODER, Codec.BOOLEAN);
+      createMethod(105, BROKEN_DECODER, Codec.BOOLEAN);
   private static final RpcMethod<Boolean, Boolean> UNENCODABLE =
-      createMethod(126, Codec.BOOLEAN, BROKEN_ENCODER);
+      createMethod(106, Codec.BOOLEAN, BROKEN_ENCODER);
   private static final RpcMethod<Boolean, Boolean> THROWING =
-      createMethod(127, Codec.BOOLEAN, Codec.BOOLEAN);
+      createMethod(107, Codec.BOOLEAN, Codec.BOOLEAN);
 
   private static final ResultCallback<ReadResult> THROWING_CALLBACK =
       new ResultCallback<>() {
