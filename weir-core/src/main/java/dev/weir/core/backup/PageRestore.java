@@ -54,7 +54,7 @@ final class PageRestore {
   CompletableFuture<Integer> restorePage() {
     RestoreRequest request = createRequest();
     // A restored value keeps its expiry time, which its new stamp does not show.
-    context.stamps().recordImport();
+    context.stamps().recordImport(!context.protocol7Features().isOpen());
     return callQuorum(node -> sendPage(node, request).thenAccept(reply -> acceptReply(node, reply)))
         .thenApply(durable -> presumedReplacedCount);
   }

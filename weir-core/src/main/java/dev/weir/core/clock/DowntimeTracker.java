@@ -148,10 +148,18 @@ final class DowntimeTracker {
     }
   }
 
-  /** The versions stamped up to {@code stampMs} have only wall times for their expiry. */
-  void recordImport(long stampMs) {
-    long endMs = Math.max(stampMs + 1, recorded.endStampMs());
-    recordDowntime(new Downtime(endMs, computeOffsetMs(stampMs), stampMs + 1));
+  /**
+   * The imports stamped up to {@code stampMs} have only wall times for their expiry. An import is
+   * no downtime, which would make an earlier step of the wall clocks count for clients' values.
+   *
+   * @param mayHaveProtocol6Member whether a member may read imports only from the {@link Downtime}
+   */
+  void recordImport(long stampMs, boolean mayHaveProtocol6Member) {
+    recordDowntime(
+        mayHaveProtocol6Member
+            ? new Downtime(
+                Math.max(stampMs + 1, recorded.endStampMs()), computeOffsetMs(stampMs), stampMs + 1)
+            : new Downtime(recorded.endStampMs(), recorded.offsetMs(), stampMs + 1));
     restores =
         restores.merge(
             new RestorePeriod(

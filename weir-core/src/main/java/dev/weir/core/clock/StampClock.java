@@ -18,7 +18,6 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.ReadTime;
-import dev.weir.core.version.RestorePeriod;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
@@ -396,7 +395,7 @@ public final class StampClock {
         stampMs,
         getLag(),
         downtimeByStamp.apply(stampMs),
-        countsDowntime ? RestorePeriod.NONE : downtimes.getRestores(),
+        downtimes.getRestores(),
         downtimes.getOffsets(),
         detectBackwardStep());
   }
@@ -407,9 +406,9 @@ public final class StampClock {
     return backwardSteps.detectStep(wallClock.getMillis(), monotonicMs, getMillis());
   }
 
-  /** Records that the versions stamped so far may be restored, and so older than their stamps. */
-  public void recordImport() {
-    downtimes.recordImport(getMillis());
+  /** See {@link DowntimeTracker#recordImport}. */
+  public void recordImport(boolean mayHaveProtocol6Member) {
+    downtimes.recordImport(getMillis(), mayHaveProtocol6Member);
   }
 
   public StampState getState() {

@@ -60,10 +60,13 @@ record RollbackRule(StateImport stateImport, KeyState current) {
         .toList();
   }
 
-  /** Later backups stay in a fork that exists, so that their floors cover its versions. */
+  /**
+   * Later backups stay in a fork that exists, so that their floors cover its versions. All wall
+   * times are the source's, since this cluster's clocks may be slow.
+   */
   private boolean followsAbandonedFloor(KeyState imported, Floor floor) {
     ClusterOrigin fork = deriveFork(floor.origin());
-    return stateImport.getStartTimeMs() > floor.wallMs()
+    return stateImport.source().startedAtMs() > floor.wallMs()
         && (current.vector().getCoverages().stream()
                 .anyMatch(it -> !it.actor().isWriter() && it.actor().origin().equals(fork))
             || imported.versions().stream()

@@ -44,7 +44,7 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
             .toList();
     List<Floor> floors =
         renamed.vector().getFloors().entries().stream()
-            .map(it -> it.origin().isForeign() ? localizeFloor(it, state, shiftMs) : it)
+            .map(it -> it.origin().isForeign() ? localizeFloor(it, renamed, shiftMs) : it)
             .toList();
     return new KeyState(new VersionVector(coverages, new Floors(floors)), renamed.versions())
         .mapVersions(it -> it.withStamp(time.stampMs(), it.horizonMs()));
@@ -132,7 +132,20 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
         floor.writerMs(),
         floor.boundMs(),
         shiftBound(floor.localBoundMs(), shiftMs),
-        floor.wallMs() == 0 ? getCopyTimeMs(state) : floor.wallMs());
+        floor.wallMs() == 0 ? computeFloorTimeMs(floor, state) : floor.wallMs());
+  }
+
+  /**
+   * Returns a time at which the source had {@code floor}. It is compared with the source's write
+   * times, so this cluster's clock may limit it only down to a source's write above the floor.
+   */
+  private long computeFloorTimeMs(Floor floor, KeyState state) {
+    return state.versions().stream()
+        .filter(it -> it.dot().actor().origin().clusterId() == floor.origin().clusterId())
+        .filter(it -> it.horizonMs() >= Math.max(floor.generatedMs(), floor.writerMs()))
+        .mapToLong(it -> Math.max(it.writtenAtMs(), getStartTimeMs()))
+        .max()
+        .orElseGet(() -> Math.max(source.startedAtMs(), getCopyTimeMs(state)));
   }
 
   /** A value is kept for a whole TTL, because only wall clocks say how much of it has passed. */

@@ -3,13 +3,15 @@ package dev.weir.core.version;
 import dev.weir.core.codec.Codec;
 
 /**
- * Time that no stamp clock has counted: an outage of all nodes, or the time before a restore or the
- * upgrade from format 1. Only wall clocks measure it, so it hides values but frees none.
+ * Time that no stamp clock has counted: an outage of all nodes, or the time before the upgrade from
+ * format 1 or a restore under an earlier peer protocol. Only wall clocks measure it, so it hides
+ * values but frees none.
  *
  * @param endStampMs versions with a lower stamp may be older than their stamps say
  * @param offsetMs stamp minus wall time when the downtime ended. A later step of the wall clocks
  *     therefore does not lengthen it.
- * @param importEndStampMs versions with a lower stamp may have been stamped after their TTL began
+ * @param importEndStampMs untagged versions with a lower stamp may have been stamped after their
+ *     TTL began
  */
 public record Downtime(long endStampMs, long offsetMs, long importEndStampMs) {
   public static final Downtime NONE = new Downtime(0, 0, 0);
@@ -40,7 +42,8 @@ public record Downtime(long endStampMs, long offsetMs, long importEndStampMs) {
   boolean hasExpired(Version version, long lagMs, long stampMs, OffsetHistory offsets) {
     long wallMs = stampMs - offsetMs;
     long writeStampMs = version.timestampMs() + lagMs;
-    boolean mayBeImported = lagMs == 0 && writeStampMs < importEndStampMs;
+    boolean mayBeImported =
+        version.mayHaveImportStamp() && lagMs == 0 && writeStampMs < importEndStampMs;
     return writeStampMs < endStampMs
         && version.expiresAtMs() <= wallMs
         && (mayBeImported

@@ -7,7 +7,7 @@ import dev.weir.core.codec.Codec;
  * passed. Wall time can delay that a little, and shorten it only by the {@link Downtime} or a
  * restore.
  *
- * @param restores the restores whose values keep their absolute expiry time without a downtime
+ * @param restores the restores whose values keep their absolute expiry time
  * @param keyHash see {@link #withKey}; 0 finds a superset of the values live
  */
 public record ReadTime(

@@ -3,8 +3,10 @@ package dev.weir.core.version;
 import dev.weir.core.codec.Codec;
 
 /**
- * The stamps that restores have used. A restored value keeps its absolute expiry time, also when
- * reads count no {@link Downtime}.
+ * The stamps that restores have used.
+ *
+ * <p>Invariant: only an imported version expires by its absolute expiry time alone. Clients write
+ * during the period too, so {@link Version#mayHaveImportStamp} selects the versions.
  *
  * @param offsetMs stamp minus wall time at the latest restore
  */
@@ -30,7 +32,8 @@ public record RestorePeriod(long minStampMs, long maxStampMs, long offsetMs) {
   }
 
   boolean hasExpired(Version version, long stampMs) {
-    return version.timestampMs() >= minStampMs
+    return version.mayHaveImportStamp()
+        && version.timestampMs() >= minStampMs
         && version.timestampMs() <= maxStampMs
         && version.expiresAtMs() <= stampMs - offsetMs;
   }

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param value null unless {@code kind} is {@link Kind#VALUE} and the value has been loaded
  * @param location where the local store keeps the value, or 0; never sent to another node
  * @param timelineTag names the coordinator, the recipients of a direct write, or their timeline
- *     while it is unconfirmed; 0 without a TTL. It separates a lagging write from those that got
- *     the same times from another clock. The tag of any copy will do, so equality and the hash
- *     ignore it.
+ *     while it is unconfirmed; 0 without a TTL or after an import. It separates a lagging write
+ *     from those that got the same times from another clock. The tag of any copy will do, so
+ *     equality and the hash ignore it.
  * @param arrival see {@link Arrival}; equality and the hash ignore it too
  * @param forwardedArrival that of another recipient, with a rank. It does not replace {@code
  *     arrival}, whose proof may be still to come.
@@ -224,6 +224,14 @@ public record Version(
   /** The timestamp is then that of a restore, which says nothing about the order of attempts. */
   private boolean isImported() {
     return dot.actor().origin().isForeign() || dot.actor().origin().branch() < 0;
+  }
+
+  /**
+   * Returns false if the TTL began at {@code timestampMs}: a coordinator tags each value with a
+   * TTL, and every import clears the tag. A client's write under peer protocol 5 has none either.
+   */
+  boolean mayHaveImportStamp() {
+    return timelineTag == 0;
   }
 
   private boolean hasLagMark() {

@@ -73,22 +73,32 @@ public final class WriterBranches {
         .anyMatch(it -> estimateWriteTimeMs(state, it) > expiresAtMs);
   }
 
-  /** Returns at most the wall time of the write, since no stamp clock leads wall time. */
+  /**
+   * Exceeds the wall time of the write if its cluster was formed under fast clocks. It therefore
+   * only selects a branch, in which {@link CrossOriginRule} still refuses a delayed request.
+   */
   private static long estimateWriteTimeMs(KeyState state, Marker marker) {
-    Version version = state.findVersion(marker.dot());
-    long lifetimeMs = marker.boundMs() - marker.timestampMs();
-    return version != null
-        ? version.writtenAtMs()
-        : Math.max(marker.timestampMs(), marker.expiresAtMs() - lifetimeMs);
+    long minTimeMs = getMinWriteTimeMs(state, marker);
+    return state.hasVersion(marker.dot()) ? minTimeMs : Math.max(marker.timestampMs(), minTimeMs);
   }
 
-  /** Returns {@code context} without the markers that would cover a write before it is routed. */
+  /** Returns at most the wall time of the write. A stamp is no such limit, since it can lead. */
+  private static long getMinWriteTimeMs(KeyState state, Marker marker) {
+    Version version = state.findVersion(marker.dot());
+    long lifetimeMs = marker.boundMs() - marker.timestampMs();
+    return version != null ? version.writtenAtMs() : marker.expiresAtMs() - lifetimeMs;
+  }
+
+  /**
+   * Returns {@code context} without the markers that would cover a write before it is routed. The
+   * marker of a value that the read returned stays.
+   */
   static VersionVector omitEndedMarkers(KeyState state, VersionVector context) {
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : context.coverages) {
       Coverage remaining =
           coverage instanceof WriterCoverage writer && writer.actor().origin().isLocal()
-              ? writer.removeMarkers(it -> hasEnded(state, it), dot -> true)
+              ? writer.removeMarkers(it -> !hasValue(state, it) && hasEnded(state, it), dot -> true)
               : coverage;
       if (remaining != null) {
         coverages.add(remaining);
@@ -97,15 +107,20 @@ public final class WriterBranches {
     return new VersionVector(coverages, context.floors);
   }
 
+  private static boolean hasValue(KeyState state, Marker marker) {
+    Version version = state.findVersion(marker.dot());
+    return version != null && version.kind() == Version.Kind.VALUE;
+  }
+
   /**
    * Returns whether the held {@code version} restarted below {@code marker} in its cluster, or
    * continues such a restart in another cluster.
    */
   static boolean isRestart(KeyState state, Marker marker, Version version) {
     if (marker.dot().actor().origin().clusterId() != version.dot().actor().origin().clusterId()) {
-      return version.writtenAtMs() > estimateWriteTimeMs(state, marker)
+      return version.writtenAtMs() > getMinWriteTimeMs(state, marker)
           && listRestarts(state, marker).stream()
-              .anyMatch(it -> version.writtenAtMs() > estimateWriteTimeMs(state, it))
+              .anyMatch(it -> version.writtenAtMs() > getMinWriteTimeMs(state, it))
           && marker.dot().comparePosition(version.dot()) > 0;
     }
     return isRestart(marker, version.dot(), getWriteStampMs(state, version), version.horizonMs());

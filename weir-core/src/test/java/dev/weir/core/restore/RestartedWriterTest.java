@@ -353,6 +353,63 @@ class RestartedWriterTest {
   }
 
   /** Returns the backup that has the lost sequence 100. */
+  @ParameterizedTest
+  @ValueSource(longs = {NO_TTL, TTL_MS})
+  void contextReplacesSuccessorOfSequenceWithLeadingStamp(long ttlMs) {
+    replaceSequenceWithLeadingStamp(ttlMs);
+
+    standby.deleteWithContext();
+
+    assertThat(standby.readSequences()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {NO_TTL, TTL_MS})
+  void sequenceWithLeadingStampEndsNoLiveSuccessor(long ttlMs) {
+    replaceSequenceWithLeadingStamp(ttlMs);
+
+    standby.assertRefused(150);
+  }
+
+  @Test
+  void expiringSequenceWithLeadingStampEndsNoGracePeriod() {
+    replaceSequenceWithLeadingStamp(TTL_MS);
+    wallMs += TTL_MS;
+
+    standby.assertRefused(150);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartWithLeadingStampContinuesInTheStandby(boolean isLostSequenceDeleted) {
+    primary.offsetMs = 6 * TTL_MS;
+    primary.writeSequence(100, NO_TTL);
+    if (isLostSequenceDeleted) {
+      primary.deleteWithContext();
+    }
+    standby.restoreBackup(primary.createBackup());
+    primary.state = KeyState.EMPTY;
+    primary.writeSequence(1, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+
+    standby.writeSequence(2, NO_TTL);
+
+    assertThat(standby.readSequences())
+        .isEqualTo(isLostSequenceDeleted ? List.of(2L) : List.of(2L, 100L));
+    standby.writeSequence(3, NO_TTL);
+    assertThat(standby.readSequences()).contains(3L);
+  }
+
+  /** The primary was formed under fast wall clocks. */
+  private void replaceSequenceWithLeadingStamp(long ttlMs) {
+    primary.offsetMs = 6 * TTL_MS;
+    primary.writeSequence(100, ttlMs);
+    standby.restoreBackup(primary.createBackup());
+    wallMs += WRITE_INTERVAL_MS;
+    standby.writeSequence(200, TTL_MS);
+    assertThat(standby.readSequences()).containsExactly(200L);
+  }
+
   private Backup loseSequenceAndRestart(long ttlMs) {
     primary.writeSequence(100, ttlMs);
     Backup backup = primary.createBackup();

@@ -129,6 +129,66 @@ class RestoreRuleTest {
   }
 
   @Test
+  void importClearsTheTimelineTag() {
+    KeyState backup = createWrite(createValue(WRITER, 1, START_MS, NOW_MS).withTimelineTag(2));
+    clusterId = source.clusterId();
+
+    assertThat(restoreState(KeyState.EMPTY, backup).versions())
+        .extracting(Version::timelineTag)
+        .containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldBackupRevivesNoValueInStandbyWithSlowClocks(boolean isStandbyRebuilt) {
+    var standby = new Cluster(2, 0);
+    long floorMs = START_MS + 1_000;
+    KeyState oldBackup = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
+    restoreWallMs = floorMs + 1_000 - HOUR_MS;
+    KeyState state =
+        restoreBackup(
+            PRIMARY, floorMs + 1_000, createWriteWithFloors(floorMs), standby, KeyState.EMPTY);
+    Version current = createValue(WRITER, 1, restoreWallMs, NEVER);
+    state = deleteValues(state).merge(createWrite(current));
+    long standbyWallMs = restoreWallMs;
+    restoreWallMs += HOUR_MS;
+    KeyState echo =
+        restoreBackup(standby, standbyWallMs, state, PRIMARY, createWriteWithFloors(floorMs))
+            .retainVersions(it -> it.kind() == Version.Kind.VALUE);
+    restoreWallMs = standbyWallMs + 1_000;
+    state =
+        restoreBackup(
+            PRIMARY, floorMs + 2_000, echo, standby, isStandbyRebuilt ? KeyState.EMPTY : state);
+    restoreWallMs += 1_000;
+
+    assertThat(listLiveDots(restoreBackup(PRIMARY, START_MS + 1, oldBackup, standby, state)))
+        .containsExactly(current.dot());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "-24, 0", "0, 24"})
+  void writeAfterRollbackOfThePrimaryReachesTheStandby(long standbySkewHours, long hostSkewHours) {
+    var standby = new Cluster(2, 0);
+    long backupMs = START_MS + HOUR_MS + 1_000;
+    restoreWallMs = backupMs + standbySkewHours * HOUR_MS;
+    KeyState state =
+        restoreBackup(
+            PRIMARY,
+            backupMs + hostSkewHours * HOUR_MS,
+            createWriteWithFloors(),
+            standby,
+            KeyState.EMPTY);
+    Version later = createValue(FIRST_NODE, 0, NOW_MS, NEVER).withStamp(START_MS, START_MS);
+    restoreWallMs = NOW_MS + 1 + standbySkewHours * HOUR_MS;
+
+    state =
+        restoreBackup(
+            PRIMARY, NOW_MS + 1 + hostSkewHours * HOUR_MS, createWrite(later), standby, state);
+
+    assertThat(listLiveDots(state)).contains(later.dot());
+  }
+
+  @Test
   void laterBackupOfFormat1FollowsEarlierOne() {
     source = new BackupSource(clusterId, START_MS, true);
     KeyState first =

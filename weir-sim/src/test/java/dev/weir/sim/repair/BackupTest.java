@@ -249,6 +249,64 @@ class BackupTest {
         /* restartsNodes= */ false);
   }
 
+  @ParameterizedTest
+  @CsvSource({"-3600000, 0", "0, 3600000"})
+  void restoreAfterForwardStepOfWallClocksHidesNoClientValue(long writeSkewMs, long readSkewMs) {
+    var target = new RepairFixture(configureThreeNodes());
+    submitWrite(target, "unrelated", "value", "a", 1, 0).getResult();
+    List<KeyEntry> backup = readBackup(target, () -> {});
+    restoreBackup(target, backup, () -> {});
+    target.cluster.getHosts().forEach(host -> host.setClockSkewMs(writeSkewMs));
+    target.runSeconds(5);
+    submitWrite(target, "expiring", "value", "a", 1, 60).getResult();
+    target.cluster.getHosts().forEach(host -> host.setClockSkewMs(readSkewMs));
+    target.runSeconds(5);
+
+    restoreBackup(target, backup, () -> {});
+
+    for (SimulatedHost host : target.cluster.getHosts()) {
+      assertThat(target.cluster.readValues(host, "expiring")).containsExactly("value");
+    }
+    target.runSeconds(56);
+    assertThat(target.cluster.readValues(target.first, "expiring")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreAfterOutageExpiresClientValueOnlyIfDowntimeCounts(boolean countsDowntime) {
+    var source = new RepairFixture(configureThreeNodes());
+    submitWrite(source, "imported", "value", "a", 1, 60).getResult();
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    var target =
+        new RepairFixture(
+            configureThreeNodes().seed(2).setting("ttl.count_downtime", "" + countsDowntime));
+    restoreBackup(target, backup, () -> {});
+    submitWrite(target, "own", "value", "a", 1, 60).getResult();
+    target.runSeconds(1);
+    target.cluster.getHosts().forEach(SimulatedHost::cutPower);
+    target.runSeconds(70);
+    target.cluster.getHosts().forEach(SimulatedHost::start);
+    target.runSeconds(10);
+
+    restoreBackup(target, backup, () -> {});
+
+    assertThat(target.cluster.readValues(target.first, "imported")).isEmpty();
+    assertThat(target.cluster.readValues(target.first, "own")).hasSize(countsDowntime ? 0 : 1);
+  }
+
+  /** Release 0.4.0 applies the restore period only with {@code ttl.count_downtime=false}. */
+  @Test
+  void restoreDuringTheUpgradeIsAlsoRecordedAsDowntime() {
+    var target = new RepairFixture(configureThreeNodes().previousRelease(6));
+    submitWrite(target, "key", "value", "a", 1, 60).getResult();
+    List<KeyEntry> backup = readBackup(target, () -> {});
+
+    restoreBackup(target, backup, () -> {});
+
+    Downtime downtime = target.first.getNode().getContext().stamps().getState().downtime();
+    assertThat(downtime.endStampMs()).isPositive().isEqualTo(downtime.importEndStampMs());
+  }
+
   private void assertRestoredValueIsExpired(
       SimulatedCluster.Builder builder, boolean restartsNodes) {
     var source = new RepairFixture(configureThreeNodes());

@@ -924,7 +924,7 @@ class LaggingStampTest extends SingleKeyScenario {
     healFaults();
     fixture.runSeconds(10);
 
-    getStamps(third).recordImport();
+    getStamps(third).recordImport(/* mayHaveProtocol6Member= */ false);
 
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
   }
@@ -941,7 +941,7 @@ class LaggingStampTest extends SingleKeyScenario {
     healFaults();
     fixture.runSeconds(10);
     if (!restoresDuringTheStop) {
-      getStamps(third).recordImport();
+      getStamps(third).recordImport(/* mayHaveProtocol6Member= */ false);
     }
     fixture.runSeconds(5);
     rebootAllHosts(TTL_SECONDS - 29);
@@ -994,7 +994,7 @@ class LaggingStampTest extends SingleKeyScenario {
   private void restoreWhileThePairIsDown() {
     pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(10);
-    getStamps(third).recordImport();
+    getStamps(third).recordImport(/* mayHaveProtocol6Member= */ false);
     fixture.runSeconds(5);
   }
 
@@ -1011,7 +1011,7 @@ class LaggingStampTest extends SingleKeyScenario {
     putSequence(first, 1, TTL_SECONDS).getResult();
     healFaults();
     fixture.runSeconds(5);
-    getStamps(third).recordImport();
+    getStamps(third).recordImport(/* mayHaveProtocol6Member= */ false);
     fixture.runSeconds(5);
     cluster.getHosts().forEach(SimulatedHost::cutPower);
     fixture.runSeconds(TTL_SECONDS);
