@@ -55,7 +55,7 @@ def run_scenario():
         link = subprocess.Popen(
             [source.launcher, "replication", "run", "--dir", link_directory]
             + ["--host", source.get_seeds(), "--target", standby.get_seeds()],
-            env={**os.environ, **source.cli_environment},
+            env={**os.environ, **source.cli_environment, "WEIR_TARGET_OPERATOR_PASSWORD": standby.operator_password},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,

@@ -34,7 +34,7 @@ def run_scenario():
             cluster.operator_password = OLD_PASSWORD
             cluster.cli_environment["WEIR_OPERATOR_PASSWORD"] = OLD_PASSWORD
             cluster.form_cluster(3, timeout_s=90)
-        with Link(source, standby, options=["--password-file", link_file]) as link:
+        with Link(source, standby, options=["--password-file", link_file, "--target-password-file", link_file]) as link:
             write_until_ok(source, "n0", [build_put(key) for key in build_keys("before", 500)])
             link.require_wait()
 

@@ -26,8 +26,11 @@ class Link:
     def start_process(self):
         command = [LAUNCHER, "replication", "run", "--dir", self.directory, *map(str, self.options)]
         command += ["--host", self.source.get_seeds(), "--target", self.target.get_seeds()]
+        environment = {"WEIR_TARGET_OPERATOR_PASSWORD": os.environ.get("WEIR_OPERATOR_PASSWORD", ""), **os.environ}
         with open(self.log_path, "ab") as log_file:
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+            self.process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, env=environment
+            )
 
     def kill_process(self):
         if self.process and self.process.poll() is None:

@@ -154,8 +154,8 @@ public class PageClient {
   }
 
   /** As {@link #readChanges}, but it only advances {@code cursor}. */
-  String skipChanges(SlotRange slots, String cursor) {
-    return readChanges(slots, cursor, Map.of("match", PROBE_GLOB)).cursor();
+  ChangedStates skipChanges(SlotRange slots, String cursor) {
+    return readChanges(slots, cursor, Map.of("match", PROBE_GLOB));
   }
 
   String getClusterId() {

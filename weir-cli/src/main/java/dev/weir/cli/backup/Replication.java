@@ -5,11 +5,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
+import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.cli.backup.ReplicationState.Cluster;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.HttpURLConnection;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,8 +51,7 @@ public record Replication(
         ReplicationState.exists(directory) ? ReplicationState.readFrom(directory) : null;
     PageClient source =
         sourceSeeds.connectToCluster(saved == null ? Cluster.UNKNOWN : saved.source(), log);
-    PageClient target =
-        targetSeeds.connectToCluster(saved == null ? Cluster.UNKNOWN : saved.target(), log);
+    PageClient target = connectToTarget(saved == null ? Cluster.UNKNOWN : saved.target());
     if (source.getClusterId().equals(target.getClusterId())) {
       throw new CommandException("--host and --target belong to the same cluster");
     }
@@ -77,6 +78,19 @@ public record Replication(
                             createStream(it, it.listPartitions(source.getPartitionCount()).size()))
                     .toList(),
                 ReplicationState.Confirmation.NONE));
+  }
+
+  private PageClient connectToTarget(Cluster known) {
+    try {
+      return targetSeeds.connectToCluster(known, log);
+    } catch (RequestRefusedException e) {
+      if (e.getHttpStatus() != HttpURLConnection.HTTP_UNAUTHORIZED) {
+        throw e;
+      }
+      throw new CommandException(
+          "the standby needs its own operator password; set WEIR_TARGET_OPERATOR_PASSWORD or pass --target-password-file",
+          e);
+    }
   }
 
   private static ReplicationState.Stream createStream(SlotRange slots, int partitionCount) {

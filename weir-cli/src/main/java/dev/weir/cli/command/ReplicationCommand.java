@@ -48,6 +48,7 @@ public final class ReplicationCommand {
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
 
     private static final int MAX_STREAM_COUNT = 256;
+    private static final String TARGET_PASSWORD_VARIABLE = "WEIR_TARGET_OPERATOR_PASSWORD";
 
     @Mixin ConnectionOptions options;
 
@@ -70,7 +71,7 @@ public final class ReplicationCommand {
     @Option(
         names = "--target-password-file",
         paramLabel = "FILE",
-        description = "The standby's operator password. Default: that of --host.")
+        description = "The standby's operator password. Default: " + TARGET_PASSWORD_VARIABLE + ".")
     @Nullable Path targetPasswordFile;
 
     @Option(
@@ -107,14 +108,20 @@ public final class ReplicationCommand {
       return options.createNodeClient(hosts.get(0), options.getTimeout(PAGE_TIMEOUT));
     }
 
-    private AdminClient createTargetClient() {
+    /** The source's password gives access to all its keys, so the standby never gets it. */
+    AdminClient createTargetClient() {
       AdminClient source = createSourceClient();
+      return new AdminClient(
+          targets.get(0), source.timeout(), readTargetPassword(), source.tlsSockets());
+    }
+
+    private @Nullable String readTargetPassword() {
+      if (targetPasswordFile == null) {
+        String password = System.getenv(TARGET_PASSWORD_VARIABLE);
+        return password == null || password.isEmpty() ? null : password;
+      }
       try {
-        String password =
-            targetPasswordFile == null
-                ? source.password()
-                : PasswordFile.readFirstPassword(targetPasswordFile);
-        return new AdminClient(targets.get(0), source.timeout(), password, source.tlsSockets());
+        return PasswordFile.readFirstPassword(targetPasswordFile);
       } catch (IllegalArgumentException e) {
         throw new CommandException("--target-password-file: " + e.getMessage(), e);
       }

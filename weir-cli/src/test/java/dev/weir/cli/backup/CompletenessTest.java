@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup, a restore or a wait succeeds only with evidence from the clusters. */
@@ -86,12 +87,14 @@ class CompletenessTest {
         .isTrue();
   }
 
-  @Test
-  void idleLinkCopiesAllKeysAgainAfterLossInStandby() {
+  @ParameterizedTest
+  @CsvSource({"1, 0", "0, 60000"})
+  void idleLinkCopiesAllKeysAgainAfterLossInStandby(int lossCount, long rollbackMs) {
     startLink(target.createSeeds());
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(1);
 
-    target.lossCount++;
+    target.lossCount = lossCount;
+    target.stampMs -= rollbackMs;
 
     assertComplete();
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);
