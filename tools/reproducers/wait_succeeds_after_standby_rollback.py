@@ -12,6 +12,7 @@ from lib.backup_support import Link, compare_values, read_values, write_until_ac
 from lib.cluster import Cluster, delete_evidence
 from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
 
+FIRST_WATERMARK_DELAY_S = 30
 SNAPSHOT_AGE_S = 40
 
 
@@ -21,6 +22,7 @@ def run_scenario():
         nodes = standby.form_cluster(3, 8, 90)
         link.start_process()
         link.require_wait()
+        time.sleep(FIRST_WATERMARK_DELAY_S)
         standby.stop_nodes(nodes)
         for node in nodes:
             shutil.copytree(standby.get_data_directory(node), standby.directory / f"{node}-snapshot")

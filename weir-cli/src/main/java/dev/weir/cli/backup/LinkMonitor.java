@@ -4,8 +4,6 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.backup.ReplicationState.Cluster;
 import dev.weir.cli.backup.ReplicationState.Confirmation;
-import dev.weir.core.backup.ChangedStates;
-import dev.weir.core.restore.BackupSource;
 import dev.weir.protocol.CursorFlags;
 import dev.weir.server.backup.SlotRange;
 import java.io.PrintWriter;
@@ -30,9 +28,6 @@ final class LinkMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** A crash of all nodes sets the stamp clock back to its last save, which is more recent. */
-  private static final long MAX_STAMP_REGRESSION_MS = 10_000;
-
   /** The source had no undelivered hint of {@code requestIds} at {@code nanos}. */
   private record Delivery(Set<String> requestIds, long nanos) {}
 
@@ -44,7 +39,6 @@ final class LinkMonitor {
 
   // This object's monitor guards these fields.
   private String targetCursor;
-  private long targetStampMs;
   private long lossCount;
   private long confirmedAtMs;
   private @Nullable Delivery delivery;
@@ -65,7 +59,6 @@ final class LinkMonitor {
     this.log = log;
     slots = saved.slots();
     targetCursor = saved.confirmation().targetCursor();
-    targetStampMs = saved.confirmation().targetStampMs();
     lossCount = saved.confirmation().lossCount();
     confirmedAtMs = saved.findCaughtUpAtMs();
     hasPosition = !targetCursor.isEmpty();
@@ -95,7 +88,6 @@ final class LinkMonitor {
             .toList(),
         new Confirmation(
             targetCursor,
-            targetStampMs,
             lossCount,
             answeredRequests,
             targetError.isEmpty() ? deliveryError : targetError));
@@ -107,7 +99,7 @@ final class LinkMonitor {
       try {
         checkTarget(streams);
       } catch (CursorExpiredException e) {
-        recordLoss(String.valueOf(e.getMessage()));
+        recordLoss(e);
       } catch (CommandException e) {
         reportTargetError("cannot check the standby: " + e.getMessage());
         Polling.sleep(RETRY_DELAY);
@@ -136,13 +128,7 @@ final class LinkMonitor {
     }
     boolean isConfirmed;
     if (!cursor.isEmpty() || target.checkCompletenessSupport()) {
-      ChangedStates page =
-          target.skipChanges(slots, cursor.isEmpty() ? PageClient.NOW_CURSOR : cursor);
-      if (!tryAdvanceStamp(page.source())) {
-        recordLoss("its stamp clock has gone back, as after a return to snapshots");
-        return;
-      }
-      cursor = page.cursor();
+      cursor = target.skipChanges(slots, cursor.isEmpty() ? PageClient.NOW_CURSOR : cursor);
       isConfirmed = CursorFlags.isCaughtUp(cursor);
     } else {
       // The feed of release 0.4.0 reports no loss. Reading the layout has checked the cluster id.
@@ -164,18 +150,7 @@ final class LinkMonitor {
     }
   }
 
-  /** The feed detects a rollback only to snapshots that are older than its watermark. */
-  private synchronized boolean tryAdvanceStamp(BackupSource cluster) {
-    if (cluster.stampOffsetMs() == BackupSource.NO_OFFSET) {
-      return true;
-    }
-    long stampMs = cluster.startedAtMs() + cluster.stampOffsetMs();
-    targetStampMs = Math.max(targetStampMs, stampMs);
-    return targetStampMs - stampMs <= MAX_STAMP_REGRESSION_MS;
-  }
-
-  private synchronized void recordLoss(String evidence) {
-    targetStampMs = 0;
+  private synchronized void recordLoss(CursorExpiredException cause) {
     targetCursor = "";
     hasPosition = false;
     lossCount++;
@@ -183,7 +158,8 @@ final class LinkMonitor {
     answeredRequests = List.of();
     targetError = "";
     reportTargetError(
-        "the standby may have lost data (%s); copying all keys again".formatted(evidence));
+        "the standby may have lost data (%s); copying all keys again"
+            .formatted(cause.getMessage()));
   }
 
   private synchronized void reportTargetError(String error) {

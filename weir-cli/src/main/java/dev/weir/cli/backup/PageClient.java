@@ -50,9 +50,6 @@ public class PageClient {
   private static final int HTTP_TOO_MANY_REQUESTS = 429;
   private static final String LAYOUT_PATH = "/v1/backup/layout";
 
-  /** Selects no key that a client is likely to write. */
-  private static final String PROBE_GLOB = "weir replication probe";
-
   private final Duration timeout;
   private final String clusterId;
   private final long stampOffsetMs;
@@ -153,9 +150,12 @@ public class PageClient {
         .required("gaps");
   }
 
-  /** As {@link #readChanges}, but it only advances {@code cursor}. */
-  ChangedStates skipChanges(SlotRange slots, String cursor) {
-    return readChanges(slots, cursor, Map.of("match", PROBE_GLOB));
+  /**
+   * As {@link #readChanges}, but it only advances {@code cursor}, which expires after a loss or a
+   * rollback.
+   */
+  String skipChanges(SlotRange slots, String cursor) {
+    return readChanges(slots, cursor, Map.of("probe", true)).cursor();
   }
 
   String getClusterId() {

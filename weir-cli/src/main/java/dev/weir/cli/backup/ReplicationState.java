@@ -30,19 +30,14 @@ public record ReplicationState(
    * What the link knows of the target as a whole.
    *
    * @param targetCursor of the target's change feed, which expires it after a data loss; or empty
-   * @param targetStampMs the highest time of the target's stamp clock since then, or 0
-   * @param lossCount how often either has shown a loss
+   * @param lossCount how often it has expired
    * @param answeredRequests the {@link WaitRequests} for which the target has every write that got
    *     {@code OK} or {@code HINTED} before the request
    * @param error why a request is not answered, or empty
    */
   public record Confirmation(
-      String targetCursor,
-      long targetStampMs,
-      long lossCount,
-      List<String> answeredRequests,
-      String error) {
-    static final Confirmation NONE = new Confirmation("", 0, 0, List.of(), "");
+      String targetCursor, long lossCount, List<String> answeredRequests, String error) {
+    static final Confirmation NONE = new Confirmation("", 0, List.of(), "");
   }
 
   /** {@code addresses} are those of its members, which a restart tries after the seeds. */

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup, a restore or a wait succeeds only with evidence from the clusters. */
@@ -87,14 +86,12 @@ class CompletenessTest {
         .isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "0, 60000"})
-  void idleLinkCopiesAllKeysAgainAfterLossInStandby(int lossCount, long rollbackMs) {
+  @Test
+  void idleLinkCopiesAllKeysAgainAfterLossInStandby() {
     startLink(target.createSeeds());
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(1);
 
-    target.lossCount = lossCount;
-    target.stampMs -= rollbackMs;
+    target.lossCount++;
 
     assertComplete();
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);

@@ -26,7 +26,6 @@ final class FakeNode implements AutoCloseable {
   volatile String clusterId;
   volatile boolean isUpgraded = true;
   volatile boolean hasGap;
-  volatile long stampMs = 1_000_000;
   volatile List<KeyEntry> entries = List.of();
   volatile Duration restoreDelay = Duration.ZERO;
   volatile String password = "";
@@ -99,7 +98,7 @@ final class FakeNode implements AutoCloseable {
       sendReply(
           exchange,
           200,
-          ChangedStates.of(cursor, new BackupSource(1, 0, false, stampMs), List.of()).toBytes());
+          ChangedStates.of(cursor, new BackupSource(1, 0, false), List.of()).toBytes());
     } else {
       sendJson(exchange, 410, "{'message': 'expired'}");
     }

@@ -55,6 +55,10 @@ public final class BackupCoordinator {
         getStampOffsetMs());
   }
 
+  public long getStampMs() {
+    return context.stamps().getMillis();
+  }
+
   /** Returns {@link BackupSource#stampOffsetMs} for a backup that starts now. */
   public long getStampOffsetMs() {
     WriteTime time = context.stamps().getWriteTime();

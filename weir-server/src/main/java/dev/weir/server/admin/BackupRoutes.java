@@ -10,8 +10,10 @@ import dev.weir.core.backup.LargeKeyException;
 import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.feed.ChangeCoordinator;
+import dev.weir.core.feed.ChangeCursor;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
+import dev.weir.core.feed.ProbeCursors;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeException;
@@ -24,6 +26,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.PartRequest;
 import dev.weir.server.data.ChangeArguments;
+import dev.weir.server.data.ScanArguments;
 import dev.weir.server.http.DataRoutes;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
@@ -40,7 +43,7 @@ final class BackupRoutes {
   /**
    * @param clusterId hexadecimal, since it can exceed 2^53
    * @param timeMs the cluster's wall time, to which {@code stampOffsetMs} refers
-   * @param completenessChecks whether all members have the delivery route, and take {@code match}
+   * @param completenessChecks whether all members have the delivery route, and take {@code probe}
    * @param replicas the node names of each partition
    */
   record Layout(
@@ -87,7 +90,7 @@ final class BackupRoutes {
     router.addBulkRoute(
         "GET",
         "/v1/backup/changes",
-        Set.of("cluster_id", "slots", "cursor", "block", "match"),
+        Set.of("cluster_id", "slots", "cursor", "block", "probe"),
         0,
         this::readChanges);
     router.addBulkRoute(
@@ -149,10 +152,21 @@ final class BackupRoutes {
 
   private CompletableFuture<HttpReply> readChanges(HttpCall call) {
     ClusterView view = requireCluster(call);
+    boolean isProbe = call.getFlag("probe");
+    long startStampMs = coordinator.getStampMs();
+    ScanArguments selection = DataRoutes.parseScanArguments(call, null);
     var arguments =
         new ChangeArguments(
             call.requireBytes("cursor"),
-            DataRoutes.parseScanArguments(call, null),
+            isProbe
+                ? new ScanArguments(
+                    selection.firstSlot(),
+                    selection.lastSlot(),
+                    ProbeCursors.createGlob(),
+                    false,
+                    null,
+                    null)
+                : selection,
             call.parameters().get("block"));
     ChangeQuery query = arguments.toQuery();
     if (query.startsWithScan()) {
@@ -165,9 +179,13 @@ final class BackupRoutes {
           if (failure instanceof RangeException error) {
             throw HttpError.of(error.getCode(), String.valueOf(error.getMessage()));
           }
+          ChangeCursor cursor =
+              isProbe
+                  ? ProbeCursors.advanceResolvedStamp(result.cursor(), startStampMs)
+                  : result.cursor();
           var body =
               ChangedStates.of(
-                  result.cursor().encodeToken(), coordinator.describeSource(view), result.states());
+                  cursor.encodeToken(), coordinator.describeSource(view), result.states());
           return new HttpReply(
               200, "application/octet-stream", body::toBytes, body.page().getCostBytes());
         });

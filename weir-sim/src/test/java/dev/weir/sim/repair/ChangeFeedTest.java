@@ -7,6 +7,7 @@ import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.feed.ChangeCursor;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
+import dev.weir.core.feed.ProbeCursors;
 import dev.weir.core.store.Glob;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.ScanFilter;
@@ -411,6 +412,36 @@ class ChangeFeedTest {
     assertThat(readEntries()).isEmpty();
     cluster.writeValue(coordinator, "later", "1");
     assertThat(readEntries()).containsOnly("later=[1]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 60", "false, 0", "false, 60"})
+  void expiresAProbeOnlyIfDisksReturnToSnapshots(boolean rollsBack, int delaySeconds) {
+    startCluster(RepairFixture.configureThreeNodes());
+    List<DiskImage> snapshots =
+        cluster.getHosts().stream().map(host -> host.getDisk().getImage().copy()).toList();
+    cluster.getHost(2).cutPower(); // No watermark advances.
+    fixture.runSeconds(30);
+    assertThat(readEntries()).isEmpty();
+    cursor =
+        ProbeCursors.advanceResolvedStamp(cursor, coordinator.getNode().getBackup().getStampMs());
+
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    if (rollsBack) {
+      for (int i = 0; i < snapshots.size(); i++) {
+        cluster.getHost(i).replaceDisk(snapshots.get(i));
+      }
+      cluster.forgetLostViews();
+    }
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    fixture.runSeconds(delaySeconds);
+
+    if (rollsBack) {
+      assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+    } else {
+      assertThat(readEntries()).isEmpty();
+    }
   }
 
   @Test
