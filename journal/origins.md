@@ -53,7 +53,7 @@ A cluster's own write that returns to a replica which missed it is stored twice 
 
 ## Cover bounds
 
-A marker's bound said both how long it is remembered and which horizons it covers. A marker in a backup cannot know what its cluster accepted later, so a restore lowers the second to the writer's last stamp in that backup.
+A marker's bound said both how long it is remembered and which horizons it covers. A marker in a backup cannot know what its cluster accepted later, so a restore lowers the second to the writer's last stamp in that backup. Since [BK-40](bugs/BK-40.md) it is the stamp of the copy, if that is later.
 Invariant: a restored marker covers no write that was stamped over 4 s after that. It depends on the backup alone, and on no wall clock. The search for a branch without a conflict is deleted.
 
 - Markers are pruned by the total order of cover bound, then bound. A marker that no restore has touched has both equal, and the same bytes and hash as before.

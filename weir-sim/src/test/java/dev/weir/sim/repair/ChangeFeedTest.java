@@ -445,6 +445,27 @@ class ChangeFeedTest {
   }
 
   @Test
+  void admitsABackupBesideTheMostBlockedConsumers() {
+    startCluster(RepairFixture.configureThreeNodes());
+    for (int i = 0; i < 300; i++) {
+      submitRead(/* blockMs= */ 10_000);
+    }
+    var response = new Response<ChangeResult>();
+    ChangeQuery query = new ChangeQuery(filter, cursor, false, maxKeyCount, 0).toBackupQuery();
+
+    coordinator
+        .getLoop()
+        .execute(
+            () ->
+                coordinator
+                    .getNode()
+                    .getChanges()
+                    .readChanges(query, coordinator.getLoop().getNanos(), response));
+
+    assertThat(cluster.waitForResponse(response).getResult().cursor().isCaughtUp()).isTrue();
+  }
+
+  @Test
   void resumesAfterALongOutageOfAllNodes() {
     startCluster(RepairFixture.configureThreeNodes());
     fixture.runSeconds(30);

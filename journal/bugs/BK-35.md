@@ -1,0 +1,20 @@
+# BK-35: A backup keeps deletes that a crash undoes
+
+Status: fixed
+
+**Found by.** The independent backup tester (a model).
+
+**How it showed.** A full backup ran while deletes awaited their sync, and all nodes were then killed. The source served all 200 values, and the restored chain had none.
+
+**Cause.** `BackupReplica` answered with unsynced states. No change log lists the undoing, so no increment corrects it. A write that only one disk had was exported too.
+
+**Fix.** Invariant: what leaves the cluster is durable on a quorum. A replica answers once its commits are synced, and `QuorumExport` writes back what only one copy has.
+The second replica now says which of the first one's entries it has, and each reply carries its watermark, so pages and parts use the merge of a point read (VE-51).
+
+**Tried.** Failing a page whose write-back fails broke `FullReplicaReadTest`: two full disks would prevent the backup of a last copy. Such a page is now exported if all three replicas have answered.
+
+**What remains.** By reading, two cases still export a write from one disk: those full disks, and the replacement records of a key over 2 MiB that changes between its parts. Both matter only if that disk is then lost.
+
+**Tests.** `BackupFaultTest.exportWaitsUntilTheWriteIsSynced` and `writeOnOneReplicaIsWrittenBackBeforeItsExport` fail without the fix. `backup_keeps_delete_that_a_crash_undoes.py` passes.
+
+**Cost.** A page waits for a running sync on each replica, and for a write of each key that differs. Protocol 7 has two new messages. Until its gate opens, both replicas send their values. Throughput was not measured.
