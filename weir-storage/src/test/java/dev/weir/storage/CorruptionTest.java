@@ -13,6 +13,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.storage.index.RowEditor;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.Addresses;
 import java.io.IOException;
@@ -317,6 +318,21 @@ class CorruptionTest extends StoreTestBase {
   @Test
   void reportsLostSegmentWhenWallClockIsFast() throws IOException {
     Path segment = writeExpiringSegments(System.currentTimeMillis() - 86_400_000);
+    fixture.close();
+    Files.delete(segment);
+
+    fixture.restart();
+
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST-3: format 2 has no record of a removal, so its last checkpoint needs a clock",
+      withExceptions = AssertionError.class)
+  void reportsLostSegmentOfFormat2WhenWallClockIsFast() throws IOException {
+    Path segment = writeExpiringSegments(System.currentTimeMillis() - 86_400_000);
+    RowEditor.convertManifestToFormat2(fixture.store.resources.database);
     fixture.close();
     Files.delete(segment);
 
