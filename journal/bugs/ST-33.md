@@ -27,6 +27,6 @@ That proof does not depend on a control read, so it also works without direct I/
 and recovers later is thus still given up. `CorruptionTest.keepsLastCopyThatIsUnreadableDuringWholeStart` is the expected failure. Without direct I/O, a bad sector in the index still needs a new disk.
 
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
-`RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair. The script is `transient_errors_of_one_file_drop_history.py`.
+`RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.
 
 **Cost.** A real bad sector raises `DISK_ERROR` for 2 minutes before its repair, or delays a start by as much. While a peer is down, catching up or failing too, it is not repaired, and a refill that needs the block waits for it or for the operator.
