@@ -118,8 +118,11 @@ public final class ChangesCommand implements Callable<Integer> {
   private static void waitForReader(CursorFile saved) throws IOException {
     long previousBytes = 0;
     long deadlineNanos = 0;
-    for (long pendingBytes; (pendingBytes = saved.saveCursor()) > 0; previousBytes = pendingBytes) {
+    for (long pendingBytes = saved.saveCursor();
+        pendingBytes > 0;
+        pendingBytes = saved.saveCursor()) {
       if (pendingBytes != previousBytes) {
+        previousBytes = pendingBytes;
         deadlineNanos = System.nanoTime() + READER_TIMEOUT_NANOS;
       } else if (System.nanoTime() - deadlineNanos >= 0) {
         return;

@@ -272,11 +272,12 @@ class ChangeFeedTest {
     maxKeyCount = 1_000;
 
     List<String> entries = new ArrayList<>();
-    Response<ChangeResult> response;
-    while ((response = cluster.waitForResponse(submitRead(0))).isSuccess()) {
+    Response<ChangeResult> response = cluster.waitForResponse(submitRead(0));
+    while (response.isSuccess()) {
       response.getResult().entries().forEach(it -> entries.add(it.key() + "=[v]"));
       cursor = response.getResult().cursor();
       assertThat(cursor.isCaughtUp()).isFalse();
+      response = cluster.waitForResponse(submitRead(0));
     }
     assertThat(response.getErrorCode()).isEqualTo(ErrorCode.TOOLARGE);
     cursor = ChangeCursor.parseToken(ScanTest.getSkipToken(response), ALL_KEYS);
