@@ -43,7 +43,7 @@ class PurgeTest {
     fixture.isolateHosts(zone);
     assertThat(putSequence(zone.get(0), KEY, 5, 0)).isEqualTo(WriteOutcome.HINTED);
     putSequence(coordinator, KEY, 6, 1);
-    cluster.runFor(Duration.ofSeconds(120));
+    cluster.runFor(Duration.ofMinutes(2));
 
     cluster.getNetwork().heal();
     cluster.waitUntilConverged();
