@@ -54,7 +54,7 @@ final class BadSectorCheck {
       long deadlineNanos = System.nanoTime() + CONFIRMATION_NANOS;
       Futures.detachFuture(
           resources.loop,
-          Futures.startAction(lossRisks::get)
+          Futures.startAction(lossRisks)
               .thenAccept(risks -> handleRisks(risks, deadlineNanos))
               .whenComplete((unused, failure) -> isQuerying = false));
     }
@@ -69,6 +69,7 @@ final class BadSectorCheck {
       badSectors.confirmRedundancy(deadlineNanos);
       listSegmentIds().stream()
           .filter(id -> badSectors.isLost(id) && resources.segments.getLiveBytes(id) > 0)
+          .mapToInt(Integer::intValue)
           .forEach(dataLoss.damagedSegmentIds::add);
     } else if (!risks.equals(lastRisks)) {
       LOG.error(

@@ -363,9 +363,11 @@ public final class SegmentFiles implements AutoCloseable {
     int segmentId = Addresses.getSegmentId(address);
     Path file = getPath(segmentId);
     IoAction read = createRead(address, target, minBytes);
-    return badSectors.isTracked(segmentId)
+    boolean isKnownToFail =
+        badSectors.isTracked(segmentId)
             && !badSectors.isLost(segmentId)
-            && !Thread.currentThread().equals(replayThread)
+            && !Thread.currentThread().equals(replayThread);
+    return isKnownToFail
         ? readErrors.tryReadOnce(file, Addresses.getOffset(address), read)
         : readErrors.tryRead(file, Addresses.getOffset(address), read);
   }
