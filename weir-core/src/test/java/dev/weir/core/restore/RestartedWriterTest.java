@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer restarts its sequence without an epoch, after a data loss or in a standby. */
 class RestartedWriterTest {
@@ -238,6 +239,36 @@ class RestartedWriterTest {
         .filteredOn(it -> it.isLive(wallMs))
         .extracting(Version::expiresAtMs)
         .containsExactly(hint.versions().get(0).expiresAtMs());
+  }
+
+  @Test
+  @ExpectedToFail("BK-57: a marker without its version has no wall time")
+  void restartAfterRollbackSurvivesLaterCopyOfDeletedSequence() {
+    primary.writeSequence(100, NO_TTL);
+    primary.deleteWithContext();
+    wallMs += TTL_MS;
+    standby.restoreBackup(primary.createBackup());
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+    primary.writeSequence(1, NO_TTL);
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail("BK-57: all pages of an increment share one stamp")
+  void hintReplacesLowerSequenceInEarlierPageOfOneIncrement() {
+    BackupSource increment = primary.createBackup().source;
+    KeyState hint = primary.createWrite(3, NO_TTL, VersionVector.EMPTY);
+    primary.writeSequence(2, NO_TTL);
+    standby.restoreBackup(new Backup(increment, primary.state));
+    primary.mergeRepair(hint);
+
+    standby.restoreBackup(new Backup(increment, primary.state));
+
+    assertThat(standby.readSequences()).containsExactly(3L);
   }
 
   @Test
