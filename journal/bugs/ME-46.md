@@ -12,6 +12,6 @@ Status: fixed
 
 **Wrong at first.** An emptied node has no peers with which to compare its disk, so it took itself for fast and was readmitted.
 
-**Tests.** `WorkingNodeTest.nodeThatCannotKeepUpIsRestoredUntilItsDiskRecovers`, `slow_disk_stops_collection_on_all_nodes.py`, and `slow_disk_is_never_overdue.py`, which needs little CPU time.
+**Tests.** `WorkingNodeTest.nodeThatCannotKeepUpIsRestoredUntilItsDiskRecovers`, `slow_disk_stops_collection_on_all_nodes.py`, and `slow_disk_is_never_overdue.py`, which needs little CPU time. Only the last two have passed: on the overloaded machine, the first script's load generator missed its start time, so that script gave no verdict.
 
 **Cost.** A node that lags for the absence timeout loses its partitions. An absent node probes four members. A node that lags for lack of CPU time, with a fast disk, is not covered.
