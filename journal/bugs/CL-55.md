@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by.** A review of the changes since 0.3.0 (a model). The independent guards tester (a model) reproduced it.
+**Found by.** A design review of 0.4.0 (a model). The independent guards tester (a model) reproduced it.
 
 **How it showed.** With `admission.max_requests=256` and one write of 1 MiB in flight, 365 and 495 of 500 small pipelined writes got `OVERLOADED`.
 
