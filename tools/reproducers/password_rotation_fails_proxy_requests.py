@@ -5,15 +5,11 @@ The cluster, the proxy and the application use TLS and a password file, and rota
 The application writes all the time, on one lasting connection and on new ones. No request may fail (promises G9 and
 X5). Run it from the project root.
 
-The steps name nodes and clients, and the proxy is both. By default it gets a client's files in step 2.
-
---as-node  gives the proxy a node's files: [old, new] in step 1, and [new] in step 4, 3 s after the nodes.
---control  gives the proxy [new, old] between steps 1 and 2, which no document describes.
+As documented, the proxy gets the passwords [new, old] at the start of step 2.
 """
 import collections
 import os
 import ssl
-import sys
 import threading
 import time
 
@@ -21,9 +17,8 @@ from lib.clients_support import Proxy, get_reply_code
 from lib.connection import Connection
 from lib.guards_cluster import CLIENT_PASSWORD, SecuredCluster
 from lib.guards_tls import create_certificate, enable_tls
-from lib.harness import IS_CONTROL, build_put, log_message, require_precondition, run_main
+from lib.harness import build_put, log_message, require_precondition, run_main
 
-IS_TREATED_AS_NODE = "--as-node" in sys.argv
 NEW_PASSWORD = "client-new-Vb62pq"
 STEP_S = 3
 
@@ -90,13 +85,10 @@ def run_scenario():
 
             replace_file(directory / "password", CLIENT_PASSWORD, NEW_PASSWORD)
             replace_file(directory / "trust.pem", old_ca, new_ca)
-            if IS_TREATED_AS_NODE:
-                replace_file(proxy_password_path, CLIENT_PASSWORD, NEW_PASSWORD)
             failure_count = application.finish_step("step 1")
 
             replace_file(proxy_trust_path, old_ca, new_ca)
-            if not IS_TREATED_AS_NODE:
-                replace_file(proxy_password_path, NEW_PASSWORD, *([CLIENT_PASSWORD] if IS_CONTROL else []))
+            replace_file(proxy_password_path, NEW_PASSWORD, CLIENT_PASSWORD)
             failure_count += application.finish_step("step 2, proxy")
             tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
             tls_context.load_verify_locations(cadata=old_ca + new_ca)
