@@ -138,11 +138,10 @@ final class DirectWrite extends Operation<Long> {
         var refusal = new DirectRefusal(vote, DeltaFactory.describeSuperseded(dot, result));
         fail(ErrorCode.SUPERSEDED, refusal.toMessage());
       }
-      case SUPERSEDED_UNTIL_WATERMARK,
-          TOO_MANY_SIBLINGS,
-          TOO_MUCH_METADATA,
-          METADATA_BUDGET_EXCEEDED ->
-          succeed(Vote.NONE);
+      // Only a coordinator can decide this. Unlike a missing vote, ERR says that nothing is stored.
+      case SUPERSEDED_UNTIL_WATERMARK ->
+          fail(ErrorCode.ERR, "use a coordinator: " + DeltaFactory.describeSuperseded(dot, result));
+      case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA, METADATA_BUDGET_EXCEEDED -> succeed(Vote.NONE);
       case NOT_ADMITTED, FAILED -> expire();
     }
   }

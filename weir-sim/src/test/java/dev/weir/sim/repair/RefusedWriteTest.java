@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.DirectService;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.replica.CopyEffect;
 import dev.weir.core.replica.Replica;
@@ -17,6 +18,8 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.direct.ClockSample;
+import dev.weir.protocol.direct.Recipients;
 import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
@@ -208,6 +211,31 @@ class RefusedWriteTest extends SingleKeyScenario {
     assertThat(replicas)
         .filteredOn(host -> getState(host).vector().countMarkers() == 2)
         .hasSizeGreaterThan(1);
+  }
+
+  /** After a missing vote, the Java client would count the copy as possibly stored. */
+  @Test
+  void directWriteThatWaitsForTheWatermarkIsRefused() {
+    fixture.runSeconds(1);
+    putSequence(first, 100, 1).getResult();
+    dropMessages(TOKEN_REQUEST_ID);
+    fixture.runSeconds(12);
+    DirectService service = first.getNode().getDirect();
+    var sample = new Response<ClockSample>();
+    service.sampleClock(sample);
+    byte[] writer = "writer".getBytes(StandardCharsets.UTF_8);
+    var vote = new Response<Long>();
+
+    service.write(
+        new WriteRequest(Key.of(KEY), writer, writer, 50, null, 60),
+        cluster.waitForResponse(sample).getResult().time(),
+        Recipients.fromClocks(List.of(), null),
+        first.getLoop().getNanos(),
+        vote);
+
+    assertThat(cluster.waitForResponse(vote).getErrorCode()).isEqualTo(ErrorCode.ERR);
+    assertThat(vote.getErrorMessage()).endsWith(SupersededTerm.ENDING.getMessageSuffix());
+    assertThat(getState(first).versions()).noneMatch(version -> version.dot().sequence() == 50);
   }
 
   @Test
