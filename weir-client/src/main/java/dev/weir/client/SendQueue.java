@@ -63,10 +63,16 @@ final class SendQueue {
     return operation;
   }
 
-  /** Removes the first operation if it is done, or started {@code maxAgeNanos} ago or earlier. */
+  /**
+   * Removes the first operation if it is done, or is unsent and started {@code maxAgeNanos} ago or
+   * earlier. A resend stays until its deadline: it has spent that time waiting for another node,
+   * which shows no overload of this one, and it can no longer be refused.
+   */
   @Nullable Operation<?> pollExpired(long maxAgeNanos, long nowNanos) {
     Operation<?> first = operations.peek();
-    if (first == null || (!first.done && nowNanos - first.startNanos < maxAgeNanos)) {
+    if (first == null
+        || (!first.done
+            && (first.getSendCount() > 0 || nowNanos - first.startNanos < maxAgeNanos))) {
       return null;
     }
     if (!first.done) {

@@ -51,6 +51,17 @@ class SendWindowTest {
   }
 
   @Test
+  void keepsAFailoverThatWaitedHalfOfItsTimeoutForAnotherNode() {
+    var queue = new SendQueue(window, operation.startNanos);
+    long failoverNanos = operation.startNanos + 950;
+    operation.recordCoordinatorSend(operation.startNanos);
+    queue.add(operation, failoverNanos);
+
+    assertThat(queue.pollExpired(950, failoverNanos + 5)).isNull();
+    assertThat(queue.isOverloaded(failoverNanos + 5)).isFalse();
+  }
+
+  @Test
   void shortensTheQueueAfterAnOverflowUntilTheOverloadHasEnded() {
     var queue = new SendQueue(window, 0);
     while (!queue.isFull(0)) {
