@@ -46,6 +46,7 @@ final class Dispatcher {
   final Runnable refreshRequester;
   final CongestionControl congestion;
   private final CongestionSampler congestionSampler;
+  private final RoundTripSampler roundTripSampler = new RoundTripSampler(System.nanoTime());
   final StallDetector stallDetector = new StallDetector(System.nanoTime());
 
   private final SubmissionQueue submissions;
@@ -416,6 +417,7 @@ final class Dispatcher {
     directRouter.runTick(nowNanos);
     List<Node> nodes = router.getNodes();
     congestionSampler.runTick(nodes, nowNanos);
+    roundTripSampler.runTick(nodes, nowNanos);
     boolean isPathStalled = stallDetector.runTick(nodes, nowNanos);
     Node healthiest = null;
     for (Node node : nodes) {

@@ -29,6 +29,10 @@ final class NodeHealth {
   }
 
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** The minimum of no samples. */
+  static final long NO_LATENCY = Long.MAX_VALUE;
+
   private static final int PING_TICK_COUNT = 3;
 
   /** 45 ms leaves half of a 100 ms latency target for the attempt on another node. */
@@ -57,8 +61,10 @@ final class NodeHealth {
   private long unresponsiveTickCount;
   private int lossScore;
 
-  /** The lowest observed reply latency, or 0 before the first reply. */
-  private long roundTripNanos;
+  private long lowestLatencyNanos = NO_LATENCY;
+  private long intervalLatencyNanos = NO_LATENCY;
+  private long minRoundTripNanos;
+  private long maxRoundTripNanos = Long.MAX_VALUE;
 
   private long coolDownNanos = MIN_COOL_DOWN_NANOS;
   private long coolDownEndNanos;
@@ -94,8 +100,31 @@ final class NodeHealth {
             < (slot % SLOW_START_STEP_COUNT) * SLOW_START_NANOS / SLOW_START_STEP_COUNT;
   }
 
+  /** Returns the lowest latency, within the range that the {@link RoundTripSampler} has set. */
   long getRoundTripNanos() {
-    return roundTripNanos;
+    return Math.max(
+        minRoundTripNanos,
+        lowestLatencyNanos == NO_LATENCY ? 0 : Math.min(lowestLatencyNanos, maxRoundTripNanos));
+  }
+
+  void setRoundTripRange(long minNanos, long maxNanos) {
+    minRoundTripNanos = minNanos;
+    maxRoundTripNanos = maxNanos;
+  }
+
+  long getLowestLatencyNanos() {
+    return lowestLatencyNanos;
+  }
+
+  /** Returns the lowest latency since the previous call. */
+  long takeIntervalLatencyNanos() {
+    long latencyNanos = intervalLatencyNanos;
+    intervalLatencyNanos = NO_LATENCY;
+    return latencyNanos;
+  }
+
+  boolean isInTime(long latencyNanos) {
+    return latencyNanos < UNRESPONSIVE_TICK_COUNT * TICK_NANOS + 2 * getRoundTripNanos();
   }
 
   /**
@@ -108,7 +137,7 @@ final class NodeHealth {
     silentTickCount = awaitingReply ? silentTickCount + 1 : 0;
     long excessTickCount = silentTickCount - congestionTickCount;
     unresponsiveTickCount += state == State.UNRESPONSIVE ? 1 : 0;
-    long roundTripTickCount = roundTripNanos / TICK_NANOS;
+    long roundTripTickCount = getRoundTripNanos() / TICK_NANOS;
     if (excessTickCount >= UNRESPONSIVE_TICK_COUNT + 2 * roundTripTickCount) {
       recordUnresponsive(nowNanos);
     }
@@ -138,12 +167,12 @@ final class NodeHealth {
   }
 
   void recordLatency(long latencyNanos) {
-    roundTripNanos = roundTripNanos == 0 ? latencyNanos : Math.min(roundTripNanos, latencyNanos);
+    lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
+    intervalLatencyNanos = Math.min(intervalLatencyNanos, latencyNanos);
   }
 
   void recordPingReply(long latencyNanos, long nowNanos) {
-    boolean inTime = latencyNanos < UNRESPONSIVE_TICK_COUNT * TICK_NANOS + 2 * roundTripNanos;
-    if (state == State.COOLING && inTime && nowNanos - coolDownEndNanos >= 0) {
+    if (state == State.COOLING && isInTime(latencyNanos) && nowNanos - coolDownEndNanos >= 0) {
       state = State.HEALTHY;
       lossScore = 0;
       returnNanos = nowNanos;
