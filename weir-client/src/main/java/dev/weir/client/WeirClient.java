@@ -66,33 +66,41 @@ public final class WeirClient implements AutoCloseable {
   private final ClientCredentials credentials;
   private final TopologyRefresher refresher;
   final EventLoopGroup eventLoops;
-  private final Dispatcher[] dispatchers;
+
+  /**
+   * Writes have their own connections. On a shared one, their replies would wait behind large
+   * results, and a node would hold each read until another caller's write of its key has ended.
+   */
+  private final Dispatcher[] writeDispatchers;
+
+  private final Dispatcher[] readDispatchers;
+  private final List<Dispatcher> dispatchers;
   private final boolean directRequests;
 
   WeirClient(ClientConfig config) {
     admission = new Admission(config);
     directRequests = config.directRequests();
     credentials = config.credentials();
-    dispatchers = new Dispatcher[config.eventLoopThreadCount()];
+    writeDispatchers = new Dispatcher[config.eventLoopThreadCount()];
+    readDispatchers = new Dispatcher[config.eventLoopThreadCount()];
     refresher =
         new TopologyRefresher(
             config.seeds(),
             InetAddress::getAllByName,
             this::submitToTargets,
             this::installTopology);
-    eventLoops = Transport.createEventLoops(dispatchers.length, config.isInProcess());
+    eventLoops = Transport.createEventLoops(config.eventLoopThreadCount(), config.isInProcess());
     var slowReplies = new SlowReplies();
-    for (int index = 0; index < dispatchers.length; index++) {
-      dispatchers[index] =
-          new Dispatcher(
-              (SingleThreadEventLoop) eventLoops.next(),
-              config,
-              counters,
-              admission,
-              slowReplies,
-              refresher::requestRefresh);
-      dispatchers[index].startTimer();
+    for (int index = 0; index < config.eventLoopThreadCount(); index++) {
+      var loop = (SingleThreadEventLoop) eventLoops.next();
+      for (Dispatcher[] group : List.of(writeDispatchers, readDispatchers)) {
+        group[index] =
+            new Dispatcher(
+                loop, config, counters, admission, slowReplies, refresher::requestRefresh);
+      }
     }
+    dispatchers = Stream.of(writeDispatchers, readDispatchers).flatMap(Stream::of).toList();
+    dispatchers.forEach(Dispatcher::startTimer);
   }
 
   /** Returns a builder with the default settings. */
@@ -125,8 +133,8 @@ public final class WeirClient implements AutoCloseable {
       } catch (WeirException failure) {
         long elapsedNanos = System.nanoTime() - startNanos;
         long blockedNanos =
-            Stream.of(dispatchers).mapToLong(Dispatcher::getBlockedNanos).max().orElseThrow();
-        long timeoutNanos = dispatchers[0].config.timeoutNanos();
+            dispatchers.stream().mapToLong(Dispatcher::getBlockedNanos).max().orElseThrow();
+        long timeoutNanos = dispatchers.get(0).config.timeoutNanos();
         boolean isTimeout = counters.timeouts.sumThenReset() > 0;
         if (!isTimeout
             || elapsedNanos - blockedNanos > timeoutNanos - timeoutNanos / 4
@@ -326,7 +334,7 @@ public final class WeirClient implements AutoCloseable {
    */
   @Override
   public void close() {
-    if (Stream.of(dispatchers).anyMatch(dispatcher -> dispatcher.eventLoop.inEventLoop())) {
+    if (dispatchers.stream().anyMatch(dispatcher -> dispatcher.eventLoop.inEventLoop())) {
       new Thread(this::close, "weir-client-close").start();
       return;
     }
@@ -358,8 +366,9 @@ public final class WeirClient implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> submitBySlot(int slot, Command<T> command) {
-    int index = refresher.getTopology().getEventLoopIndex(slot, dispatchers.length);
-    return dispatchers[index].submit(new Operation<>(command, slot, List.of()));
+    Dispatcher[] group = command instanceof WriteCommand ? writeDispatchers : readDispatchers;
+    int index = refresher.getTopology().getEventLoopIndex(slot, group.length);
+    return group[index].submit(new Operation<>(command, slot, List.of()));
   }
 
   private <T> CompletableFuture<T> submitToNode(InetSocketAddress node, Command<T> command) {
@@ -370,13 +379,16 @@ public final class WeirClient implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> submitToTargets(Operation<T> operation) {
-    return dispatchers[Math.floorMod(operation.targets.get(0).hashCode(), dispatchers.length)]
+    return readDispatchers[
+        Math.floorMod(operation.targets.get(0).hashCode(), readDispatchers.length)]
         .submit(operation);
   }
 
   private void installTopology(Topology topology) {
-    CompletableFuture<?>[] handshakes = new CompletableFuture<?>[dispatchers.length];
-    Arrays.setAll(handshakes, index -> dispatchers[index].installTopology(topology, index));
+    CompletableFuture<?>[] handshakes = new CompletableFuture<?>[dispatchers.size()];
+    Arrays.setAll(
+        handshakes,
+        index -> dispatchers.get(index).installTopology(topology, index % readDispatchers.length));
     CompletableFuture.allOf(handshakes)
         .completeOnTimeout(null, MAX_CONNECT_WAIT_MS, TimeUnit.MILLISECONDS)
         .join();

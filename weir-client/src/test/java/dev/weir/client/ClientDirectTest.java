@@ -53,6 +53,14 @@ class ClientDirectTest extends ClientTestBase {
 
   @Test
   void fetchesValuesFromAnotherReplicaWhileThePrimaryDoesNotReply() {
+    cluster.nodes.forEach(node -> node.fixedReply = null);
+    waitUntil( // The connections for reads have their own clock samples.
+        () -> {
+          client.get(key).join();
+          return replicas.stream()
+              .allMatch(
+                  node -> node.commands.stream().anyMatch(it -> it.startsWith("DIRECT.READ")));
+        });
     dropCoordinatedRequests();
     firstNode.dropFilter = arguments -> true;
     List<byte[]> keys = List.of(key, cluster.createKey(0, "other"));

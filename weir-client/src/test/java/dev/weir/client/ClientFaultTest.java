@@ -300,10 +300,9 @@ class ClientFaultTest extends ClientTestBase {
   private void connectAndReceiveRoutingNotice() {
     connectClient(builder -> builder.eventLoopThreadCount(1));
     firstNode.fixedReply = "-ERR refused\r\n*2\r\n:-1\r\n:1\r\n";
-    for (int count = 0; count < 2; count++) { // The second reply follows the first notice.
-      assertThatThrownBy(client.getLocal(firstNode.address, key)::join)
-          .hasMessageContaining("ERR refused");
-    }
+    waitUntil(
+        () -> client.put(key, VALUE, WriteOptions.NONE).handle((ok, it) -> ok == null).join());
+    waitForTicks(1); // The notice follows the refusal in the same packet.
   }
 
   @ParameterizedTest
@@ -668,6 +667,20 @@ class ClientFaultTest extends ClientTestBase {
             });
 
     assertThat(refusal.get()).hasMessageContaining("not in a cluster");
+  }
+
+  @Test
+  void writesShareNoConnectionWithReads() {
+    connectClient();
+
+    waitUntil(
+        () -> {
+          client.get(key).join();
+          return firstNode.connectionsByCommand.containsKey("KV.GET");
+        });
+
+    assertThat(firstNode.connectionsByCommand.get("KV.GET"))
+        .doesNotContainAnyElementsOf(firstNode.connectionsByCommand.get("KV.PUT"));
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,9 @@ final class MockNode {
 
   /** Connections that ended with an error, such as a TCP reset. */
   final AtomicLong resetCount = new AtomicLong();
+
+  /** By the name of a command, the connections that have carried it. */
+  final Map<String, Set<Channel>> connectionsByCommand = new ConcurrentHashMap<>();
 
   volatile long stampMs;
 
@@ -164,7 +168,12 @@ final class MockNode {
       ByteBuf dataOutput = isGateOpen ? output : Unpooled.buffer();
       Request request;
       while ((request = decoder.decode(input)) != null) {
-        handleCommand(((Request.Command) request).arguments(), output, dataOutput);
+        byte[][] arguments = ((Request.Command) request).arguments();
+        connectionsByCommand
+            .computeIfAbsent(
+                new String(arguments[0], UTF_8), unused -> ConcurrentHashMap.newKeySet())
+            .add(context.channel());
+        handleCommand(arguments, output, dataOutput);
       }
       input.release();
       context.writeAndFlush(output);
