@@ -67,14 +67,18 @@ abstract class ClientTestBase {
     connectClient(builder -> {});
   }
 
-  /** Class loading can cool a node down at startup. Writes with no writer leave no hedge behind. */
+  /**
+   * Class loading can cool a node down at startup, for writes and for reads separately. Neither a
+   * write with no writer nor a forwarded query leaves a hedge behind.
+   */
   void waitUntilFirstNodeIsUsed() {
     waitUntil(
         () -> {
           firstNode.commands.clear();
           long coolDownCount = client.getStats().coolDownCount();
           client.put(key, VALUE, WriteOptions.NONE).join();
-          return !firstNode.commands.isEmpty()
+          client.forwardQuery(List.of("KV.REPLICAS".getBytes(UTF_8), key)).join();
+          return firstNode.commands.size() >= 2
               && client.getStats().coolDownCount() == coolDownCount;
         });
     cluster.nodes.forEach(node -> node.commands.clear());
