@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A node whose disk is slow, and that lags a reachable peer by over 10 s, reports itself as degraded. That is an absence, with the usual timeout and suspensions. Once its copies are being restored, it stays absent until its disk is fast.
 
-**Wrong at first.** An emptied node has no peers with which to compare its disk, so it took itself for fast and was readmitted.
+**Wrong at first.** An emptied node has no peers with which to compare its disk, so it took itself for fast and was readmitted. Two degraded replicas also counted as a missing quorum, which held their transfers; `nodeLeavesBesideAnotherDegradedReplica` covers that.
 
 **Tests.** `WorkingNodeTest.nodeThatCannotKeepUpIsRestoredUntilItsDiskRecovers`, `slow_disk_stops_collection_on_all_nodes.py`, and `slow_disk_is_never_overdue.py`, which needs little CPU time. Only the last two have passed: on the overloaded machine, the first script's load generator missed its start time, so that script gave no verdict.
 

@@ -207,13 +207,15 @@ public final class AbsenceSupervisor {
 
     private Absence advanceWithdrawal(Absence absence) {
       boolean isWithdrawn = shouldWithdraw(absence);
-      return absence.withWithdrawal(
-          isWithdrawn,
-          isWithdrawn && isReplicated(absence),
-          absence.unconfirmed()
-              || reports.values().stream()
-                  .anyMatch(
-                      report -> report.holders().unconfirmedNodes().contains(absence.node())));
+      MemberReport report = reports.get(absence.node());
+      return absence
+          .withDegraded(report != null && report.working() && report.degraded())
+          .withWithdrawal(
+              isWithdrawn,
+              isWithdrawn && isReplicated(absence),
+              absence.unconfirmed()
+                  || reports.values().stream()
+                      .anyMatch(it -> it.holders().unconfirmedNodes().contains(absence.node())));
     }
 
     /** The result outlasts the second release, which follows the restoration. */

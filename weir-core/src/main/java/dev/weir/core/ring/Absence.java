@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     replicated
  * @param unconfirmed whether a related node may have lost its disk's data since then. The member
  *     may have returned unobserved, and hold the last copy of a write of the two.
+ * @param degraded whether the member answers and syncs, so that a transfer can sync from it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Absence(
@@ -28,7 +29,8 @@ public record Absence(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkMs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replicated,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded) {
   public static final Setting<OptionalLong> TIMEOUT_MS =
       Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
 
@@ -63,25 +65,63 @@ public record Absence(
   }
 
   public static Absence begin(NodeId node, long sinceMs) {
-    return new Absence(node, sinceMs, Phase.WAITING, null, 0, false, false, false);
+    return new Absence(node, sinceMs, Phase.WAITING, null, 0, false, false, false, false);
   }
 
   public Absence withPhase(Phase newPhase) {
-    return new Absence(node, sinceMs, newPhase, null, 0, withdrawn, replicated, unconfirmed);
+    return new Absence(
+        node, sinceMs, newPhase, null, 0, withdrawn, replicated, unconfirmed, degraded);
   }
 
   public Absence withObstacle(Obstacle newObstacle) {
     return new Absence(
-        node, sinceMs, Phase.SUSPENDED, newObstacle, 0, withdrawn, replicated, unconfirmed);
+        node,
+        sinceMs,
+        Phase.SUSPENDED,
+        newObstacle,
+        0,
+        withdrawn,
+        replicated,
+        unconfirmed,
+        degraded);
   }
 
   public Absence withFence(long currentWatermarkMs) {
     return new Absence(
-        node, sinceMs, Phase.FENCED, null, currentWatermarkMs, withdrawn, replicated, unconfirmed);
+        node,
+        sinceMs,
+        Phase.FENCED,
+        null,
+        currentWatermarkMs,
+        withdrawn,
+        replicated,
+        unconfirmed,
+        degraded);
   }
 
   public Absence withWithdrawal(boolean isWithdrawn, boolean isReplicated, boolean isUnconfirmed) {
     return new Absence(
-        node, sinceMs, phase, obstacle, watermarkMs, isWithdrawn, isReplicated, isUnconfirmed);
+        node,
+        sinceMs,
+        phase,
+        obstacle,
+        watermarkMs,
+        isWithdrawn,
+        isReplicated,
+        isUnconfirmed,
+        degraded);
+  }
+
+  public Absence withDegraded(boolean isDegraded) {
+    return new Absence(
+        node,
+        sinceMs,
+        phase,
+        obstacle,
+        watermarkMs,
+        withdrawn,
+        replicated,
+        unconfirmed,
+        isDegraded);
   }
 }

@@ -57,7 +57,9 @@ public record AbsenceState(
 
   /** Returns whether too many replicas are absent for the final sync of a transfer. */
   public boolean lacksQuorum(Placement placement) {
-    return placement.replicas().stream().filter(node -> findAbsence(node).isEmpty()).count()
+    return placement.replicas().stream()
+            .filter(node -> findAbsence(node).map(Absence::degraded).orElse(true))
+            .count()
         < Placement.QUORUM_SIZE;
   }
 }

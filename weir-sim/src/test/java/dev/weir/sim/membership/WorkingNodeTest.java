@@ -158,6 +158,20 @@ class WorkingNodeTest {
         () -> !cluster.getView().getOwnedPartitions(slow.getId()).isEmpty(), ClusterDriver.TIMEOUT);
   }
 
+  @Test
+  void nodeLeavesBesideAnotherDegradedReplica() {
+    startCluster(SimulatedCluster.builder().nodeCount(5));
+    fixture.driver.writeKeys(1, "value");
+    List<SimulatedHost> degraded = cluster.getReplicas("key0").subList(0, 2);
+    degraded.forEach(host -> host.getDisk().setFault("cannot write a checkpoint"));
+    degraded.forEach(host -> fixture.waitForPhase(host, Absence.Phase.WAITING));
+
+    fixture.driver.runOperation(it -> it.removeNode(degraded.get(0).getId(), false, false));
+
+    cluster.runUntil(
+        () -> !cluster.getReplicas("key0").contains(degraded.get(0)), Duration.ofSeconds(30));
+  }
+
   private SimulatedHost getFollower() {
     return cluster.getHost(fixture.driver.waitForLeader() == cluster.getHost(3) ? 2 : 3);
   }
