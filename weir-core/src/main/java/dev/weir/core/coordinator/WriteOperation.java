@@ -338,7 +338,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     if (dotAllocation != null) {
-      if (nowNanos - startNanos < timeoutNanos / TIMEOUT_PER_DOT_WAIT) {
+      if (!isOverdue(startNanos + TIMEOUT_PER_DOT_WAIT * (nowNanos - startNanos))) {
         dispatcher.dots.advanceWrite(this);
       } else {
         dispatcher.dots.assignSingleDot(this);
