@@ -130,6 +130,14 @@ final class FaultInjector {
     return hostFaults.hostsWithoutEvidence.stream().anyMatch(host -> host != original);
   }
 
+  /** Makes the writes of an old disk reach some replicas seconds before the others. */
+  void delayRepairAfterOldDisks() {
+    dataLosses.addOldDiskListener(
+        image ->
+            undos.scheduleUndo(
+                "end delayed repair", 6_000, networkFaults.blockRepairOfSomeNodes()));
+  }
+
   /** After a round with a loss, erases one more disk at the instant that status allows it. */
   void loseAnotherDiskOnceHealthy() {
     if (!dataLossFaults.hasLostDisk() || random.nextBoolean()) {

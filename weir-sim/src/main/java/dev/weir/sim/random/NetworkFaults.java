@@ -87,6 +87,10 @@ final class NetworkFaults {
     return dropMessages(listAddresses(), REPAIR_MESSAGE_IDS);
   }
 
+  Runnable blockRepairOfSomeNodes() {
+    return dropMessages(drawNodes(2), REPAIR_MESSAGE_IDS);
+  }
+
   Runnable blockHandoff() {
     return dropMessages(listAddresses(), List.of(HINT_OFFER_ID));
   }

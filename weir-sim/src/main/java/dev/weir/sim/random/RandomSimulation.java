@@ -111,6 +111,7 @@ public final class RandomSimulation {
         new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "load");
     if (seed >= FIRST_RESTART_SEED && seed < FIRST_FEED_SEED) {
       workload.enableRestartsAfterFaults();
+      injector.delayRepairAfterOldDisks();
     }
     if (seed >= FIRST_FEED_SEED && seed < FIRST_TINY_LIMITS_SEED) {
       for (long maxPauseMs : new long[] {0, 40_000}) {
