@@ -12,6 +12,6 @@ Status: fixed
 A replica fails a write whose context has a late marker for one of its values. The write then arrives by handoff, which preserves that value.
 
 **Tests.** `CopyMergerTest.pointReadsPagesAndRepairAgreeOnAnyTwoCopies`, and `LateMarkerTest.everyReadPathKeepsTheRestartWhileOneReplicaHasTheOrphan` and `contextThatHasSeenOnlyTheOrphanKeepsTheRestart`.
-The simulator had excused every earlier miss of a preserved value.
+The simulator had excused every earlier miss of a preserved value, and never delayed the repair of only some replicas. Without the fix, seed 800001288 of `RESTORED_WRITES` failed.
 
 **Cost.** A direct read needs a coordinator if its secondary lacks a write that is older than the horizon floor. On three nodes, such a context gets `UNAVAILABLE` until repair has delivered the marker.

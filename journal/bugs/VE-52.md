@@ -13,6 +13,6 @@ Client writes, repairs and replays share that step, in both orders of arrival. T
 
 Copies that 0.4.0 left unequal have no such tombstone. A full repair makes them equal (`fullRepairDeliversABoundThatHasNoVersion`).
 
-**Tests.** `MissedRetryTest`, and `BulkWritesTest.laterBoundOfARetryKeepsItsStampAcrossAPowerLoss`. The simulator had compared only values at convergence, and now compares markers too.
+**Tests.** `MissedRetryTest`, and `BulkWritesTest.laterBoundOfARetryKeepsItsStampAcrossAPowerLoss`. The simulator had compared only values at convergence, and now compares markers too. Without the fix, seed 70 of `LATE_CONTEXTS` failed.
 
 **Cost.** A retry that raises its bound, which happens at most 64 times in a period, adds two metadata entries until the watermark passes it.

@@ -14,4 +14,4 @@ Status: fixed
 The new seeds from 800,000,000 found it in 800000003 of `PURGES`. A writer's write now gets a current horizon (`expiredHigherSequenceKeepsALowerOneThatIsStampedAgain`).
 
 **Tests.** `LateSequenceTest.expiredHigherSequenceKeepsALowerOneThatWasWrittenDuringTheSamePartition` replaces the test that expected the loss.
-`KeyOracle` let a marker remove a value at any time after a fault, and now only within its period. The promise check's `--partition` is deleted.
+`KeyOracle` let a marker remove a value at any time after a fault, and now only within its period. The promise check's `--partition` is deleted. Without the fix, seed 800000003 of `LONG_OUTAGES` failed.

@@ -12,6 +12,6 @@ Status: fixed
 A value that 0.4.0 has preserved has only a hash of its writer and position, so only a context replaces it.
 
 **Tests.** `LateMarkerTest.higherSequenceOfTheWriterReplacesThePreservedValue`, `CopyMergerTest`, and the former expected failure `WriteHorizonTest.unacknowledgedValueOfAnOldDiskKeepsItsWriter`.
-`KeyOracle` now rejects every value without its writer.
+`KeyOracle` now rejects every value without its writer. Without the fix, seed 800001019 of `RESTORED_WRITES` failed.
 
 **Cost.** None.
