@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """While nodes are absent, nothing restores their copies, and expired keys and hints accumulate on all the others.
 
-Nine nodes take RATE history writes a second with a TTL, and some without one. Two nodes that share no partition are killed
-together. With no operator, every partition must return to three running replicas, and the key count and the disk use must
-stop growing. The nodes then return, and must rejoin. Every key without a TTL must be readable after each phase.
+Nine nodes take RATE history writes a second with a TTL, and some without one. Each has a volume of VOLUME_MIB, because the purge
+starts only on a disk that is two thirds full. Two nodes that share no partition are killed
+together. With no operator, every partition must return to three running replicas, and the disk use must
+stop growing before a volume fills. The nodes then return, and must rejoin. Every key without a TTL must be readable after each phase.
 
 --zone kills one of three zones instead. No copy may move then.
 """
+import contextlib
 import json
 import os
 import signal
@@ -25,18 +27,31 @@ from lib.harness import (
     run_main,
     wait_until,
 )
+from lib.history_files import get_free_mib, mount_volumes
+from lib.volumes import enter_mount_namespace
 
 NODE_COUNT = 9
 RATE = int(os.environ.get("RATE", 2000))
 OUTAGE_S = int(os.environ.get("OUTAGE_S", 240))
 SAMPLE_INTERVAL_S = 10
+VOLUME_MIB = int(os.environ.get("VOLUME_MIB", 56))
+RESERVED_MIB = 2
 SETTINGS = [
     "tombstone.grace_ms=10000",
+    f"storage.reserved_disk_mib={RESERVED_MIB}",
     "storage.segment_kib=1024",
     "storage.checkpoint_kib=4096",
     "storage.checkpoint_interval_ms=5000",
     *os.environ.get("ABSENCE_SETTINGS", "node.absence_timeout_ms=10000").split(),
 ]
+
+
+class SmallVolumeCluster(Cluster):
+    """Every volume below 1 GiB has DISK_FULL, so the scenario measures the free space itself."""
+
+    def is_healthy(self, node="n0"):
+        status = self.get_status(node)
+        return "health" in status and {check["code"] for check in status["health"]} <= {"DISK_FULL"}
 
 
 class Load(threading.Thread):
@@ -74,6 +89,7 @@ def sample_usage(cluster, names):
         metric: int(sum(cluster.get_metric(name, f"weir_{metric}") for name in names))
         for metric in ("store_keys", "store_disk_bytes", "hints")
     }
+    sample["free_mib"] = min(get_free_mib(cluster, names))
     log_message(f"{sample} {cluster.get_failed_checks()}")
     return sample
 
@@ -81,10 +97,9 @@ def sample_usage(cluster, names):
 def find_growth(samples):
     """Compare the peaks of the last two thirds, because collection runs in batches."""
     count = len(samples) // 3
-    for metric in ("store_keys", "store_disk_bytes"):
-        earlier, later = (max(sample[metric] for sample in part) for part in (samples[count:-count], samples[-count:]))
-        if later > 1.15 * earlier:
-            yield f"the peak of {metric} grew from {earlier} to {later}"
+    earlier, later = (max(it["store_disk_bytes"] for it in part) for part in (samples[count:-count], samples[-count:]))
+    if later > 1.15 * earlier:
+        yield f"the peak of store_disk_bytes grew from {earlier} to {later}"
 
 
 def find_missing_keys(cluster, load, phase):
@@ -98,7 +113,11 @@ def find_missing_keys(cluster, load, phase):
 
 def run_scenario():
     kills_zone = "--zone" in sys.argv
-    with Cluster(SETTINGS) as cluster:
+    enter_mount_namespace()
+    with SmallVolumeCluster(SETTINGS) as cluster, contextlib.ExitStack() as mounts:
+        settings, footprint = cluster.settings, cluster.footprint
+        mounts.enter_context(mount_volumes(cluster, VOLUME_MIB, [f"n{index}" for index in range(NODE_COUNT)]))
+        cluster.settings, cluster.footprint = settings, footprint
         for index in range(NODE_COUNT if kills_zone else 0):
             cluster.command_prefixes[f"n{index}"] = ["sh", "-c", f'exec "$@" --zone z{index % 3}', "sh"]
         names = cluster.form_cluster(NODE_COUNT, 64)
@@ -116,6 +135,8 @@ def run_scenario():
             samples.append(sample_usage(cluster, [name for name in names if name not in absent_names]))
         log_message(cluster.run_cli("n0", "status")[1])
         failures = [*find_growth(samples), *find_missing_keys(cluster, load, "outage")]
+        if any(sample["free_mib"] <= 2 * RESERVED_MIB for sample in samples):
+            failures.append("a disk filled during the outage")
         replica_sets = list_replica_sets(cluster)
         if kills_zone and replica_sets != initial_sets:
             failures.append("copies moved during the outage of a zone")
