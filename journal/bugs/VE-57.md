@@ -8,13 +8,14 @@ Status: partly fixed
 
 **Cause.** A write waited for up to two round trips with its slowest witness, and started again whenever the set of witnesses changed.
 
-**Fix.** After an eighth of its timeout, it takes an actor of its own, whose id includes a hash of the key, the value, the context and the stamp.
+**Fix.** After a sixth of its timeout, it takes an actor of its own, whose id includes a hash of the key, the value, the context and the stamp.
 A process that resumes from a memory snapshot repeats that id only for the same write in the same millisecond, so it needs no witness.
 Sending the write to each witness as that one confirms was rejected by reasoning: a resumed coordinator could get the same dot confirmed by the others.
 
 With a quarter of the timeout, the script still had 11, 5 and 1 failures, at load averages of about 170, 100 and 70 on 32 cores.
+With an eighth it had 1, 0 and 0, but a write then no longer waited 200 ms for a needed witness, and `GeneratedDotTest` found too many actors.
 
-**What remains.** A write whose dot was confirmed still counts only its witnesses. It fails if all but one of them then fail, beside a holder that had been left out as slow.
+**What remains.** Such a write still has less time for its round trip than one with a writer. A write whose dot was confirmed still counts only its witnesses. It fails if all but one of them then fail, beside a holder that had been left out as slow.
 
 **Tests.** `SlowWitnessTest` now has delays of up to 200 and 300 ms, from their onset.
 

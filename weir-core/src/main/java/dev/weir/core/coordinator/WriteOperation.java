@@ -41,7 +41,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   /** Leaves a write without a writer most of its timeout for its own round trip. */
-  private static final int TIMEOUT_PER_DOT_WAIT = 8;
+  private static final int TIMEOUT_PER_DOT_WAIT = 6;
 
   final WriteDelta delta;
   final WriteCopies copies;

@@ -115,8 +115,8 @@ public final class KeyOracle {
   }
 
   /**
-   * Weir keeps a value beside a higher sequence only if an old disk has brought that sequence, or
-   * if the period of an expiring one had ended.
+   * Weir keeps a value beside a higher sequence only if an old disk has brought one of them, or if
+   * the period of an expiring one had ended.
    */
   public Optional<String> checkPreservedValue(String value) {
     List<WriteAttempt> sends = getAttempts(value);
@@ -127,6 +127,7 @@ public final class KeyOracle {
         .noneMatch(
             it ->
                 orphanCandidates.contains(it.write.name())
+                    || (orphans.contains(value) && !isPermanent(it.write))
                     || !mustBeRemembered(it.write, last, last.interval))) {
       return Optional.of("value " + value + " was preserved without a late sequence");
     }
