@@ -32,14 +32,27 @@ final class DowntimeTracker {
 
   private RestorePeriod restores;
 
-  DowntimeTracker(ClusterClock wallClock, StampState start, OffsetHistory savedOffsets) {
+  DowntimeTracker(ClusterClock wallClock, StampState start, SavedClock saved) {
     this.wallClock = wallClock;
     recorded = start.downtime();
-    offsets = savedOffsets.addDowntime(recorded);
+    offsets = saved.offsets().addDowntime(recorded);
     mayHaveStopped = start.mayHaveStopped();
     outage = start.extension().assumedOutage();
     outageEndStampMs = start.extension().outageEndStampMs();
     restores = start.extension().restores();
+    if (!isOutageMeasured()) {
+      recordEarlierMeasurement(saved.assumedOutage());
+    }
+  }
+
+  /**
+   * A further stop replaces {@code measurement}, which still dates the writes since it. If a member
+   * had kept running, the entry only makes them expire later after a downtime.
+   */
+  private void recordEarlierMeasurement(Downtime measurement) {
+    if (measurement.endStampMs() != 0) {
+      offsets = offsets.addDowntime(measurement);
+    }
   }
 
   Downtime getRecorded() {
@@ -64,6 +77,7 @@ final class DowntimeTracker {
 
   /** The kernel was suspended just before {@code stampMs}, which counts as a reboot does. */
   void recordSuspension(long stampMs) {
+    recordEarlierMeasurement(getAssumedOutage());
     mayHaveStopped = true;
     isAwaitingSample = true;
     outage = Downtime.NONE;

@@ -171,7 +171,7 @@ public final class StampClock {
     writeHorizonMs = Math.max(horizonMs, horizonFloorMs);
     savedTimeline = saved.timeline();
     lags = new LagTracker(savedTimeline, saved.extension().previousTimelineId());
-    downtimes = new DowntimeTracker(wallClock, saved, savedClock.offsets());
+    downtimes = new DowntimeTracker(wallClock, saved, savedClock);
     ages = new CopyAges(() -> Math.floorDiv(loop.getNanos(), 1_000_000), savedClock.uptimeMs());
     if (savedClock.ages() == null) {
       ages.trustStamps(horizonMs, saved.stampMs() - savedTimeline.lag().lagMs());

@@ -419,9 +419,9 @@ class DowntimeTest {
     assertValueExpiresWithinItsTtl();
   }
 
-  /** A limit (VE-11): the first outage is not recorded until every member has returned. */
-  @Test
-  void secondOutageFreesNoWriteUnderSlowClocksWhileAMemberIsDown() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondOutageHidesNoWriteUnderSlowClocksWhileAMemberIsDown(boolean isSuspension) {
     startCluster(true, 600_000);
     List<SimulatedHost> replicas = cluster.getReplicas(KEY);
     cluster.getFallbacks(KEY).forEach(SimulatedHost::cutPower);
@@ -430,11 +430,24 @@ class DowntimeTest {
     cluster.runFor(Duration.ofSeconds(3));
     writeValue(replicas.get(0)).getResult();
     setClockSkews(0);
-    rebootHosts(replicas, 0);
+    if (isSuspension) {
+      replicas.forEach(host -> host.getLoop().suspendKernel());
+      cluster.runFor(Duration.ofSeconds(5));
+      replicas.forEach(host -> host.getLoop().resume());
+      cluster.runFor(Duration.ofSeconds(5));
+    } else {
+      rebootHosts(replicas, 0);
+    }
+    assertThat(cluster.readValues(replicas.get(0), KEY)).containsExactly("a");
+    cluster.getFallbacks(KEY).forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(TTL_SECONDS - 11));
 
-    assertThat(cluster.readValues(replicas.get(0), KEY)).isEmpty();
+    for (SimulatedHost host : cluster.getHosts()) {
+      assertThat(cluster.readValues(host, KEY)).as("on %s", host).containsExactly("a");
+    }
     assertThat(replicas).allMatch(host -> cluster.getDurableValues(host, KEY).size() == 1);
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.readValues(replicas.get(0), KEY)).isEmpty();
   }
 
   private void rebootHosts(List<SimulatedHost> hosts, int outageSeconds) {
