@@ -78,7 +78,12 @@ record RollbackRule(StateImport stateImport, KeyState current) {
   private KeyState moveRestartedWriters(KeyState imported) {
     Set<Actor> writers = new HashSet<>();
     for (Version version : imported.versions()) {
-      long wallMs = Math.min(version.writtenAtMs(), stateImport.getStartTimeMs());
+      // This cluster's clock says nothing about another cluster's write and expiry times.
+      long startedAtMs =
+          getOrigin(version).isForeign()
+              ? stateImport.source().startedAtMs()
+              : stateImport.getStartTimeMs();
+      long wallMs = Math.min(version.writtenAtMs(), startedAtMs);
       if (isCoveredOnlyByExpiredMarkers(version, wallMs, current)) {
         writers.add(version.dot().actor());
       }

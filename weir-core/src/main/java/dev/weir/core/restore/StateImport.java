@@ -10,6 +10,7 @@ import dev.weir.core.version.Floor;
 import dev.weir.core.version.Floors;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Marker;
+import dev.weir.core.version.MarkerExpiry;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.Version;
@@ -109,9 +110,24 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
               valueBoundsMs.getOrDefault(ranges.actor(), Bounds.NONE)),
           ranges.copiedAtMs() == 0 ? copiedAtMs : ranges.copiedAtMs());
     }
+    List<Marker> markers = dateMarkers((WriterCoverage) coverage, state);
     return WriterCoverage.of(
-        ((WriterCoverage) coverage)
-            .getMarkers().stream().map(it -> localizeMarker(it, state, shiftMs)).toList());
+        markers.stream().map(it -> localizeMarker(it, state, shiftMs)).toList());
+  }
+
+  /** The bound of a marker of release 0.3.0 is no wall time if the source's stamp clock leads. */
+  private List<Marker> dateMarkers(WriterCoverage writer, KeyState state) {
+    long leadMs = source.stampOffsetMs();
+    ClusterOrigin origin = writer.actor().origin();
+    if (leadMs == BackupSource.NO_OFFSET
+        || leadMs <= Version.MAX_CLOCK_SKEW_MS
+        || origin.clusterId() != renameOrigin(ClusterOrigin.LOCAL).clusterId()
+        || origin.isFormat1()
+        || LegacyProofs.isLegacyEntry(writer)) {
+      return writer.getMarkers();
+    }
+    var expiry = new MarkerExpiry(state);
+    return writer.getMarkers().stream().map(it -> expiry.dateMarker(it, leadMs)).toList();
   }
 
   private Marker localizeMarker(Marker marker, KeyState state, long shiftMs) {

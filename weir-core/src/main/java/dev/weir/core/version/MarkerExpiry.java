@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Dates the markers of one writer id in {@code state}, also those of earlier releases. */
-final class MarkerExpiry {
+public final class MarkerExpiry {
   /** The markers of one write share these, in every origin. */
   private record WriteId(long epoch, long sequence, long timestampMs) {
     WriteId(Marker marker) {
@@ -18,14 +18,14 @@ final class MarkerExpiry {
   private final Map<WriteId, Long> recordedTimesMs = new HashMap<>();
   private final Map<WriteId, Long> originalBoundsMs = new HashMap<>();
 
-  MarkerExpiry(KeyState state) {
+  public MarkerExpiry(KeyState state) {
     this.state = state;
   }
 
   /**
    * Returns the wall time at which the value of {@code marker} expires. If nothing records it, that
-   * is its original bound: no stamp clock leads a correct wall clock, so its cluster still refused
-   * a restart then.
+   * is its original bound, at which its cluster still refused a restart, unless its stamp clock
+   * leads wall time: see {@link #dateMarker}.
    */
   long getExpiryTimeMs(Marker marker) {
     if (marker.expiresAtMs() != Marker.NO_EXPIRY_TIME) {
@@ -34,14 +34,33 @@ final class MarkerExpiry {
     if (marker.boundMs() == Bounds.PERMANENT) {
       return Version.NEVER_EXPIRES;
     }
+    indexMarkers(marker);
+    var id = new WriteId(marker);
+    return recordedTimesMs.getOrDefault(id, originalBoundsMs.getOrDefault(id, marker.boundMs()));
+  }
+
+  /**
+   * Returns {@code marker} with its original bound in wall time, if nothing records its expiry.
+   *
+   * @param leadMs the stamp clock of its origin minus wall time
+   */
+  public Marker dateMarker(Marker marker, long leadMs) {
+    if (marker.expiresAtMs() != Marker.NO_EXPIRY_TIME || marker.boundMs() == Bounds.PERMANENT) {
+      return marker;
+    }
+    long expiresAtMs = getExpiryTimeMs(marker);
+    return recordedTimesMs.containsKey(new WriteId(marker)) || expiresAtMs <= leadMs
+        ? marker
+        : marker.withExpiryTime(expiresAtMs - leadMs);
+  }
+
+  private void indexMarkers(Marker marker) {
     if (originalBoundsMs.isEmpty()) {
       Actor actor = marker.dot().actor();
       List<Coverage> coverages = new ArrayList<>(state.vector().listOtherOrigins(actor));
       coverages.add(state.vector().findCoverage(actor));
       coverages.forEach(it -> ((WriterCoverage) it).markers.forEach(this::indexMarker));
     }
-    var id = new WriteId(marker);
-    return recordedTimesMs.getOrDefault(id, originalBoundsMs.getOrDefault(id, marker.boundMs()));
   }
 
   /**

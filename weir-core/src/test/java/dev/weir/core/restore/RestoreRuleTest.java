@@ -189,6 +189,53 @@ class RestoreRuleTest {
   }
 
   @Test
+  void restartAfterRollbackOfThePrimaryReachesTheStandby() {
+    assertRestartAfterRollbackIsRestored(/* standbySkewMs= */ 0);
+  }
+
+  @Test
+  void restartAfterRollbackOfThePrimaryReachesStandbyWithSlowClocks() {
+    assertRestartAfterRollbackIsRestored(-HOUR_MS);
+  }
+
+  private void assertRestartAfterRollbackIsRestored(long standbySkewMs) {
+    var standby = new Cluster(2, 0);
+    KeyState lost = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1_000));
+    restoreWallMs = START_MS + 1 + standbySkewMs;
+    KeyState state = restoreBackup(PRIMARY, START_MS + 1, lost, standby, KeyState.EMPTY);
+    Version restarted =
+        createValue(WRITER, 1, START_MS + 60_000, NEVER).withStamp(START_MS - 1, START_MS - 1);
+    restoreWallMs += 60_000;
+
+    state = restoreBackup(PRIMARY, START_MS + 60_001, createWrite(restarted), standby, state);
+
+    assertThat(listLiveDots(state)).contains(restarted.dot());
+  }
+
+  @Test
+  void markerWithoutExpiryTimeSparesLaterRestart() {
+    assertUndatedMarkerSparesRestart(/* leadMs= */ 0);
+  }
+
+  @Test
+  void markerWithoutExpiryTimeAndWithLeadingStampSparesLaterRestart() {
+    assertUndatedMarkerSparesRestart(24 * HOUR_MS);
+  }
+
+  private void assertUndatedMarkerSparesRestart(long leadMs) {
+    long stampMs = START_MS + leadMs;
+    Version higher = createValue(WRITER, 3, START_MS, START_MS + 1_000).withStamp(stampMs, stampMs);
+    KeyState backup = deleteValues(KeyState.ofWrite(higher, VersionVector.EMPTY));
+    Version restarted = createValue(WRITER, 1, NOW_MS - 1, NEVER);
+
+    KeyState state =
+        restoreBackup(
+            new Cluster(2, leadMs), START_MS + 1, backup, PRIMARY, createWrite(restarted));
+
+    assertThat(listLiveDots(state)).containsExactly(restarted.dot());
+  }
+
+  @Test
   void laterBackupOfFormat1FollowsEarlierOne() {
     source = new BackupSource(clusterId, START_MS, true);
     KeyState first =
