@@ -1,0 +1,23 @@
+# BK-51: A restore of one key hides values that are not in its backup
+
+Status: fixed
+
+**Found by.** The independent operator-tools tester (a model), on real processes.
+
+**How it showed.** Clients wrote values with a TTL under slow wall clocks, which were then corrected. A restore of another key hid 300 of 300. So it did after a forward step of correct clocks.
+
+**Cause.** Each page recorded one range of stamps, and every version in it expired by its absolute time. The page also recorded a `Downtime`, so any earlier step of the wall clocks counted as an outage.
+
+**Fix.** Invariant: only an imported version expires by its absolute time.
+
+- Since 0.4.0 a coordinator gives every value with a TTL a timeline tag, and every import has cleared it. `Version.mayHaveImportStamp` uses that, so the fix needs no format and applies to what is stored.
+- An import records only the `RestorePeriod`, which reads now apply with either `ttl.count_downtime`.
+
+**Rejected by reasoning.** A foreign origin misses a cluster's own backup and the imports of 0.3.0. A stamp above that of the version's range stops identifying an import once the actor writes again.
+
+**What remains.** A value that a client wrote under 0.3.0 has no tag, and still counts as imported between two restores. A restore while a member runs 0.4.0 still records the downtime, because that release reads imports from it.
+
+**Tests.** Both cases of `BackupTest.restoreAfterForwardStepOfWallClocksHidesNoClientValue` failed before. `restoreDuringTheUpgradeIsAlsoRecordedAsDowntime` and `RestoreRuleTest.importClearsTheTimelineTag` guard the assumptions.
+`restore_hides_unrelated_values.py` passes, also with `--fast` (one run each).
+
+**Cost.** The time in a read request omits the restore period, so a replica can send an expired import that the coordinator then drops. That was not measured.
