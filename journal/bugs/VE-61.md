@@ -12,7 +12,7 @@ Status: fixed
 
 **Rejected by reasoning.** Undoing the entry when the clock jumps: clocks also jump between rebooted nodes, and the value would be hidden early again.
 
-**Tests.** Both cases of `DowntimeTest.secondOutageHidesNoWriteUnderSlowClocksWhileAMemberIsDown` failed before. It replaces the test that asserted the early hiding. No script shows the case on real processes.
+**Tests.** Both cases of `DowntimeTest.secondOutageHidesNoWriteUnderSlowClocksWhileAMemberIsDown` failed before. It replaces the test that asserted the early hiding. 250 seeds each of `WRONG_DOWNTIMES`, `LAGGING_CLOCKS`, `SUSPENSIONS` and `EXCLUSIONS` passed. No script shows the case on real processes.
 
 **Cost.** If isolated nodes reboot twice while another keeps running, the entry is wrong. The values written from then until the next outage of all nodes can last longer, by at most their first stop or that outage.
 

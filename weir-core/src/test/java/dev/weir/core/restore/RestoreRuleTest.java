@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases that {@link RestoreModelTest} does not generate. */
 class RestoreRuleTest {
@@ -220,6 +221,20 @@ class RestoreRuleTest {
   @Test
   void markerWithoutExpiryTimeAndWithLeadingStampSparesLaterRestart() {
     assertUndatedMarkerSparesRestart(24 * HOUR_MS);
+  }
+
+  @Test
+  @ExpectedToFail("BK-58: the bound of a cluster's own marker of 0.3.0 counts as a wall time")
+  void ownMarkerWithoutExpiryTimeAndWithLeadingStampSparesImportedRestart() {
+    var target = new Cluster(2, 24 * HOUR_MS);
+    long stampMs = NOW_MS - 2 * HOUR_MS + target.offsetMs();
+    Version higher = createValue(WRITER, 3, START_MS, START_MS + 1_000).withStamp(stampMs, stampMs);
+    KeyState current = deleteValues(KeyState.ofWrite(higher, VersionVector.EMPTY));
+    Version restarted = createValue(WRITER, 1, NOW_MS - 1, NEVER);
+
+    KeyState state = restoreBackup(PRIMARY, NOW_MS, createWrite(restarted), target, current);
+
+    assertThat(listLiveDots(state)).containsExactly(restarted.dot());
   }
 
   private void assertUndatedMarkerSparesRestart(long leadMs) {
