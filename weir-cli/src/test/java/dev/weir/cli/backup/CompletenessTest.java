@@ -91,7 +91,7 @@ class CompletenessTest {
     startLink(target.createSeeds());
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(1);
 
-    target.lossCount++;
+    target.lossCount = 1;
 
     assertComplete();
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);
