@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** That class is deleted, and the [late write removes nothing](../restarted-sequences.md#showing-an-early-restart).
 
 **Tests.** `OldWriteTest.hintedRestartIsReadableWhileAMemberIsDown` is restored, and `quorumReadReturnsNoRestartThatTheHigherSequenceCanStillReplace` passes unchanged.
-`markerOfAReplacedSequenceKeepsARestartThatReadsShow` is new. The simulator no longer waits for the watermark before its final read.
+`markerOfAReplacedSequenceKeepsARestartThatReadsShow` is new. The simulator no longer waits for the watermark before its final read. No seed was run with the hiding restored.
 
 **Cost.** Repair looks up the local metadata of each fetched key once more. That was not measured.
 During an upgrade, a coordinator of 0.4.0 can hide a restart until the watermark passes, because replicas of 0.4.1 add no flags.

@@ -14,6 +14,7 @@ Sending the write to each witness as that one confirms was rejected by reasoning
 
 With a quarter of the timeout, the script still had 11, 5 and 1 failures, at load averages of about 170, 100 and 70 on 32 cores.
 With an eighth it had 1, 0 and 0, but a write then no longer waited 200 ms for a needed witness, and `GeneratedDotTest` found too many actors.
+With a sixth it had 1 and 0, at a load average of about 100, so its case is still expected to fail.
 
 **What remains.** Such a write still has less time for its round trip than one with a writer. A write whose dot was confirmed still counts only its witnesses. It fails if all but one of them then fail, beside a holder that had been left out as slow.
 
