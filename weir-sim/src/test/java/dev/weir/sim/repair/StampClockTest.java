@@ -111,7 +111,7 @@ class StampClockTest extends SingleKeyScenario {
   @ParameterizedTest
   @CsvSource({"true, 60, true", "false, 7, true", "false, 60, false"})
   void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage(
-      boolean isPermanent, long outageSeconds, boolean isReplaced) {
+      boolean isPermanent, int outageSeconds, boolean isReplaced) {
     fallbacks.forEach(SimulatedHost::cutPower);
     fixture.runSeconds(outageSeconds);
     putSequence(first, 8, 0).getResult();
@@ -119,7 +119,7 @@ class StampClockTest extends SingleKeyScenario {
     fallbacks.forEach(SimulatedHost::start);
     fixture.runSeconds(3);
     assertThat(getStamps(first).getMillis() - getStamps(fallbacks.get(0)).getMillis())
-        .isBetween(1_000 * outageSeconds - 1_000, 1_000 * outageSeconds + 2_000);
+        .isBetween(1_000L * outageSeconds - 1_000, 1_000L * outageSeconds + 2_000);
     if (isPermanent) {
       fixture.deleteKey(fallbacks.get(0), KEY, 9);
     } else {
