@@ -33,12 +33,24 @@ final class BoundedVolume {
   }
 
   long getFreeBytes() {
-    var bytesByInode = new HashMap<Object, Long>();
-    measureFiles(directory.toFile(), bytesByInode);
-    long freeBytes =
-        capacityBytes - bytesByInode.values().stream().mapToLong(Long::longValue).sum();
+    long freeBytes = capacityBytes - measureUsedBytes();
     minFreeBytes.accumulate(freeBytes);
     return Math.max(0, freeBytes);
+  }
+
+  /**
+   * Returns the usage at one instant. A single pass could count a deleted segment and also the
+   * growth of the reserve file into its space, so two consecutive passes must agree.
+   */
+  private long measureUsedBytes() {
+    Map<Object, Long> previous;
+    Map<Object, Long> current = Map.of();
+    do {
+      previous = current;
+      current = new HashMap<>();
+      measureFiles(directory.toFile(), current);
+    } while (!current.equals(previous));
+    return current.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private static void measureFiles(File parent, Map<Object, Long> bytesByInode) {
