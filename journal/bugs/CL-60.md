@@ -18,6 +18,8 @@ A time in each coordinated write was rejected, because it would not protect rele
 
 A request that the network holds for the grace period is still a new write, like an application's late retry. A hypervisor's pause that stops all of the guest's clocks is invisible to the guard, and was not tested.
 
-**Tests.** `StaleInputGuardTest` and `ClientFaultTest.resetsAConnectionThatItAbandons` failed without the fix. `paused_node_revives_acknowledged_write.py` passes.
+**Tests.** `StaleInputGuardTest` and `ClientFaultTest.resetsAConnectionThatItAbandons` failed without the fix. `paused_node_revives_acknowledged_write.py` passed once with the fix.
+
+That script has been inconclusive since a purge needs scarce disk space, because its keys are no longer collected. Without the purge it passes also with the fix disabled, so that variant was dropped. With the running nodes' volumes filled to half of the reserve, or to 8 MiB above it, the keys were not collected within about 115 s; the cause was not traced.
 
 **Cost.** Idle clients must reconnect after such a pause. Four clock readings per socket read, and one `getsockopt` per connection. Not measured.

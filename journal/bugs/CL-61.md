@@ -14,6 +14,6 @@ A plain windowed minimum was rejected. In an overload, the latency is the window
 
 The first version waited 20 s after a failed trial. With other load on its cores, the script still saw refusals 25 s after the rise, probably after such a trial. The backoff now starts at 1 s and doubles up to 16 s.
 
-**Tests.** `RoundTripSamplerTest.followsALastingRiseOfAllRoundTripsAndItsEnd` failed without the fix, and `doesNotFollowTheQueueThatItsOwnWindowCauses` models the overload. `latency_increase_throttles_java_client.py` passes.
+**Tests.** `RoundTripSamplerTest.followsALastingRiseOfAllRoundTripsAndItsEnd` failed without the fix, and `doesNotFollowTheQueueThatItsOwnWindowCauses` models the overload. `latency_increase_throttles_java_client.py` passes, although most writes of the first 10 s after the rise are still refused. One run that shared its cores with two other clusters was inconclusive, since a new client failed too.
 
 **Cost.** In a sustained overload of all nodes, a trial triples the windows for about a second in every 18. Not measured on real processes.
