@@ -1,13 +1,13 @@
 # Bugs
 
-Each file says who found the bug, how it showed, its cause, its fix, its tests and what the fix cost. The prefixes stand for storage, versions, backup, membership, clients, time limits and checks.
+Each file says who found the bug, how it showed, its cause, its fix, its tests and what the fix cost. The prefixes stand for storage, versions, backup, the feed, membership, clients, time limits and checks.
 [The cost of all fixes](../cost-of-fixes.md) was measured together.
 
 | ID | Bug | Status |
 |---|---|---|
 | [ST-1](ST-1.md) | A restart with slow clocks destroys values without a TTL | fixed |
 | [ST-2](ST-2.md) | One corrupt value drops the intact siblings and deletes of its key | fixed |
-| [ST-3](ST-3.md) | A fast clock turns a lost segment into an expired one | fixed |
+| [ST-3](ST-3.md) | A fast clock turns a lost segment into an expired one | partly fixed |
 | [ST-4](ST-4.md) | A node whose directory was deleted keeps acknowledging | fixed |
 | [ST-5](ST-5.md) | After large refused writes, no node can start again | fixed |
 | [ST-6](ST-6.md) | Reads of a key with 64 values of 1 MiB stop its replicas | fixed |
@@ -37,6 +37,19 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-30](ST-30.md) | Intermittent read errors destroy intact values | partly fixed |
 | [ST-31](ST-31.md) | A node whose disk reads block is `HEALTHY` | fixed |
 | [ST-32](ST-32.md) | A ring of 16,384 partitions fills the heap and the disk of empty nodes | fixed |
+| [ST-33](ST-33.md) | Read errors of one file destroy intact history | fixed, except during a start |
+| [ST-34](ST-34.md) | A node reports `HEALTHY` before it has checked a damaged run | fixed |
+| [ST-35](ST-35.md) | A wrong wall clock keeps history on disk | fixed |
+| [ST-36](ST-36.md) | A full cluster stays full after its large history values are deleted | fixed |
+| [ST-37](ST-37.md) | A segment whose history is all deleted is not removed | fixed |
+| [ST-38](ST-38.md) | A slow flush leaves the log and the replay without a bound | fixed |
+| [ST-39](ST-39.md) | A running flush loses its disk space to other writes | fixed |
+| [ST-40](ST-40.md) | Imports of runs wait without a limit, and stop every flush | fixed |
+| [ST-41](ST-41.md) | Every user of a host can read a node's data | fixed |
+| [ST-42](ST-42.md) | A burst is refused although the disk has room for it | fixed |
+| [ST-43](ST-43.md) | A replay merges a removed hint with a later one | not a bug |
+| [ST-44](ST-44.md) | Low disks store new writes, but never the acknowledged ones that they missed | fixed |
+| [ST-45](ST-45.md) | A full node never applies the deletes that it missed | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
@@ -87,6 +100,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-48](VE-48.md) | A process that is paused at its reboot records a false lag | fixed |
 | [VE-49](VE-49.md) | A missed retry fails the verification | fixed |
 | [VE-50](VE-50.md) | Quorum reads hid a restarted sequence that got `OK` | fixed |
+| [VE-51](VE-51.md) | Ranges, scans, backups and direct reads omitted writes that got `OK` | fixed |
+| [VE-52](VE-52.md) | Repair never delivered a retry's bound or a refused write's marker | fixed |
+| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed |
+| [VE-54](VE-54.md) | A value lost its writer | fixed |
+| [VE-55](VE-55.md) | Quorum reads hid a restarted writer while a replica was down | fixed |
+| [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed |
+| [VE-57](VE-57.md) | Writes without a `WRITER` failed on a slow network | partly fixed |
+| [VE-58](VE-58.md) | `repair verify` reported missing writes on a converged cluster | fixed |
+| [VE-59](VE-59.md) | A write with the context did not lift the metadata limit | fixed |
+| [VE-60](VE-60.md) | A write that got `SUPERSEDED` could appear | fixed |
+| [VE-61](VE-61.md) | With a member down, an earlier outage shortens the TTL of a later write | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -119,6 +143,47 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
 | [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | fixed |
+| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed |
+| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed |
+| [BK-37](BK-37.md) | A restore during the upgrade from 0.3.0 deletes values | fixed |
+| [BK-38](BK-38.md) | `replication wait` succeeds for a standby that has lost its data | fixed |
+| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed |
+| [BK-40](BK-40.md) | A standby keeps values that a hint has replaced | fixed |
+| [BK-41](BK-41.md) | Clients read replaced values during a chain's restore | fixed |
+| [BK-42](BK-42.md) | A standby keeps a retry's expiry time | fixed |
+| [BK-43](BK-43.md) | A link almost stops on a busy standby | fixed |
+| [BK-44](BK-44.md) | One node with blocked reads stalls a backup or a link | fixed |
+| [BK-45](BK-45.md) | `replication wait` never succeeds beside one dead and one slow node | fixed |
+| [BK-46](BK-46.md) | A link stops after a password rotation, or after its standby has moved | fixed |
+| [BK-47](BK-47.md) | Idle feed consumers stop replication and increments | fixed |
+| [BK-48](BK-48.md) | `weir backup` fails where the temporary directory is `noexec` | fixed |
+| [BK-49](BK-49.md) | After a clock lag, a backup never passes a large key | fixed |
+| [BK-50](BK-50.md) | `replication wait` succeeds after its host's clock steps back | fixed |
+| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed |
+| [BK-52](BK-52.md) | A link makes downtime count for the target's own values | fixed |
+| [BK-53](BK-53.md) | After a failover, a delete with a fresh context removes nothing | fixed |
+| [BK-54](BK-54.md) | In a standby with slow clocks, an old backup revives replaced values | fixed |
+| [BK-55](BK-55.md) | A link sends the source's operator password to the standby | fixed |
+| [BK-56](BK-56.md) | The earlier release refuses the backup that precedes an upgrade | fixed |
+| [BK-57](BK-57.md) | A copy's stamp does not always say what a marker has replaced | open |
+| [BK-58](BK-58.md) | Two more comparisons of different clocks hide a writer's restart | partly fixed |
+| [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
+| [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
+| [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
+| [FE-4](FE-4.md) | The delete of a sibling is not delivered after all replicas were refilled | fixed |
+| [FE-5](FE-5.md) | `weir changes` saves a cursor past output that is not durable | fixed |
+| [FE-6](FE-6.md) | One replica with slow disk reads stops the feed | fixed |
+| [FE-7](FE-7.md) | A `START` consumer cannot pass an oversized key | fixed |
+| [FE-8](FE-8.md) | `caught_up` never comes during a rolling restart | fixed |
+| [FE-9](FE-9.md) | A cursor that has read everything expires | fixed |
+| [FE-10](FE-10.md) | A temporary overload closes an `EventSource` permanently | fixed |
+| [FE-11](FE-11.md) | The idle timeout cuts an event on a slow link | fixed |
+| [FE-12](FE-12.md) | A default nginx delays events | fixed |
+| [FE-13](FE-13.md) | A value that is not UTF-8 stops `geofence.py` at every start | fixed |
+| [FE-14](FE-14.md) | A consumer keeps values that have expired or were lost | fixed |
+| [FE-15](FE-15.md) | A cursor of 450 nodes does not fit `Last-Event-ID` | fixed |
+| [FE-16](FE-16.md) | One run of `weir bench` ended with 9,477 `FEED_GAP` | not reproduced |
+| [FE-17](FE-17.md) | The feed falls behind on overloaded nodes | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -153,6 +218,23 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-35](ME-35.md) | A large read's second round accepts the reply of an unrecorded process | fixed |
 | [ME-36](ME-36.md) | A wrong clock at an earlier reboot makes a later rollback raise a false DATA_LOSS | fixed |
 | [ME-37](ME-37.md) | Two nodes that move to one new machine count as two hosts | fixed |
+| [ME-38](ME-38.md) | A forced removal discards the last copy, on a withdrawn node | fixed |
+| [ME-39](ME-39.md) | A disk that cannot be read counts as healthy | fixed |
+| [ME-40](ME-40.md) | `can-stop` skips its lag check for an impaired host | fixed |
+| [ME-41](ME-41.md) | Two healthy holders refuse every write without a metadata quorum | fixed |
+| [ME-42](ME-42.md) | A voter with a stalled disk is not replaced | fixed |
+| [ME-43](ME-43.md) | A reboot after a complete exclusion blocks reads | fixed |
+| [ME-44](ME-44.md) | A node in a crash loop is never overdue | fixed |
+| [ME-45](ME-45.md) | One broken link evicts a healthy node | fixed |
+| [ME-46](ME-46.md) | One slow disk stops collection on every node | fixed |
+| [ME-47](ME-47.md) | Shifted mount points put two nodes on one disk | fixed |
+| [ME-48](ME-48.md) | A restoration fills its target beyond 80% | fixed |
+| [ME-49](ME-49.md) | `host restart` accepts a config that cannot start | fixed |
+| [ME-50](ME-50.md) | The node of an unmounted disk refills the parent file system | fixed |
+| [ME-51](ME-51.md) | A Kubernetes pod cannot rejoin after a scale-down | open |
+| [ME-52](ME-52.md) | A Kubernetes update stops a second pod | fixed |
+| [ME-53](ME-53.md) | No read shows the writes of two processes that were replaced by force | open |
+| [ME-54](ME-54.md) | One full disk stops collection on every node | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -198,6 +280,28 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-43](CL-43.md) | `CLUSTER INFO` reports `ok` without a quorum | fixed |
 | [CL-44](CL-44.md) | A removed node passes a load balancer's Redis check | fixed |
 | [CL-45](CL-45.md) | A TLS reconnect storm never ends | fixed |
+| [CL-46](CL-46.md) | One paused node makes the proxy run out of heap | fixed |
+| [CL-47](CL-47.md) | Reads of large siblings make the proxy run out of heap | fixed |
+| [CL-48](CL-48.md) | Stalled HTTP readers exhaust a node's memory | fixed |
+| [CL-49](CL-49.md) | Queued scans with a long pattern exhaust a node's heap | fixed |
+| [CL-50](CL-50.md) | A plaintext client's password is in the log of a TLS node or proxy | fixed |
+| [CL-51](CL-51.md) | An empty password setting serves clients without a password | fixed |
+| [CL-52](CL-52.md) | One paused node fails writes of 1 MiB that have a writer | fixed |
+| [CL-53](CL-53.md) | Large reads through the proxy fail another client's small writes | fixed |
+| [CL-54](CL-54.md) | A STALE read fails behind another caller's write of that key | fixed |
+| [CL-55](CL-55.md) | Large writes make another connection's ordered pipeline fail | fixed |
+| [CL-56](CL-56.md) | Expensive reads delay other clients' writes | fixed |
+| [CL-57](CL-57.md) | A half-close over TLS 1.2 drops the outstanding replies | fixed |
+| [CL-58](CL-58.md) | The example map serves positions under any host name | fixed |
+| [CL-59](CL-59.md) | Keys and values control the operator's terminal | fixed |
+| [CL-60](CL-60.md) | A request that waited in a paused node's socket revives a replaced value | fixed |
+| [CL-61](CL-61.md) | After the round trip rises, a Java client refuses half of its writes | fixed |
+| [CL-62](CL-62.md) | The documented password rotation fails requests through the proxy | fixed |
+| [CL-63](CL-63.md) | Idle readers lock out a node's writers | fixed |
+| [CL-64](CL-64.md) | A late report gets an unknown outcome from the Java client, with no fault | fixed |
+| [CL-65](CL-65.md) | A client that starts beside a node with a slow link keeps sending it writes | fixed |
+| [CL-66](CL-66.md) | Waiting replies without read results are in no budget | fixed |
+| [CL-67](CL-67.md) | Every local user can read an export | fixed |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
@@ -213,8 +317,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-13](TI-13.md) | Every write waits 200 ms for a stalled replica that is not cooled down | fixed |
 | [TI-14](TI-14.md) | Keys with many writers delay catch-up | fixed |
 | [TI-15](TI-15.md) | Repair exceeds its 8 MiB per source with large keys | fixed |
+| [TI-16](TI-16.md) | A slow disk's backlog misses the convergence limit | partly fixed |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |
 | [CK-4](CK-4.md) | The long fault tests never passed whole, and default tests depend on timing or ports | partly fixed |
 | [CK-5](CK-5.md) | The documents gained 31 limits after failures, and contradicted themselves in 16 places | partly fixed |
+| [CK-6](CK-6.md) | CI failed on a fresh clone | fixed |
+| [CK-7](CK-7.md) | A data-loss reproducer never reached its check, and left CI | fixed |
+| [CK-8](CK-8.md) | A full-disk test fails now and then with a false `ENOSPC` | fixed |
