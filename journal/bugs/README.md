@@ -318,6 +318,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-14](TI-14.md) | Keys with many writers delay catch-up | fixed |
 | [TI-15](TI-15.md) | Repair exceeds its 8 MiB per source with large keys | fixed |
 | [TI-16](TI-16.md) | A slow disk's backlog misses the convergence limit | partly fixed |
+| [TI-17](TI-17.md) | A Java client that is short of CPU time fails requests late | open |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |
