@@ -15,4 +15,6 @@ Copies that 0.4.0 left unequal have no such tombstone. A full repair makes them 
 
 **Tests.** `MissedRetryTest`, and `BulkWritesTest.laterBoundOfARetryKeepsItsStampAcrossAPowerLoss`. The simulator had compared only values at convergence, and now compares markers too. Without the fix, seed 70 of `LATE_CONTEXTS` failed.
 
+`StoreModelTest` compared the store with a plain merge, and failed on a derived tombstone in the first full run. Its model now accepts exactly the tombstone that an attempted write of that key derives.
+
 **Cost.** A retry that raises its bound, which happens at most 64 times in a period, adds two metadata entries until the watermark passes it.

@@ -1,6 +1,6 @@
 # VE-59: A write with the context did not lift the metadata limit
 
-Status: fixed
+Status: open
 
 **Found by** the independent versions tester (a model), on 0.4.0.
 
@@ -8,9 +8,9 @@ Status: fixed
 
 **Cause.** No context covers an expired value, but the limit counted them.
 
-**Fix.** The limit of 1,024 entries exempts them, as it does the other entries that no context reduces. At most 16,384 are exempt, which bounds the key.
-A context that covers them was rejected by reasoning: it would remove, unseen, a concurrent retry with a longer TTL.
+**Tried and undone.** The limit of 1,024 entries exempted up to 16,384 expired values. The reproducer passed, but all four seeds of `CommandFuzzTest.stateStaysBoundedAndKeyRecoversWhenTheWatermarkAdvances` failed:
+one client could make a key 17 times as large, and every write to it costs time in proportion. That is worse than a refusal that ends with the collection.
 
-**Tests.** `WriteRuleTest.expiredValuesDoNotCountTowardsTheMetadataLimit`.
+**Not tried.** A context that covers values whose measured age has reached their TTL. By reasoning it could remove, unseen, a concurrent retry with a longer TTL.
 
-**Cost.** Such a key can grow until its collection, under the rate limit for large keys.
+**Tests.** `WriteRuleTest.expiredValuesDoNotCountTowardsTheMetadataLimit` and `context_write_does_not_lift_metadata_limit.py` are expected to fail.

@@ -7,9 +7,11 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Dot;
+import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.storage.index.PartitionKey;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +42,9 @@ class StoreModelTest {
 
   /** The join of everything that the disk may hold. */
   private final Map<PartitionKey, KeyState> attempted = new HashMap<>();
+
+  /** The tombstone that the store derives from a write if it keeps only the write's marker. */
+  private final Map<PartitionKey, Map<Dot, KeyState>> derivableTombstones = new HashMap<>();
 
   private StoreFixture fixture;
   private Random random;
@@ -125,6 +130,7 @@ class StoreModelTest {
                 number % 2 == 0 ? Version.NEVER_EXPIRES : nowMs + 3_600_000,
                 valueLength);
     attempted.put(key, known.merge(delta));
+    delta.versions().forEach(write -> recordDerivableTombstone(key, write));
     Origin origin = Origin.values()[random.nextInt(Origin.values().length)];
     return fixture
         .startApply(key.partitionIndex(), key.key(), delta, origin)
@@ -134,6 +140,23 @@ class StoreModelTest {
                 acknowledged.merge(key, delta, KeyState::merge);
               }
             });
+  }
+
+  private void recordDerivableTombstone(PartitionKey key, Version write) {
+    Version tombstone =
+        Version.ofTombstone(DotGenerator.deriveDot(write), write.writtenAtMs())
+            .withStamp(write.timestampMs(), write.horizonMs());
+    derivableTombstones
+        .computeIfAbsent(key, unused -> new HashMap<>())
+        .put(
+            tombstone.dot(), KeyState.ofWrite(tombstone, write.timestampMs(), VersionVector.EMPTY));
+  }
+
+  /** Which tombstones are derived depends on the order of the merges, so {@code stored} selects. */
+  private KeyState addDerivedTombstones(PartitionKey key, KeyState model, KeyState stored) {
+    return stored.versions().stream()
+        .map(version -> derivableTombstones.get(key).getOrDefault(version.dot(), KeyState.EMPTY))
+        .reduce(model, KeyState::merge);
   }
 
   private void removeSomeKeys() {
@@ -169,20 +192,23 @@ class StoreModelTest {
           assertThat(stored.merge(state)).as("acknowledged writes survive").isEqualTo(stored);
         });
     recovered.forEach(
-        (key, state) ->
-            assertThat(attempted.get(key).merge(state))
-                .as("nothing is invented")
-                .isEqualTo(attempted.get(key)));
+        (key, state) -> {
+          KeyState possible = addDerivedTombstones(key, attempted.get(key), state);
+          assertThat(possible.merge(state)).as("nothing is invented").isEqualTo(possible);
+        });
     acknowledged.clear();
     acknowledged.putAll(recovered);
   }
 
   private Map<Key, KeyState> getExpectedStates(int partitionIndex) {
+    Map<Key, KeyState> stored = fixture.scanPartition(partitionIndex);
     var states = new TreeMap<Key, KeyState>();
     acknowledged.forEach(
         (key, state) -> {
           if (key.partitionIndex() == partitionIndex) {
-            states.put(key.key(), state);
+            states.put(
+                key.key(),
+                addDerivedTombstones(key, state, stored.getOrDefault(key.key(), KeyState.EMPTY)));
           }
         });
     return states;

@@ -44,30 +44,14 @@ record LimitRule(
   }
 
   /**
-   * Counts the frozen ranges, the expired values, and the markers of other than held writes beyond
-   * {@code retainedWriterCount}. No context reduces them, so they would refuse every write without
-   * one. The limit of the markers applies to the expired values too.
+   * Counts the frozen ranges, and the markers of replaced writes beyond {@code
+   * retainedWriterCount}. No context reduces them, so they would refuse every write without one for
+   * ever.
    */
   private long countExemptEntries() {
-    long heldCount =
-        current.versions().stream()
-            .filter(it -> it.dot().actor().isWriter() && !isExpired(it))
-            .count();
-    long expiredCount = current.versions().stream().filter(this::isExpired).count();
-    long expiredRangeCount =
-        current.versions().stream()
-            .filter(this::isExpired)
-            .map(it -> it.dot().actor())
-            .filter(it -> !it.isWriter())
-            .distinct()
-            .count();
+    long heldCount = current.versions().stream().filter(it -> it.dot().actor().isWriter()).count();
     return current.vector().countFrozenRanges()
-        + Math.min(expiredCount + expiredRangeCount, limits.getMaxMarkerCount())
         + Math.max(0, current.vector().countMarkers() - heldCount - limits.retainedWriterCount());
-  }
-
-  private boolean isExpired(Version version) {
-    return version.kind() != Version.Kind.TOMBSTONE && !isSibling(version);
   }
 
   /** The last case is the current context of a key that has only expired values. */
