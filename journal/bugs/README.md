@@ -108,7 +108,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed |
 | [VE-57](VE-57.md) | Writes without a `WRITER` failed on a slow network | partly fixed |
 | [VE-58](VE-58.md) | `repair verify` reported missing writes on a converged cluster | fixed |
-| [VE-59](VE-59.md) | A write with the context did not lift the metadata limit | fixed |
+| [VE-59](VE-59.md) | A write with the context did not lift the metadata limit | open |
 | [VE-60](VE-60.md) | A write that got `SUPERSEDED` could appear | fixed |
 | [VE-61](VE-61.md) | With a member down, an earlier outage shortens the TTL of a later write | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
