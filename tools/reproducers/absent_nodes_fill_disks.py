@@ -3,7 +3,7 @@
 
 Nine nodes take RATE history writes a second with a TTL, and some without one. Each has a volume of VOLUME_MIB, because the purge
 starts only on a disk that is two thirds full. Two nodes that share no partition are killed
-together. With no operator, every partition must return to three running replicas, and the disk use must
+together. With no operator, every partition must return to three running replicas, and the key count and the disk use must
 stop growing before a volume fills. The nodes then return, and must rejoin. Every key without a TTL must be readable after each phase.
 
 --zone kills one of three zones instead. No copy may move then.
@@ -97,9 +97,10 @@ def sample_usage(cluster, names):
 def find_growth(samples):
     """Compare the peaks of the last two thirds, because collection runs in batches."""
     count = len(samples) // 3
-    earlier, later = (max(it["store_disk_bytes"] for it in part) for part in (samples[count:-count], samples[-count:]))
-    if later > 1.15 * earlier:
-        yield f"the peak of store_disk_bytes grew from {earlier} to {later}"
+    for metric in ("store_keys", "store_disk_bytes"):
+        earlier, later = (max(sample[metric] for sample in part) for part in (samples[count:-count], samples[-count:]))
+        if later > 1.15 * earlier:
+            yield f"the peak of {metric} grew from {earlier} to {later}"
 
 
 def find_missing_keys(cluster, load, phase):

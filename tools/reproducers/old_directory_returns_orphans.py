@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""The unacknowledged values of an old directory reach all replicas, and their writer can replace them.
+"""The replaced values of an old directory must not return. If they do, their writer can replace them.
 
 n4 is removed by force before any write. The isolated n2 stores sequence 1 without an acknowledgement, and then runs on an empty
 directory. Sequence 2 expires and is collected. n5 is added, and n2 starts on its old directory.
-Every key must then have sequence 1 (docs/guarantees.md has this limit), until sequence 3 replaces it.
+No key may then have sequence 1, but all do (docs/guarantees.md has this limit). Sequence 3 must replace it on all replicas.
 
+--accept-revival also accepts sequence 1 in all keys, so that the limit hides no failure of the other checks.
 --control omits the addition. --graceful removes n4 without force.
 """
 import sys
@@ -82,8 +83,11 @@ def run_scenario():
         require_health()
         time.sleep(20)
         failures = []
-        orphan_count = sum(len(cluster.read_key(0, key)[1]) == 1 for key in keys)
-        if orphan_count != len(keys):
+        value_counts = [len(cluster.read_key(0, key)[1]) for key in keys]
+        if max(value_counts) > 1:
+            failures.append("a key has siblings")
+        orphan_count = value_counts.count(1)
+        if orphan_count not in ((0, len(keys)) if "--accept-revival" in sys.argv else (0,)):
             failures.append(f"{orphan_count} of {len(keys)} keys have the value of the old directory")
         cluster.execute_pipeline(0, [("KV.DEL", key, "WRITER", "gateway", "SEQ", 3) for key in keys])
         if any(cluster.read_key(2, key)[1] for key in keys):

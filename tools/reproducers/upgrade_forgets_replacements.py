@@ -4,7 +4,8 @@
 0.1.0 runs with the default tombstone.grace_ms. The upgrade lowers it only to shorten the wait.
 The backup of 0.1.0 is restored into its own cluster, and with a backup from after the upgrade into a new cluster.
 --control upgrades before the deletes. --newest-first reverses the restores in the new cluster. --lagging stops n2 before the deletes.
-A key that holds only values with a TTL at the upgrade counts as lost, so its old value returns.
+A key that holds only values with a TTL at the upgrade counts as lost, so a restore returns its old value, which is a failure.
+--accept-revival accepts that value in those keys, so that the limit hides no failure of the other checks.
 """
 import collections
 import sys
@@ -51,9 +52,6 @@ CASES = {
 }
 if not IS_CONTROL and "--lagging" not in sys.argv:
     CASES["writer_delete_then_restart"] = (WRITER_PUT, [WRITER_DELETE], [("KV.PUT", "new", *build_writer(1))], [b"new"])
-if not IS_CONTROL:
-    for expiring_case in EXPIRING_CASES:
-        CASES[expiring_case] = (*CASES[expiring_case][:3], [b"old"])
 failures = []
 
 
@@ -71,11 +69,11 @@ def apply_write(port, case, write):
 def check_cases(stage, cluster, is_final=True):
     for case, (_, _, later_writes, expected) in CASES.items():
         expected = expected if is_final or not later_writes else []
-        if case in EXPIRING_CASES and stage in ("upgraded", "rewritten"):
-            expected = []
-        mismatches = collections.Counter(
-            str(it) for it in read_values(cluster.ports["n0"], build_keys(case, 30)) if it != expected
-        )
+        values = read_values(cluster.ports["n0"], build_keys(case, 30))
+        may_revive = "--accept-revival" in sys.argv and case in EXPIRING_CASES and stage.endswith("cluster")
+        if may_revive and all(it == [b"old"] for it in values):
+            continue
+        mismatches = collections.Counter(str(it) for it in values if it != expected)
         if mismatches:
             failures.append(f"{stage}: {case}: {dict(mismatches)}, expected {expected}")
     exit_status, output = cluster.run_cli("n0", "repair", "verify")

@@ -32,6 +32,10 @@ class ClientDirectTest extends ClientTestBase {
   @BeforeEach
   void connectAndSampleClocks() {
     connectClient(builder -> builder.eventLoopThreadCount(1));
+    waitUntilWritesAreDirect();
+  }
+
+  private void waitUntilWritesAreDirect() {
     cluster.nodes.forEach(node -> node.fixedReply = "+HINTED\r\n");
     for (int index = 0; index < replicas.size(); index++) {
       replicas.get(index).directReply = ":" + Vote.createVote(1, 1, 1 << index) + "\r\n";
@@ -51,16 +55,21 @@ class ClientDirectTest extends ClientTestBase {
     assertThat(client.getStats().directCount()).isGreaterThan(100);
   }
 
-  @Test
-  void fetchesValuesFromAnotherReplicaWhileThePrimaryDoesNotReply() {
+  /** The connections for reads have their own clock samples. */
+  private void waitUntilReadsAreDirect() {
     cluster.nodes.forEach(node -> node.fixedReply = null);
-    waitUntil( // The connections for reads have their own clock samples.
+    waitUntil(
         () -> {
           client.get(key).join();
           return replicas.stream()
               .allMatch(
                   node -> node.commands.stream().anyMatch(it -> it.startsWith("DIRECT.READ")));
         });
+  }
+
+  @Test
+  void fetchesValuesFromAnotherReplicaWhileThePrimaryDoesNotReply() {
+    waitUntilReadsAreDirect();
     dropCoordinatedRequests();
     firstNode.dropFilter = arguments -> true;
     List<byte[]> keys = List.of(key, cluster.createKey(0, "other"));
@@ -428,6 +437,10 @@ class ClientDirectTest extends ClientTestBase {
 
   @Test
   void writesStayDirectWhileReplicasCatchUp() {
+    waitUntilReadsAreDirect();
+    // The clock samples of the connections for writes may have aged meanwhile.
+    replicas.forEach(node -> node.commands.clear());
+    waitUntilWritesAreDirect();
     replicas.forEach(node -> node.directReply = ":0\r\n");
     client.get(key).exceptionally(failure -> null).join();
     for (int index = 0; index < replicas.size(); index++) {

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
 class LaggingStampTest extends SingleKeyScenario {
@@ -465,6 +466,19 @@ class LaggingStampTest extends SingleKeyScenario {
     rebootAllHostsExceptOneFallback();
 
     putSequence(first, 1, 27).getResult();
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-53: a retry after its period is a new write, although a member is down",
+      withExceptions = AssertionError.class)
+  void retryAfterItsPeriodRevivesNoExpiredValueWhileAMemberIsDown() {
+    putSequence(first, 1, 2).getResult();
+    rebootAllHostsExceptOneFallback();
+
+    putSequence(first, 1, 2).getResult();
 
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk returns with the only copy of sequence 50, after the writer has restarted below it. */
 class LateMarkerTest extends SingleKeyScenario {
@@ -100,6 +101,24 @@ class LateMarkerTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
 
     assertReplicasHold("writer:1", "other");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-54: a context that saw only the original does not replace the preserved value",
+      withExceptions = AssertionError.class)
+  void contextThatPrecedesTheOrphanReplacesTheRestart() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    putSequence(second, 1, 0).getResult();
+    byte[] context = readContext(second);
+    restored.replaceDisk(oldImage);
+    restored.start();
+    cluster.waitUntilConverged();
+
+    writeKey(second, null, 0, "merged", context, 0).getResult();
+
+    assertThat(cluster.readValues(second, KEY)).doesNotContain("writer:1");
   }
 
   /** The third replica stores the lower sequence, and preserves it when the orphan arrives. */

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall-clock errors, suspensions and outages neither lose nor block a write. */
 class StampClockTest extends SingleKeyScenario {
@@ -107,11 +108,53 @@ class StampClockTest extends SingleKeyScenario {
     assertReplicasHold("writer:1");
   }
 
-  /** A delete of release 0.2.0 that lags by more than its period looks as if it had ended. */
   @ParameterizedTest
-  @CsvSource({"true, 60, true", "false, 7, true", "false, 60, false"})
+  @CsvSource({"true, 60", "false, 7"})
   void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage(
-      boolean isPermanent, int outageSeconds, boolean isReplaced) {
+      boolean isPermanent, int outageSeconds) {
+    restartFallbacksInIsolation(outageSeconds);
+    deleteOnFallbacks(isPermanent);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-53: a delete of release 0.2.0 that lags by more than its period has ended",
+      withExceptions = AssertionError.class)
+  void expiringDeleteThatLagsBeyondItsPeriodReplacesWritesOfTheOutage() {
+    restartFallbacksInIsolation(60);
+    deleteOnFallbacks(/* isPermanent= */ false);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold();
+  }
+
+  @Test
+  void valueThatLagsWithinItsPeriodReplacesWritesOfTheOutage() {
+    checkLaggingValueReplacesPredecessor(/* ttlSeconds= */ 70);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-53: a value that lags by more than its period leaves its predecessor",
+      withExceptions = AssertionError.class)
+  void valueThatLagsBeyondItsPeriodReplacesWritesOfTheOutage() {
+    checkLaggingValueReplacesPredecessor(/* ttlSeconds= */ 30);
+  }
+
+  private void checkLaggingValueReplacesPredecessor(int ttlSeconds) {
+    restartFallbacksInIsolation(60);
+    assertThat(putSequence(fallbacks.get(0), 9, ttlSeconds).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:9");
+  }
+
+  /** The replicas store sequence 8 at the end of the outage. */
+  private void restartFallbacksInIsolation(int outageSeconds) {
     fallbacks.forEach(SimulatedHost::cutPower);
     fixture.runSeconds(outageSeconds);
     putSequence(first, 8, 0).getResult();
@@ -120,6 +163,9 @@ class StampClockTest extends SingleKeyScenario {
     fixture.runSeconds(3);
     assertThat(getStamps(first).getMillis() - getStamps(fallbacks.get(0)).getMillis())
         .isBetween(1_000L * outageSeconds - 1_000, 1_000L * outageSeconds + 2_000);
+  }
+
+  private void deleteOnFallbacks(boolean isPermanent) {
     if (isPermanent) {
       fixture.deleteKey(fallbacks.get(0), KEY, 9);
     } else {
@@ -130,9 +176,6 @@ class StampClockTest extends SingleKeyScenario {
                   .getHandoff()
                   .recordHint(fixture.getPartitionIndex(KEY), Key.of(KEY), false));
     }
-    cluster.getNetwork().heal();
-
-    assertReplicasHold(isReplaced ? new String[0] : new String[] {"writer:8"});
   }
 
   @Test

@@ -1,0 +1,56 @@
+# Changed checks since 0.4.0
+
+**Reviewer:** an independent reviewer (a model), who wrote none of the changes.
+
+The review covers each change since 67de92e4 that removed or altered a line of a test, fixture, oracle, model, promise check or reproducer, and the changes of `docs/`.
+A verdict rests on the diff alone unless its row names a run.
+
+## Loosened, and restored
+
+| Check | What was lost | Now |
+|---|---|---|
+| `StampClockTest.deleteOfTwoNodes…` | A delete of 0.2.0 that lags by 60 s was expected to leave its predecessor. | The old assertion is the expected failure `expiringDeleteThatLagsBeyondItsPeriod…`. It passes on 0.4.0. |
+| `KeyOracle.mayLagBeyondItsBound` and its rows in `KeyOracleTest` | The excuse for a lagging pair starts `node.absence_timeout_ms` earlier ([VE-53](bugs/VE-53.md)). | The oracle keeps the excuse, or random seeds would fail. `StampClockTest.valueThatLagsBeyondItsPeriod…` is an expected failure, and passes on 0.4.0. Its control has a longer TTL. |
+| `LaggingStampTest.retryWithATimelineTag…` | The TTL rose from 2 to 27 s. With 2 s, the retry now shows the expired value again, although a member is down. 0.4.0 documented that no period ends then. | The old case is the expected failure `retryAfterItsPeriodRevivesNoExpiredValue…`. It passes on 0.4.0. The new case still reads after the expiry, but was not run against its original bug. |
+| `absent_nodes_fill_disks.py` | The limit on the key count. In the author's run, the disk use grew by 6% while the key count grew by 74%, so the disk check alone might pass without a purge. | Restored. The samples of the author's run are within that limit. |
+| `ClientDirectTest.writesStayDirectWhileReplicasCatchUp` | Its read ran on new connections without clock samples, so no replica refused it. | The test first waits until reads are direct. |
+| `old_directory_returns_orphans.py`, `upgrade_forgets_replacements.py` | Since 0.4.0 they required the revived value, and counted as `pass`. | The revival is a failure, and the cases of ME-1 and BK-27 are `fail`. With `--accept-revival`, the other checks remain `pass` cases. All five had their expected result. |
+
+`KeyOracle.mustReplace` excuses a preserved value that outlasts a context which saw its original, as it did in 0.4.0.
+`LateMarkerTest.contextThatPrecedesTheOrphanReplacesTheRestart` now shows that as an expected failure ([VE-54](bugs/VE-54.md)). It fails on 0.4.0 too.
+
+## Justified
+
+| Check | Reason |
+|---|---|
+| `OldWriteTest.oldDiskDoesNotReturnWrite…` | The old case required an ended marker to remove a write from after its period, which is the loss of VE-53. The case of 7 s keeps the assertion and the old disk. |
+| `LateSequenceTest`, two more cases of `OldWriteTest`, `MissedRetryTest`, `DowntimeTest` | They expected a lost, hidden or unrepaired value, and now expect the opposite. |
+| `WatermarkTest.stopsWhileAnyMember…` | A write's horizon no longer stalls. The cluster's horizon, on which collection depends, has the same bounds. |
+| `KeyOracle.checkPreservedValue` | It accepts a restart beside a higher sequence whose period has ended, which 0.4.0 hid or removed. No value may lose its writer any more. |
+| `EarlyRestartsTest`, one case of `BulkWritesTest` | Their mechanism is deleted. `hintedRestartIsReadableWhileAMemberIsDown` requires the value on every read path. |
+| `PurgeTest`, five of seven seeds, the volumes of `absent_nodes_fill_disks.py` | A purge now needs a disk that is two thirds full ([VE-56](bugs/VE-56.md)). The other seeds have no excuse for a purge. The script measures the free space in place of `DISK_FULL`. |
+| `WithdrawalTest.rollingReboot…`, `WRITE_LISTED` in `holders.pml` | The removal that the test expected loses a write in an indistinguishable history, which the next test has ([ME-41](bugs/ME-41.md)). Without `WITHDRAWALS`, the property is unchanged, and four new mutants must violate it. |
+| `StandbyTest.restoresAChain…` | It expected a cursor without unread changes to expire (FE-9). |
+| `StoreFixture`, `CorruptionTest.readUnreadableValueWithBufferedIo` | The old cases still reach the removal of a bad sector. A missing proof of redundancy now protects the value in place of the buffered flag, which was ST-30. |
+| `password_rotation_fails_proxy_requests.py` | The fault was in the documented steps, and the script follows them. It still allows no failed request. Only the manual changed (CL-62). |
+| `lib/backup_support.py` and two scripts of the link | They pass the standby's password, which the link no longer takes from the source (BK-55). |
+| `BoundedVolume` | One pass over changing files measured no single instant. The limits are the same. |
+| `lib/namespaces.py`, `healthy_while_aborted_target_holds_last_copy.py`, `lib/feed_support.py` | Faults of the set-up: a killed node's data crossed a blocked link, a removed node answers `PING` with an error, and an error reply was parsed as values. The last is now inconclusive instead of a failure. |
+
+## As strict, or stricter
+
+- **Stricter:** the rest of `KeyOracle`, `Workload`, `ConvergenceChecker`, `HealthHistory`, `MemoryStore`, the promise check, `ReachablePairTest`, `SlowWitnessTest`, `WriteHorizonTest`, `ClonedDiskTest`, `HealthRulesTest`, `BackupIT`, `RespCommandsTest`, `ReleaseArchiveIT` and the wait of `StandbyTest`.
+- **The same assertions:** `ChangeFeedTest`, `ClientFaultTest`, `ClientTestBase`, `RequestFailureTest`, `WriteWindowsTest`, `rolling_upgrade.py`, `slow_disk_is_never_overdue.py` (on smaller nodes), and the fixtures that follow a new signature.
+
+`generate_release_archives.py` checks nothing, and was not reviewed.
+
+## Narrower promises in the manual
+
+| Page | Change | Verdict |
+|---|---|---|
+| `guarantees.md` | The limit for a lagging pair starts earlier. | A wrong answer that 0.4.0 did not give, as the cost of a fixed loss. It is a known issue with tests. |
+| `data-model.md` | A period now ends while a member is down. | The same cost: a late retry shows an expired value again. It is a known issue with a test. |
+| `guarantees.md`, `membership.md` | Two related hosts stop the watermark if both are down before either is restored. They had to fail within about 15 s. | A cost of ME-41 in availability, which its entry records. |
+| `backup.md` | A new limit for a backup under fast clocks. | A wrong answer, which the README lists under BK-58. |
+| `time.md` | A value that was hidden early now expires late. | The safer of two errors. |
+| `java-client.md` | A read past an eighth of the heap gets `OVERLOADED`. | A refusal in place of an exhausted heap. |
