@@ -12,7 +12,7 @@ A verdict rests on the diff alone unless its row names a run.
 | `StampClockTest.deleteOfTwoNodes…` | A delete of 0.2.0 that lags by 60 s was expected to leave its predecessor. | The old assertion is the expected failure `expiringDeleteThatLagsBeyondItsPeriod…`. It passes on 0.4.0. |
 | `KeyOracle.mayLagBeyondItsBound` and its rows in `KeyOracleTest` | The excuse for a lagging pair starts `node.absence_timeout_ms` earlier ([VE-53](bugs/VE-53.md)). | The oracle keeps the excuse, or random seeds would fail. `StampClockTest.valueThatLagsBeyondItsPeriod…` is an expected failure, and passes on 0.4.0. Its control has a longer TTL. |
 | `LaggingStampTest.retryWithATimelineTag…` | The TTL rose from 2 to 27 s. With 2 s, the retry now shows the expired value again, although a member is down. 0.4.0 documented that no period ends then. | The old case is the expected failure `retryAfterItsPeriodRevivesNoExpiredValue…`. It passes on 0.4.0. The new case still reads after the expiry, but was not run against its original bug. |
-| `absent_nodes_fill_disks.py` | The limit on the key count. In the author's run, the disk use grew by 6% while the key count grew by 74%, so the disk check alone might pass without a purge. | Restored. The samples of the author's run are within that limit. |
+| `absent_nodes_fill_disks.py` | The limit on the key count. In the author's run, the disk use grew by 6% while the key count grew by 74%, so the disk check alone might pass without a purge. | Restored. It passed in one run. `--zone` was not run. |
 | `ClientDirectTest.writesStayDirectWhileReplicasCatchUp` | Its read ran on new connections without clock samples, so no replica refused it. | The test first waits until reads are direct. |
 | `old_directory_returns_orphans.py`, `upgrade_forgets_replacements.py` | Since 0.4.0 they required the revived value, and counted as `pass`. | The revival is a failure, and the cases of ME-1 and BK-27 are `fail`. With `--accept-revival`, the other checks remain `pass` cases. All five had their expected result. |
 
@@ -34,6 +34,8 @@ A verdict rests on the diff alone unless its row names a run.
 | `StoreFixture`, `CorruptionTest.readUnreadableValueWithBufferedIo` | The old cases still reach the removal of a bad sector. A missing proof of redundancy now protects the value in place of the buffered flag, which was ST-30. |
 | `password_rotation_fails_proxy_requests.py` | The fault was in the documented steps, and the script follows them. It still allows no failed request. Only the manual changed (CL-62). |
 | `lib/backup_support.py` and two scripts of the link | They pass the standby's password, which the link no longer takes from the source (BK-55). |
+| `StoreModelTest` | It accepts the tombstone that the store derives from a real write (VE-52), which covers no value. It does not require one; `BulkWritesTest.laterBoundOfARetry…` does. |
+| `WriteRuleTest.expiredValuesDoNotCount…` | The fix of VE-59 was undone, so the test and its reproducer are expected failures. |
 | `BoundedVolume` | One pass over changing files measured no single instant. The limits are the same. |
 | `lib/namespaces.py`, `healthy_while_aborted_target_holds_last_copy.py`, `lib/feed_support.py` | Faults of the set-up: a killed node's data crossed a blocked link, a removed node answers `PING` with an error, and an error reply was parsed as values. The last is now inconclusive instead of a failure. |
 
