@@ -29,4 +29,4 @@ and recovers later is thus still given up. `CorruptionTest.keepsLastCopyThatIsUn
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
 `RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.
 
-**Cost.** A real bad sector raises `DISK_ERROR` for 2 minutes before its repair, or delays a start by as much. While a peer is down, catching up or failing too, it is not repaired, and a refill that needs the block waits for it or for the operator.
+**Cost.** A real bad sector raises `DISK_ERROR` for 2 minutes before its repair, or delays a start by as much. While a peer is down, catching up or failing too, it is not repaired, and a refill that needs the block waits for it or for the operator. Those waits could be circular: see [ST-46](ST-46.md), [ST-47](ST-47.md) and [ST-48](ST-48.md).

@@ -15,6 +15,7 @@ import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.DirectService;
 import dev.weir.core.durability.LossRecords;
 import dev.weir.core.durability.copies.HolderReporter;
+import dev.weir.core.durability.copies.IntactCopyCheck;
 import dev.weir.core.durability.copies.LastCopyTracker;
 import dev.weir.core.feed.ChangeCoordinator;
 import dev.weir.core.feed.ChangeSource;
@@ -79,6 +80,7 @@ public final class Node {
   private final ClusterAdmin admin;
   private final ActivityMonitor activity;
   private final LastCopyTracker lastCopies;
+  private final IntactCopyCheck intactCopies;
   private final LossEpochRaiser lossEpochs;
   private final BackupReplica backupReplica;
   private final BackupCoordinator backup;
@@ -94,6 +96,7 @@ public final class Node {
     handoff = new Handoff(context, topology, scheduler, health::isUsable);
     repair = new Repair(context, topology, scheduler, handoff, health::isUsable);
     var fanOut = new FanOut(context, topology);
+    intactCopies = new IntactCopyCheck(context, topology, repair, fanOut);
     lastCopies = new LastCopyTracker(context, topology, health, repair, handoff, fanOut);
     poller =
         new MemberPoller(
@@ -178,6 +181,7 @@ public final class Node {
     backupReplica.start();
     context.store().setValueSource(backup::readPart);
     context.store().setLossRisks(this::listOwnLossRisks);
+    intactCopies.start();
     new RangeReplica(context, createCopyGuard()).start();
     new ChangeSource(
             context, createCopyGuard(), repair.getCatchUp().getLossRecords()::listLossPeriods)
@@ -262,6 +266,10 @@ public final class Node {
 
   public ActivityMonitor getActivityMonitor() {
     return activity;
+  }
+
+  public IntactCopyCheck getIntactCopyCheck() {
+    return intactCopies;
   }
 
   public LastCopyTracker getLastCopyTracker() {

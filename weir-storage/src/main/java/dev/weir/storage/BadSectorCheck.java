@@ -25,6 +25,8 @@ final class BadSectorCheck {
   private final BadSectors badSectors;
   private Supplier<CompletableFuture<List<String>>> lossRisks =
       () -> CompletableFuture.completedFuture(List.of("no other node is known"));
+  private Supplier<CompletableFuture<Long>> copyLagMs =
+      () -> CompletableFuture.completedFuture(Long.MAX_VALUE);
   private List<String> lastRisks = List.of();
   private boolean isReading;
   private boolean isQuerying;
@@ -39,6 +41,10 @@ final class BadSectorCheck {
     lossRisks = newLossRisks;
   }
 
+  void setCopyLagQuery(Supplier<CompletableFuture<Long>> newCopyLagMs) {
+    copyLagMs = newCopyLagMs;
+  }
+
   void startCheck() {
     if (!isReading && !badSectors.listAddresses().isEmpty()) {
       isReading = true;
@@ -51,11 +57,10 @@ final class BadSectorCheck {
     }
     if (!isQuerying && listSegmentIds().stream().anyMatch(badSectors::hasTimedOut)) {
       isQuerying = true;
-      long deadlineNanos = System.nanoTime() + CONFIRMATION_NANOS;
       Futures.detachFuture(
           resources.loop,
-          Futures.startAction(lossRisks)
-              .thenAccept(risks -> handleRisks(risks, deadlineNanos))
+          queryPeers()
+              .thenAccept(this::markLostSegments)
               .whenComplete((unused, failure) -> isQuerying = false));
     }
   }
@@ -64,17 +69,43 @@ final class BadSectorCheck {
     return badSectors.listAddresses().stream().map(Addresses::getSegmentId).toList();
   }
 
-  private void handleRisks(List<String> risks, long deadlineNanos) {
-    if (risks.isEmpty()) {
-      badSectors.confirmRedundancy(deadlineNanos);
-      listSegmentIds().stream()
-          .filter(id -> badSectors.isLost(id) && resources.segments.getLiveBytes(id) > 0)
-          .mapToInt(Integer::intValue)
-          .forEach(dataLoss.damagedSegmentIds::add);
-    } else if (!risks.equals(lastRisks)) {
+  /** Passes the confirmations of the other nodes to {@link BadSectors}, and returns the risks. */
+  private CompletableFuture<List<String>> queryPeers() {
+    long deadlineNanos = System.nanoTime() + CONFIRMATION_NANOS;
+    return Futures.startAction(lossRisks)
+        .thenCompose(
+            risks -> {
+              if (!risks.isEmpty()) {
+                return queryCopies().thenApply(unused -> risks);
+              }
+              badSectors.confirmRedundancy(deadlineNanos);
+              return CompletableFuture.completedFuture(risks);
+            });
+  }
+
+  private CompletableFuture<Void> queryCopies() {
+    long requestNanos = System.nanoTime();
+    return Futures.startAction(copyLagMs)
+        .thenAccept(
+            lagMs -> {
+              if (lagMs != Long.MAX_VALUE) {
+                badSectors.confirmCopies(
+                    requestNanos - TimeUnit.MILLISECONDS.toNanos(lagMs),
+                    requestNanos + CONFIRMATION_NANOS);
+              }
+            });
+  }
+
+  private void markLostSegments(List<String> risks) {
+    listSegmentIds().stream()
+        .filter(id -> badSectors.isLost(id) && resources.segments.getLiveBytes(id) > 0)
+        .mapToInt(Integer::intValue)
+        .forEach(dataLoss.damagedSegmentIds::add);
+    List<Integer> keptIds = listSegmentIds().stream().filter(id -> !badSectors.isLost(id)).toList();
+    if (!risks.isEmpty() && !keptIds.isEmpty() && !risks.equals(lastRisks)) {
       LOG.error(
           "keeping the unreadable blocks of segmentIds={}, which may hold last copies: {}",
-          listSegmentIds(),
+          keptIds,
           String.join("; ", risks));
     }
     lastRisks = risks;

@@ -476,6 +476,11 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public void setCopyLagQuery(Supplier<CompletableFuture<Long>> copyLagMs) {
+    badSectorCheck.setCopyLagQuery(copyLagMs);
+  }
+
+  @Override
   public void setReadTime(ReadTime time) {
     index.errors.setReadTime(time);
   }

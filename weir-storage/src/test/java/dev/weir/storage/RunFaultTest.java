@@ -26,7 +26,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -271,6 +273,28 @@ class RunFaultTest extends RunTestBase {
     fixture.restart();
     repairStore();
     verifyStore();
+  }
+
+  @Test
+  void badSectorIsDroppedDespiteRisksOnceAnIntactReplicaHasSyncedItsSegment() throws IOException {
+    Path file = failReadsOfRun(/* isKeyFile= */ true, List.of("the disk of n1 fails"));
+    var lagMs = new AtomicLong(TimeUnit.HOURS.toMillis(1));
+    var queryCount = new AtomicInteger();
+    fixture.loop.execute(
+        () ->
+            fixture.store.setCopyLagQuery(
+                () -> {
+                  queryCount.incrementAndGet();
+                  return CompletableFuture.completedFuture(lagMs.get());
+                }));
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && queryCount.get() >= 2);
+    assertThat(fixture.read(0, expected.firstKey())).isNull();
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+
+    lagMs.set(0);
+
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && Files.notExists(file));
+    assertThat(fixture.getStatus().corruptionCount()).isPositive();
   }
 
   @Test

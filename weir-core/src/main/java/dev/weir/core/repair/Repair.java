@@ -103,6 +103,11 @@ public final class Repair {
     return exchange.getSyncLagsMs();
   }
 
+  /** See {@link Exchange#getSyncLagMs}. */
+  public long getSyncLagMs(int partitionIndex, NodeId peer) {
+    return exchange.getSyncLagMs(partitionIndex, peer);
+  }
+
   /**
    * Returns whether this replica has all that {@code peer} had of the partition at {@code nanos}.
    */

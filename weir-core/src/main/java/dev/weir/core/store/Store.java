@@ -350,7 +350,14 @@ public interface Store {
 
   /**
    * {@code lossRisks} lists the reasons why this store may hold the last copy of a write. It gives
-   * up unreadable data only while there is none.
+   * up unreadable data while there is none.
    */
   default void setLossRisks(Supplier<CompletableFuture<List<String>>> lossRisks) {}
+
+  /**
+   * {@code copyLagMs} returns a lag: other disks hold all that this store had that long before the
+   * call. Despite loss risks, the store gives up unreadable data that is older. {@link
+   * Long#MAX_VALUE} proves nothing.
+   */
+  default void setCopyLagQuery(Supplier<CompletableFuture<Long>> copyLagMs) {}
 }

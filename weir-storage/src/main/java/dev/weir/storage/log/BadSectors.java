@@ -9,14 +9,27 @@ import java.util.concurrent.TimeUnit;
  * Tracks one unreadable block per segment, and decides when such blocks count as lost.
  *
  * <p>Invariant: a failed read proves nothing about the bytes. A running store gives them up only
- * after the timeout, and while the other nodes are known to hold all of its writes. Thread-safe.
+ * after the timeout, and while the other nodes are known to hold all writes of their segment.
+ * Thread-safe.
  */
 public final class BadSectors {
   private record Block(long address, long firstFailureNanos) {}
 
+  /** Other disks hold all that this store had at {@code syncedNanos}. */
+  private record Copies(long syncedNanos, long deadlineNanos) {}
+
+  /** A sync finds a write only once the store has applied it, which follows its commit. */
+  private static final long APPLY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final long timeoutNanos;
   private final Map<Integer, Block> blocksBySegmentId = new ConcurrentHashMap<>();
-  private volatile long redundantUntilNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
+
+  /** By segment that this process has written: when its last write counts as applied. */
+  private final Map<Integer, Long> appliedNanosBySegmentId = new ConcurrentHashMap<>();
+
+  private volatile long redundantUntilNanos = startNanos;
+  private volatile Copies copies = new Copies(startNanos, startNanos);
 
   BadSectors(long timeoutMs) {
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
@@ -25,6 +38,15 @@ public final class BadSectors {
   void recordFailure(long address) {
     blocksBySegmentId.putIfAbsent(
         Addresses.getSegmentId(address), new Block(address, System.nanoTime()));
+  }
+
+  void recordWrite(int segmentId) {
+    appliedNanosBySegmentId.put(segmentId, System.nanoTime() + APPLY_DELAY_NANOS);
+  }
+
+  void removeSegment(int segmentId) {
+    forgetSegment(segmentId);
+    appliedNanosBySegmentId.remove(segmentId);
   }
 
   /** Called when the segment's tracked block is readable again, or the segment is removed. */
@@ -37,6 +59,14 @@ public final class BadSectors {
     if (deadlineNanos - redundantUntilNanos > 0) {
       redundantUntilNanos = deadlineNanos;
     }
+  }
+
+  /**
+   * Records that other nodes hold all that this store had at {@code syncedNanos}, which is valid
+   * until the deadline.
+   */
+  public void confirmCopies(long syncedNanos, long deadlineNanos) {
+    copies = new Copies(syncedNanos, deadlineNanos);
   }
 
   public List<Long> listAddresses() {
@@ -54,6 +84,14 @@ public final class BadSectors {
 
   /** Returns whether the unreadable blocks of the segment count as corrupt now. */
   public boolean isLost(int segmentId) {
-    return hasTimedOut(segmentId) && System.nanoTime() - redundantUntilNanos < 0;
+    return hasTimedOut(segmentId)
+        && (System.nanoTime() - redundantUntilNanos < 0 || hasCopies(segmentId));
+  }
+
+  private boolean hasCopies(int segmentId) {
+    Copies confirmed = copies;
+    long appliedNanos = appliedNanosBySegmentId.getOrDefault(segmentId, startNanos);
+    return System.nanoTime() - confirmed.deadlineNanos() < 0
+        && confirmed.syncedNanos() - appliedNanos > 0;
   }
 }

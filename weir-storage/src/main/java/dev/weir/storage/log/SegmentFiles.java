@@ -228,6 +228,7 @@ public final class SegmentFiles implements AutoCloseable {
     if (position == 0) {
       createSegment(segmentId);
     }
+    badSectors.recordWrite(segmentId);
     FileChannel channel = getChannel(segmentId);
     ByteBuffer[] slices = new ByteBuffer[commit.slices().size()];
     for (int i = 0; i < slices.length; i++) {
@@ -529,7 +530,7 @@ public final class SegmentFiles implements AutoCloseable {
     initialFileBytes.remove(segmentId);
     createdFiles.remove(segmentId);
     boolean hasBadSector = badSectorSegmentIds.remove(segmentId) || badSectors.isTracked(segmentId);
-    badSectors.forgetSegment(segmentId);
+    badSectors.removeSegment(segmentId);
     if (shouldRecycle && !hasBadSector && Files.exists(file)) {
       spareFiles.add(Files.move(file, createSparePath(), ATOMIC_MOVE));
     } else {
