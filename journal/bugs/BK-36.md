@@ -15,3 +15,17 @@ The first version counted a replay as uptime, and ended a block at its last entr
 **Tests.** `ChangeFeedTest.expiresACursorAfterAllDisksReturnToSnapshots` failed without the fix, for snapshots of stopped and of running nodes, at once and after the clock had passed the stamp. `ChangeLogHistoryTest` and `resumesAfterALongOutageOfAllNodes` cover the same history. `increment_after_rollback_omits_writes.py` passes.
 
 **Cost.** One more empty block for each start. Snapshots that are newer than the resolved stamp can go undetected: all new writes are then delivered, but a consumer keeps those that the rollback undid. The same holds if two replicas' disks are also replaced before its next request, and it can then miss writes too.
+
+## The fix was incomplete
+
+A second independent feed tester (a model) added one restart after the rollback, and the chain again lacked 500 of 500 new keys. The clock passed the resolved stamp during a downtime, or in an open block that `SIGKILL` lost. The next process then started above the stamp, which counted as the same history.
+
+**Fix.** A log that has diverged from a position offers a rewind only if it has no earlier history, or a block records the jump to a peer's clock. Such a block is now sealed within a second, so that it survives a crash.
+That rewind goes to the log's first block, because the stamps do not show where the histories diverged. Two nodes that jump to a third one's rolled-back clock therefore still deliver the new writes that they retain.
+
+**Tried.** On paper, refusing every diverged log. That would expire a cursor after two rollbacks of single nodes, which the feed promises to survive.
+
+**Tests.** `ChangeFeedTest.expiresACursorAfterARollbackAndAnotherRestart` failed without the fix. `resumesAfterRollbacksAndCrashesOfOneNodeAtATime` covers the same history. The script is `increment_after_rollback_and_restart_omits_writes.py`.
+
+**Cost.** One more block for each jump of the clock. A cursor that needs a rolled-back node's log repeats all of it. A cursor can expire if two nodes are each rolled back, and crash within a second of their first contact with a peer.
+With snapshots of running nodes, the position's process is still in the log, so the further restart can hide the rollback. All new writes are then delivered, but a consumer keeps those that the rollback undid.

@@ -17,6 +17,6 @@ An audit of the documented limits (a model) found it. A live map showed an expir
 **Tests.** `ChangeFeedTest.expiresOnlyTheCursorsThatPrecedeADataLoss`, `deliveredWriteSurvivesTheLossOfItsFirstDisk`, `deliveredHintSurvivesTheLossOfItsOnlyDisk` and `ChangeFeedCommandTest.reportsTheExpiryTimeOfEachSibling` failed without the fix.
 `consumer_keeps_expired_and_lost_values.py` fails on 0.4.0 and passes. The simulator no longer excuses a consumer with a lost unacknowledged write.
 
-**Cost.** A page with a write that one replica has waits for a sync of a second one. While no second node can store it, the feed answers `UNAVAILABLE` at that key. A key above 2 MiB waits for repair instead.
+**Cost.** A page with a write that one replica has waits for a sync of a second one. That caused [FE-19](FE-19.md). A key above 2 MiB waits for repair instead.
 After a loss, an increment fails and a link copies all keys again. The loss stamp and message 127 need protocol 7.
 A write below the watermark that only a hint or a replica in catch-up has is delivered without a write-back, because its replacement may be collected.

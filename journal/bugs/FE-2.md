@@ -15,4 +15,4 @@ Batch reads also merge all three replicas where those count only together, as sc
 One run of the script at a load of 220 reported 12 differing keys. It took an error reply of `KV.GET` for a value, which probably explains them, and is now inconclusive in that case.
 The simulator's store gave values to every batch read, so no seed had run the second read or the oversized path. It now withholds them as the real store does.
 
-**Cost.** Each page of the scan takes a further round trip, to all three replicas, and reads deleted keys too. Pages are four times as large, though. On a busy host, two alternating scans of 50,000 values of 1 KB took 11.6 and 8.8 s on 0.4.0, and 9.5 and 6.8 s now. Message 126 needs protocol 7, before which the listing loads values. An oversized key that changes during every read delays the feed with `UNAVAILABLE`.
+**Cost.** Each page of the scan takes a further round trip, to all three replicas, and reads deleted keys too. Pages are four times as large, though. On a busy host, two alternating scans of 50,000 values of 1 KB took 11.6 and 8.8 s on 0.4.0, and 9.5 and 6.8 s now. Message 126 needs protocol 7, before which the listing loads values. It caused [FE-18](FE-18.md).

@@ -12,11 +12,13 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The entry point for client reads and writes, on any key. It admits a request and starts its
@@ -179,12 +181,25 @@ public final class Coordinator {
       long receivedNanos,
       long deadlineStartNanos,
       ResultCallback<ReadResult> callback) {
+    readWithState(key, allowsStale, receivedNanos, deadlineStartNanos, state -> {}, callback);
+  }
+
+  /** The last state that {@code stateListener} gets before a result is that of the result. */
+  public void readWithState(
+      Key key,
+      boolean allowsStale,
+      long receivedNanos,
+      long deadlineStartNanos,
+      Consumer<KeyState> stateListener,
+      ResultCallback<ReadResult> callback) {
     long deadlineNanos = deadlineStartNanos + timeoutNanos;
     if (waitingReads.mustWait(deadlineNanos)) {
       waitingReads.addRequest(
           deadlineNanos,
           0,
-          () -> read(key, allowsStale, receivedNanos, deadlineStartNanos, callback));
+          () ->
+              readWithState(
+                  key, allowsStale, receivedNanos, deadlineStartNanos, stateListener, callback));
       return;
     }
     ResultCallback<ReadResult> metered =
@@ -193,7 +208,7 @@ public final class Coordinator {
     try {
       Operation.Start<ReadResult> start =
           admitRequest(key, getServingView(key), readAdmission, deadlineStartNanos, metered);
-      operation = new ReadOperation(dispatcher, start, readResources, allowsStale);
+      operation = new ReadOperation(dispatcher, start, readResources, allowsStale, stateListener);
     } catch (RefusedException e) {
       metered.onFailure(e.code, e.reason);
       return;

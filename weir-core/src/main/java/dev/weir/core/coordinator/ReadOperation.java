@@ -21,6 +21,7 @@ import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class ReadOperation extends Operation<ReadResult> {
 
   private final ReadResources resources;
   private final boolean allowsStale;
+  private final Consumer<KeyState> stateListener;
   private List<ReplicaCopy> countedCopies = new ArrayList<>(QUORUM_SIZE);
   private @Nullable KeyState staleState;
   private ReadBudget.@Nullable Reservation reservation;
@@ -88,8 +90,10 @@ final class ReadOperation extends Operation<ReadResult> {
       Dispatcher dispatcher,
       Start<ReadResult> start,
       ReadResources resources,
-      boolean allowsStale) {
+      boolean allowsStale,
+      Consumer<KeyState> stateListener) {
     super(dispatcher, start);
+    this.stateListener = stateListener;
     this.resources = resources;
     this.allowsStale = allowsStale;
     this.roundStartNanos = startNanos;
@@ -444,6 +448,7 @@ final class ReadOperation extends Operation<ReadResult> {
     try {
       ReadResult result =
           ReadResult.of(dispatcher.contextIssuer, key, state, watermarkMs, time, source);
+      stateListener.accept(state);
       if (result.isLoaded()) {
         succeed(result);
       } else {

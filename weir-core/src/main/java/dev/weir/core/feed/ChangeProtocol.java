@@ -23,7 +23,7 @@ final class ChangeProtocol {
       long gapStampMs,
       int maxKeyCount) {}
 
-  /** A changed key, with the position that follows its entry. */
+  /** A changed key, with a position after its entry that precedes every entry of a later key. */
   record Change(Key key, long stampMs, int valueBytes, ChangePosition position) {}
 
   /**
@@ -41,8 +41,8 @@ final class ChangeProtocol {
       boolean countsForQuorums,
       @Nullable ChangePosition rewindPosition,
       long lossStampMs) {
-    SourceStatus withoutRewindPosition() {
-      return new SourceStatus(viewEpoch, watermarkMs, countsForQuorums, null, lossStampMs);
+    SourceStatus withRewindPosition(@Nullable ChangePosition position) {
+      return new SourceStatus(viewEpoch, watermarkMs, countsForQuorums, position, lossStampMs);
     }
   }
 

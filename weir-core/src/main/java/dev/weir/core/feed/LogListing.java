@@ -51,11 +51,17 @@ final class LogListing {
     }
     return log.readEntries(position)
         .thenCompose(
-            block ->
-                log.hasOtherHistory(position, block.isPresent(), request.resolvedMs())
-                    ? CompletableFuture.completedFuture(
-                        skipToEnd(status.get().withoutRewindPosition()))
-                    : addBlock(block));
+            block -> {
+              boolean isOther =
+                  log.hasOtherHistory(position, block.isPresent(), request.resolvedMs());
+              if (!isOther && block.isPresent()) {
+                return addBlock(block);
+              }
+              ChangePosition rewindPosition =
+                  isOther ? null : log.findRewindPosition(position, request.resolvedMs());
+              return CompletableFuture.completedFuture(
+                  skipToEnd(status.get().withRewindPosition(rewindPosition)));
+            });
   }
 
   /** The skipped entries are a gap, whatever their stamps are. */
@@ -99,7 +105,13 @@ final class LogListing {
     }
     var key = new Key(entry.copyKey());
     matchedBytes += key.getBytes().length;
-    if (request.filter().selectsKey(key, List.of()) && listedKeys.add(key)) {
+    if (listedKeys.contains(key)) {
+      Change last = changes.get(changes.size() - 1);
+      changes.set(
+          changes.size() - 1,
+          new Change(last.key(), last.stampMs(), last.valueBytes(), entry.getPosition()));
+    } else if (request.filter().selectsKey(key, List.of())) {
+      listedKeys.add(key);
       changes.add(new Change(key, entry.getStampMs(), entry.getValueBytes(), entry.getPosition()));
     }
   }

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the keys of one page, whether change logs or the scan of {@code START} have listed them.
  *
  * <p>Invariant: {@link #findRead} returns a state only if it has its values, and its {@link
- * Merged#requiredState} is durable on two nodes. Thread ownership: the event loop.
+ * Merged#requiredState} is durable on two nodes, or the other replicas of the read have refused it:
+ * full disks must not stop the feed. Thread ownership: the event loop.
  */
 final class PageReads {
   /** A backup needs no {@code result}. */
@@ -185,10 +186,8 @@ final class PageReads {
       } else {
         unloadedKeys.add(read.key());
       }
-    } else if (!isOnQuorum) {
-      recordFailure(read.key(), "only one replica has its latest write so far");
     } else if (dependencies.isBackup()) {
-      reads.put(read.key(), read);
+      writeBacks.add(addIfDurable(read, merged.requiredState()));
     } else if (oversizedRead == null) {
       oversizedRead = read;
     }
@@ -204,13 +203,13 @@ final class PageReads {
   private CompletableFuture<Void> writeBack(KeyRead read) {
     long remainingNanos = dependencies.scope().deadlineNanos() - context.loop().getNanos();
     return new WriteBack(context, Math.max(0, TimeUnit.NANOSECONDS.toMillis(remainingNanos / 2)))
-        .storeOnQuorum(
+        .storeState(
             getPlacement(read.key()),
             new KeyEntry(read.key(), read.merged().requiredState()),
             read.merged().countedCopies())
         .thenAccept(
-            isStored -> {
-              if (isStored || isOnTwoDisks(read.merged())) {
+            outcome -> {
+              if (outcome != WriteBack.Outcome.UNANSWERED || isOnTwoDisks(read.merged())) {
                 reads.put(read.key(), read);
               } else {
                 recordFailure(read.key(), "no second replica has stored its latest write");
@@ -228,7 +227,7 @@ final class PageReads {
 
   /**
    * A read of the key alone is subject to the node's budget for large values. It does not wait for
-   * durability, so it only supplies the values of the state that the batch has found.
+   * durability, so its state is delivered only after another batch read.
    */
   private CompletableFuture<Void> readOversizedKey() {
     KeyRead read = oversizedRead;
@@ -236,34 +235,75 @@ final class PageReads {
       return CompletableFuture.completedFuture(null);
     }
     var callback = new FutureCallback<ReadResult>();
-    dependencies.coordinator().read(read.key(), false, context.loop().getNanos(), callback);
-    return callback.future.handle(
-        (result, cause) -> {
-          if (cause instanceof RangeException error) {
-            failures.put(read.key(), () -> describeOversizedFailure(read.key(), error));
-          } else {
-            attachValues(read, result);
-          }
-          return null;
-        });
+    KeyState[] laterState = {KeyState.EMPTY};
+    long nowNanos = context.loop().getNanos();
+    dependencies
+        .coordinator()
+        .readWithState(
+            read.key(), false, nowNanos, nowNanos, state -> laterState[0] = state, callback);
+    return callback
+        .future
+        .handle(
+            (result, cause) -> {
+              if (cause instanceof RangeException error) {
+                failures.put(read.key(), () -> describeOversizedFailure(read.key(), error));
+                return CompletableFuture.<Void>completedFuture(null);
+              }
+              return addOversizedRead(read, laterState[0], result);
+            })
+        .thenCompose(Function.identity());
   }
 
-  private void attachValues(KeyRead read, ReadResult values) {
-    KeyState state =
+  /** {@code laterState} may replace the state of {@code read} only if it has all of its writes. */
+  private CompletableFuture<Void> addOversizedRead(
+      KeyRead read, KeyState laterState, ReadResult values) {
+    Merged merged = read.merged();
+    KeyRead unchanged = attachValues(read, merged.state(), values);
+    if (unchanged.isLoaded()) {
+      return addIfDurable(unchanged, merged.requiredState());
+    }
+    KeyRead later = attachValues(read, laterState, values);
+    if (later.isLoaded()
+        && !laterState.lacksWritesOf(merged.state().collect(merged.watermarkMs()))) {
+      return addIfDurable(later, laterState);
+    }
+    recordFailure(read.key(), "the read of its values has missed its latest write");
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** The replicas of a frequently written key always differ, but soon hold any earlier state. */
+  private CompletableFuture<Void> addIfDurable(KeyRead read, KeyState requiredState) {
+    Key key = read.key();
+    if (WriteBack.isOnQuorum(getPlacement(key), requiredState, read.merged().countedCopies())) {
+      reads.put(key, read);
+      return CompletableFuture.completedFuture(null);
+    }
+    return new BatchRead(dependencies.scope(), dependencies.view(), List.of(key), requiredNodes)
+        .readKeys(/* needsAllValues= */ false, dependencies.isBackup())
+        .thenAccept(
+            states -> {
+              Merged later = states.get(key);
+              if (later != null
+                  && WriteBack.isOnQuorum(
+                      getPlacement(key), requiredState, later.countedCopies())) {
+                reads.put(key, read);
+              } else {
+                recordFailure(key, "only one replica has its latest write so far");
+              }
+            });
+  }
+
+  private KeyRead attachValues(KeyRead read, KeyState state, ReadResult values) {
+    KeyState loadedState =
         StateParts.attachValues(
-            read.merged().state(),
+            state,
             dot ->
                 values.siblings().stream()
                     .filter(sibling -> sibling.dot().equals(dot))
                     .findAny()
                     .orElse(null));
-    KeyRead loaded =
-        createRead(read.key(), read.merged().withState(state), context.stamps().getReadTime());
-    if (loaded.isLoaded()) {
-      reads.put(read.key(), loaded);
-    } else {
-      recordFailure(read.key(), "it has changed during the read of its values");
-    }
+    return createRead(
+        read.key(), read.merged().withState(loadedState), context.stamps().getReadTime());
   }
 
   private void recordFailure(Key key, String reason) {

@@ -34,6 +34,9 @@ final class PageSelection {
   private final Set<Key> keys = new LinkedHashSet<>();
   private long pageBytes;
 
+  /** The limit excludes the largest key, or a large key with many entries would fill every page. */
+  private long largestKeyBytes;
+
   private PageSelection() {}
 
   static Set<Key> selectKeys(Collection<Listing> listings, int maxKeyCount) {
@@ -61,11 +64,17 @@ final class PageSelection {
   private void mergeListings(List<Listing> listings, int maxKeyCount, int maxBytes) {
     var heads = new PriorityQueue<Head>(Comparator.comparingLong(it -> it.getChange().stampMs()));
     listings.forEach(listing -> heads.add(new Head(listing, 0)));
-    while (!heads.isEmpty() && keys.size() < maxKeyCount && pageBytes < maxBytes) {
+    while (!heads.isEmpty() && keys.size() < maxKeyCount) {
       Head head = heads.remove();
       Change change = head.getChange();
-      if (keys.add(change.key())) {
-        pageBytes += (long) change.key().getBytes().length + change.valueBytes();
+      if (!keys.contains(change.key())) {
+        long keyBytes = (long) change.key().getBytes().length + change.valueBytes();
+        if (pageBytes + keyBytes - Math.max(largestKeyBytes, keyBytes) >= maxBytes) {
+          return;
+        }
+        keys.add(change.key());
+        pageBytes += keyBytes;
+        largestKeyBytes = Math.max(largestKeyBytes, keyBytes);
       }
       if (head.index + 1 < head.listing.changes().size()) {
         heads.add(new Head(head.listing, head.index + 1));

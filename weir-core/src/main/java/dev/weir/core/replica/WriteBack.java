@@ -33,6 +33,13 @@ public record WriteBack(NodeContext context, long timeoutMs) {
           KeyEntry.VALUES_CODEC,
           Codec.BOOLEAN);
 
+  public enum Outcome {
+    STORED,
+    /** Each replica that lacks a write has answered, but too few can store it. */
+    REFUSED,
+    UNANSWERED
+  }
+
   public static boolean isOnQuorum(Placement placement, KeyState merged, List<ReplicaCopy> copies) {
     return placement.isQuorum(getHolderMask(placement, merged, copies));
   }
@@ -55,13 +62,20 @@ public record WriteBack(NodeContext context, long timeoutMs) {
    */
   public CompletableFuture<Boolean> storeOnQuorum(
       Placement placement, KeyEntry merged, List<ReplicaCopy> copies) {
+    return storeState(placement, merged, copies).thenApply(outcome -> outcome == Outcome.STORED);
+  }
+
+  /** As {@link #storeOnQuorum}, with the cause of a failure. */
+  public CompletableFuture<Outcome> storeState(
+      Placement placement, KeyEntry merged, List<ReplicaCopy> copies) {
     int[] holderMask = {getHolderMask(placement, merged.state(), copies)};
     if (placement.isQuorum(holderMask[0])) {
-      return CompletableFuture.completedFuture(true);
+      return CompletableFuture.completedFuture(Outcome.STORED);
     }
     var entry = new KeyEntry(merged.key(), PinnedLosses.removeEntry(merged.state()));
     var method = context.protocol7Features().isOpen() ? METHOD : ReplicaProtocol.READ_REPAIR;
-    var result = new CompletableFuture<Boolean>();
+    var result = new CompletableFuture<Outcome>();
+    Outcome[] failure = {Outcome.REFUSED};
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (ReplicaCopy copy : copies) {
       int ownerBit = placement.getOwnerBit(copy.node());
@@ -71,15 +85,16 @@ public record WriteBack(NodeContext context, long timeoutMs) {
                     context.loop(), context.rpc().call(copy.node(), method, entry, timeoutMs))
                 .thenAccept(
                     isStored -> {
+                      failure[0] = isStored.isEmpty() ? Outcome.UNANSWERED : failure[0];
                       holderMask[0] |= isStored.orElse(false) ? ownerBit : 0;
                       if (placement.isQuorum(holderMask[0])) {
-                        result.complete(true);
+                        result.complete(Outcome.STORED);
                       }
                     }));
       }
     }
     Futures.detachFuture(
-        context.loop(), Futures.awaitAll(calls).thenRun(() -> result.complete(false)));
+        context.loop(), Futures.awaitAll(calls).thenRun(() -> result.complete(failure[0])));
     return result;
   }
 }

@@ -30,6 +30,9 @@ public final class ChangeLog {
   public static final Setting<Long> RETENTION_MS =
       Setting.ofLong("changes.retention_ms", 3_600_000, 1_000, TimeUnit.DAYS.toMillis(30));
 
+  /** The stamp clock has jumped if it gains this much on the uptime within one block. */
+  private static final long MIN_JUMP_MS = 1_000;
+
   /** Lower than every stamp and every watermark. */
   public static final long NO_STAMP = -1;
 
@@ -152,7 +155,11 @@ public final class ChangeLog {
   public void runTick(long stampMs) {
     maxStampMs = Math.max(maxStampMs, stampMs);
     long uptimeMs = getUptimeMs();
-    if (openContent.position() > 0 && uptimeMs - openBlock.sealedUptimeMs() > retentionMs / 4) {
+    long durationMs = uptimeMs - openBlock.sealedUptimeMs();
+    // hasOtherHistory needs the block with a jump after a crash too.
+    boolean hasJump =
+        stampClockMs.getAsLong() - durationMs - openBlock.startStampMs() > MIN_JUMP_MS;
+    if (hasJump || (openContent.position() > 0 && durationMs > retentionMs / 4)) {
       sealBlock();
     }
     int expiredCount = 0;
@@ -226,6 +233,9 @@ public final class ChangeLog {
    * history, a later process starts above that stamp, or jumps over it when it hears from a peer.
    * In another history, its clock is still below it or has run through it.
    *
+   * <p>A start above the stamp proves nothing if the log has diverged from {@code position}: the
+   * clock of an earlier process may have passed the stamp in a lost block, or during the downtime.
+   *
    * @param isKnown whether {@link #readEntries} has found {@code position}
    */
   public boolean hasOtherHistory(ChangePosition position, boolean isKnown, long resolvedMs) {
@@ -242,7 +252,25 @@ public final class ChangeLog {
         number == getFirstBlockNumber()
             ? 0
             : block.sealedUptimeMs() - getBlock(number - 1).sealedUptimeMs();
-    return block.endStampMs() - durationMs < resolvedMs;
+    return block.endStampMs() - durationMs < resolvedMs
+        || (!isKnown && durationMs == 0 && block.startStampMs() > 0 && !isTrimmed(position));
+  }
+
+  private boolean isTrimmed(ChangePosition position) {
+    return position.blockNumber() < getFirstBlockNumber()
+        && (position.runId() == runId || endNumbersByRun.containsKey(position.runId()));
+  }
+
+  /**
+   * As {@link #findPositionBefore}, for a cursor whose {@code position} {@link #readEntries} has
+   * not found. Unless it is only trimmed, any block may follow the divergence, whatever its stamps
+   * are.
+   */
+  public @Nullable ChangePosition findRewindPosition(ChangePosition position, long resolvedMs) {
+    ChangePosition crossing = findPositionBefore(resolvedMs);
+    return crossing == null || isTrimmed(position)
+        ? crossing
+        : getStartPosition(getFirstBlockNumber());
   }
 
   private ChangePosition getStartPosition(long blockNumber) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
   private static final ScanFilter ALL_KEYS =
@@ -360,6 +361,121 @@ class ChangeFeedTest {
     assertThat(readEntries()).containsOnly("k=[1]");
   }
 
+  private void fillTwoDisks() {
+    fixture.second.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    fixture.third.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+  }
+
+  @Test
+  @ExpectedToFail("FE-19: no entry reports the loss of a write that was delivered from one disk")
+  void consumerDropsARefusedWriteWhoseOnlyDiskIsLost() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fillTwoDisks();
+    fixture.storeKeys("k", 1, fixture.first);
+    List<String> entries = readEntries();
+    fixture.first.cutPower();
+    fixture.second.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    fixture.third.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    replaceDisk(fixture.first, new DiskImage());
+    entries.addAll(readEntries());
+
+    assertThat(entries.stream().reduce("k0=[]", (previous, next) -> next))
+        .isEqualTo("k0=" + cluster.readValues(coordinator, "k0"));
+  }
+
+  @Test
+  @ExpectedToFail("FE-19: a key above 2 MiB has no write-back that a replica could refuse")
+  void passesAnOversizedKeyThatFullReplicasCannotStore() {
+    startCluster(RepairFixture.configureThreeNodes());
+    for (int i = 0; i < 3; i++) {
+      cluster.waitForResponse(submitSibling("camera" + i, 1, 800_000)).getResult();
+    }
+    fixture.runSeconds(0.1);
+    fillTwoDisks();
+    cluster.waitForResponse(submitSibling("sensor", 1, 1));
+
+    assertThat(readEntries()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("FE-20: a page has only one key above 1 MiB, so it passes one entry")
+  void passesTheAlternatingEntriesOfTwoLargeKeys() {
+    startCluster(RepairFixture.configureThreeNodes());
+    for (int i = 0; i < 5; i++) {
+      cluster.writeValue(coordinator, "a", "x".repeat(1 << 20));
+      cluster.writeValue(coordinator, "b", "x".repeat(1 << 20));
+    }
+    fixture.runSeconds(0.1);
+
+    assertThat(readEntries().size()).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void passesARefusedWriteThatFullReplicasCannotStore() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fillTwoDisks();
+    fixture.storeKeys("k", 1, fixture.first);
+
+    assertThat(readEntries()).containsOnly("k0=[writer:1]");
+    assertThat(cursor.isCaughtUp()).isTrue();
+    assertThat(readFromStart(cluster, coordinator, "*")).containsOnly("k0=[writer:1]");
+  }
+
+  private Response<?> submitSibling(String writer, long sequence, int valueBytes) {
+    byte[] value = "x".repeat(valueBytes).getBytes(UTF_8);
+    return cluster.submitWrite(
+        fixture.second,
+        new WriteRequest(Key.of("hot"), value, writer.getBytes(UTF_8), sequence, null, 0));
+  }
+
+  @Test
+  void deliversAnOversizedKeyThatChangesDuringEveryRead() {
+    startCluster(RepairFixture.configureThreeNodes());
+    for (int i = 0; i < 3; i++) {
+      cluster.waitForResponse(submitSibling("camera" + i, 1, 800_000)).getResult();
+    }
+    cluster.waitForResponse(submitSibling("sensor", 0, 1)).getResult();
+    Response<ChangeResult> page = submitRead(0);
+    for (int sequence = 1; !page.isDone(); sequence++) {
+      submitSibling("sensor", sequence, 1);
+      cluster.runFor(Duration.ofNanos(200_000));
+    }
+
+    assertThat(page.getResult().entries())
+        .singleElement()
+        .satisfies(entry -> assertThat(entry.result().siblings()).hasSize(4));
+  }
+
+  @Test
+  void passesAllEntriesOfALargeKeyInOnePage() {
+    startCluster(RepairFixture.configureThreeNodes());
+    for (int i = 0; i < 2; i++) {
+      cluster.waitForResponse(submitSibling("camera" + i, 1, 600_000)).getResult();
+    }
+    readEntries();
+    for (int i = 0; i < 10; i++) {
+      cluster.waitForResponse(submitSibling("sensor", i, 1)).getResult();
+      cluster.writeValue(coordinator, "k" + i, "v");
+    }
+    fixture.runSeconds(0.1);
+    maxKeyCount = 1_000;
+
+    assertThat(readEntries().stream().filter(it -> it.startsWith("hot=")).count()).isEqualTo(1);
+  }
+
+  @Test
+  void passesTheRepeatedEntriesOfTheLastKeyOfAPage() {
+    startCluster(RepairFixture.configureThreeNodes());
+    for (int i = 0; i < 10; i++) {
+      cluster.waitForResponse(submitSibling("sensor", i, 1)).getResult();
+    }
+    cluster.writeValue(coordinator, "k", "v");
+    fixture.runSeconds(0.1);
+    maxKeyCount = 1;
+
+    assertThat(readEntries()).containsExactly("hot=[x]", "k=[v]");
+  }
+
   private void addSibling(String value) {
     var write = new WriteRequest(Key.of("k"), value.getBytes(UTF_8), null, 0, null, 0);
     cluster.waitForResponse(cluster.submitWrite(coordinator, write)).getResult();
@@ -384,10 +500,7 @@ class ChangeFeedTest {
     assertThat(readEntries()).containsOnly("k=[kept]");
   }
 
-  /** After 40 s, the stamp clock has passed the cursor's resolved stamp again. */
-  @ParameterizedTest
-  @CsvSource({"true, 0", "true, 40", "false, 0", "false, 40"})
-  void expiresACursorAfterAllDisksReturnToSnapshots(boolean restarts, int delaySeconds) {
+  private void writeAfterRollbackOfAllDisks(boolean restarts) {
     startCluster(RepairFixture.configureThreeNodes());
     List<DiskImage> snapshots =
         cluster.getHosts().stream().map(host -> host.getDisk().getImage().copy()).toList();
@@ -406,6 +519,49 @@ class ChangeFeedTest {
     cluster.getHosts().forEach(SimulatedHost::start);
     fixture.waitUntilCaughtUp();
     cluster.writeValue(coordinator, "k", "new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 0", "0, 40"})
+  void expiresACursorAfterARollbackAndAnotherRestart(int uptimeSeconds, int downtimeSeconds) {
+    writeAfterRollbackOfAllDisks(/* restarts= */ true);
+    cluster.getHosts().forEach(host -> host.getStore().getChangeLog().sealBlock());
+    fixture.runSeconds(uptimeSeconds + 2);
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    fixture.runSeconds(downtimeSeconds);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void resumesAfterRollbacksAndCrashesOfOneNodeAtATime() {
+    startCluster(RepairFixture.configureThreeNodes());
+    List<DiskImage> snapshots =
+        cluster.getHosts().stream().map(host -> host.getDisk().getImage().copy()).toList();
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilWatermarkPasses("k", fixture.getNowMs() + 20_000);
+    assertThat(readEntries()).isEmpty();
+    cluster.writeValue(coordinator, "k", "unread");
+
+    for (int i = 0; i < 2; i++) {
+      replaceDisk(cluster.getHost(i), snapshots.get(i));
+      fixture.runSeconds(5);
+      cluster.getHost(i).crash();
+      cluster.getHost(i).start();
+      cluster.waitUntilConverged();
+    }
+
+    assertThat(readEntries()).containsOnly("k=[unread]");
+  }
+
+  /** After 40 s, the stamp clock has passed the cursor's resolved stamp again. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 40", "false, 0", "false, 40"})
+  void expiresACursorAfterAllDisksReturnToSnapshots(boolean restarts, int delaySeconds) {
+    writeAfterRollbackOfAllDisks(restarts);
     fixture.runSeconds(delaySeconds);
 
     assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
