@@ -51,7 +51,15 @@ def run_scenario():
         cluster.stop_nodes(["n4"], signal.SIGKILL)
         for name in ["n3"] if IS_CONTROL else ["n3", "n4"]:
             shutil.rmtree(cluster.directory / name)
-        cluster.start_nodes(["n3", "n4"])
+        if IS_CONTROL:
+            cluster.start_nodes(["n3", "n4"])
+        else:
+            # Once n3's exclusion is complete, n4 may catch up without n3, and rightly report no loss.
+            # That needs the metadata quorum, which n1's pause removes.
+            cluster.pause_node("n1")
+            cluster.start_nodes(["n3", "n4"])
+            require_precondition(wait_until(lambda: "DATA_LOSS" in cluster.get_failed_checks(), 60), "no DATA_LOSS")
+            cluster.resume_node("n1")
         require_precondition(
             wait_until(
                 lambda: cluster.get_failed_checks() == ([] if IS_CONTROL else ["DATA_LOSS"])

@@ -6,6 +6,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.core.version.Bounds;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HandshakeScheduler;
@@ -14,6 +15,7 @@ import dev.weir.server.config.Tls;
 import dev.weir.server.logging.LogConfigurator;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.loop.StaleInputGuard;
 import dev.weir.server.resp.RespServer;
 import dev.weir.server.resp.Upstream;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -95,7 +97,10 @@ public final class ProxyServer implements AutoCloseable {
             loop.getGroup(),
             credentials.createTls(handshakes),
             loop.getFailure());
-    listener.startAccepting(server::acceptChannel);
+    // The proxy does not know the cluster's grace period.
+    listener.startAccepting(
+        new StaleInputGuard(loop.getGroup(), Bounds.MIN_GRACE_MS, server::acceptChannel)
+            ::acceptChannel);
     resources.push(
         () -> ServerProcess.drainRequests(loop, listener, () -> drainRequests(server, upstream)));
     LOG.info(

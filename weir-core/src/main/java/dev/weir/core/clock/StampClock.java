@@ -47,7 +47,11 @@ import org.slf4j.LoggerFactory;
 public final class StampClock {
   /** How long a deleted or expired write still replaces its writer's lower sequences. */
   public static final Setting<Long> GRACE =
-      Setting.ofLong("tombstone.grace_ms", Bounds.DEFAULT_GRACE_MS, 5_000, 365L * 24 * 3_600_000);
+      Setting.ofLong(
+          "tombstone.grace_ms",
+          Bounds.DEFAULT_GRACE_MS,
+          Bounds.MIN_GRACE_MS,
+          365L * 24 * 3_600_000);
 
   /**
    * Whether reads count the {@link Downtime}. Without it no wall-clock error hides a live value,

@@ -12,6 +12,7 @@ public final class Bounds {
   public static final long NONE = Long.MIN_VALUE;
 
   public static final long DEFAULT_GRACE_MS = 600_000;
+  public static final long MIN_GRACE_MS = 5_000;
 
   private static final int STEPS_PER_LIFETIME = 32;
 

@@ -1,0 +1,13 @@
+# CL-68: Writes go to a node that the client's reads already avoid
+
+Status: open
+
+**Found by.** The independent tester of the client fixes (a model). It is a regression from [CL-53](CL-53.md).
+
+**How it showed.** A client read all the time and wrote rarely. Six seconds after a cut link, a pause or a reboot of one node, 1 to 5 of 60 writes without a writer failed, in 12 of 12 faults. With 0.4.0, none failed in 11 of 12.
+
+**Cause.** Reads and writes now have separate connections, each with its own `NodeHealth`. An idle connection gets no `PING`, so the write side learns of a silent node only from a write.
+
+**Fix.** None was tried. When one dispatcher marks a node unresponsive, the other could send it a `PING`. CL-53's fix stays, because large reads failed other callers' writes without any fault.
+
+**Tests.** `known_silent_node_gets_writes.py` is expected to fail.
