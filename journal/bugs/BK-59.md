@@ -1,6 +1,6 @@
 # BK-59: No backup is possible beside one full and one dead replica
 
-Status: open
+Status: fixed
 
 **Found by.** An independent backup tester (a model). It is a regression from [BK-35](BK-35.md).
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** After a failed write-back, `QuorumExport` required the replies of all replicas, which the dead node prevents.
 
-**Tests.** `backup_fails_beside_full_and_dead_node.py` is expected to fail.
+**Fix.** The export still asks all replicas. If one does not answer, the page is exported provided that a quorum has answered the read, and the replicas that lack a write have refused it. A write-back without a reply still fails the page.
+
+**Tests.** `BackupFaultTest.lastCopyIsExportedBesideFullAndDeadReplica` fails without the fix, and `unansweredWriteBackBesideDeadReplicaFailsExport` checks the opposite case. `backup_fails_beside_full_and_dead_node.py` passes.
+
+**Cost.** Such a backup holds writes that only one live disk has. A refusal carries no cause, so a failing disk, or a replica that loses the partition between the read and the write-back, counts as full. By reading, each such page waits for the call to the silent replica to fail.

@@ -26,6 +26,7 @@ final class HintDelivery {
   private final NavigableSet<Integer> pendingPartitions;
   private final long checkId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
   private final long startNanos = System.nanoTime();
+  private int pollIndex;
 
   HintDelivery(PageClient cluster, SlotRange slots) {
     this.cluster = cluster;
@@ -42,11 +43,25 @@ final class HintDelivery {
             .formatted(String.join(", ", nodes));
   }
 
+  /** A node reports each member that it cannot reach, so another node may find no gap. */
   private List<String> listUndeliveredNodes() {
+    List<String> nodes =
+        retainGaps(
+            cluster.checkDelivery(checkId, pendingPartitions.first(), pendingPartitions.last()));
+    return nodes.isEmpty()
+        ? nodes
+        : cluster
+            .checkDeliveryOnOtherNode(
+                checkId, pendingPartitions.first(), pendingPartitions.last(), pollIndex++)
+            .map(this::retainGaps)
+            .orElse(nodes);
+  }
+
+  /** Keeps only the pending partitions that are in {@code gaps}, and returns their nodes. */
+  private List<String> retainGaps(JsonNode gaps) {
     Set<String> nodes = new TreeSet<>();
     Set<Integer> gapPartitions = new HashSet<>();
-    for (JsonNode gap :
-        cluster.checkDelivery(checkId, pendingPartitions.first(), pendingPartitions.last())) {
+    for (JsonNode gap : gaps) {
       int partitionIndex = gap.required("partition_index").asInt();
       if (pendingPartitions.contains(partitionIndex)) {
         gapPartitions.add(partitionIndex);

@@ -26,6 +26,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,9 @@ public class PageClient {
 
   /** Longer than a node waits for one replica, so that its answer arrives. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Longer than a node waits for the members' delivery reports. */
+  private static final Duration OTHER_NODE_TIMEOUT = Duration.ofSeconds(4);
 
   private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(2);
   private static final long RETRY_DELAY_MS = 500;
@@ -144,10 +148,38 @@ public class PageClient {
 
   /** Returns the gaps of {@link dev.weir.core.backup.DeliveryCheck#findGaps}. */
   JsonNode checkDelivery(long checkId, int firstIndex, int lastIndex) {
+    return callWithRetries(
+        firstIndex, client -> requestGaps(client, checkId, firstIndex, lastIndex));
+  }
+
+  /**
+   * As {@link #checkDelivery}, but it makes one attempt on another node, which {@code pollIndex}
+   * selects in rotation. Returns an empty result if that fails.
+   */
+  Optional<JsonNode> checkDeliveryOnOtherNode(
+      long checkId, int firstIndex, int lastIndex, int pollIndex) {
+    List<NodeAddress> addresses =
+        listCandidates(firstIndex).stream()
+            .skip(1)
+            .filter(address -> !failureTimesNanos.containsKey(address))
+            .toList();
+    if (addresses.isEmpty()) {
+      return Optional.empty();
+    }
+    NodeAddress address = addresses.get(Math.floorMod(pollIndex, addresses.size()));
+    AdminClient client = seed.withAddress(address).withTimeout(OTHER_NODE_TIMEOUT);
+    try {
+      return Optional.of(requestGaps(client, checkId, firstIndex, lastIndex));
+    } catch (CommandException e) {
+      failureTimesNanos.put(address, System.nanoTime());
+      return Optional.empty();
+    }
+  }
+
+  private JsonNode requestGaps(AdminClient client, long checkId, int firstIndex, int lastIndex) {
     Map<String, Object> parameters =
         Map.of("cluster_id", clusterId, "id", checkId, "first", firstIndex, "last", lastIndex);
-    return callWithRetries(firstIndex, client -> client.post("/v1/backup/delivery", parameters))
-        .required("gaps");
+    return client.post("/v1/backup/delivery", parameters).required("gaps");
   }
 
   /**

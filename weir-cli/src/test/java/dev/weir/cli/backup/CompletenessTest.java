@@ -118,6 +118,26 @@ class CompletenessTest {
   }
 
   @Test
+  void gapEndsOnlyWhenSomeNodeOfTheClusterReportsNone() throws IOException {
+    try (var peer = new FakeNode(source.clusterId)) {
+      var seeds =
+          new ClusterSeeds(
+              List.of(source.getAddress(), target.getAddress(), peer.getAddress()),
+              source::createClient);
+      var delivery = new HintDelivery(new PageClient(source.createClient(), seeds), ALL_SLOTS);
+      source.hasGap = true;
+      peer.hasGap = true;
+      for (int pollIndex = 0; pollIndex < 3; pollIndex++) {
+        assertThat(delivery.findGap()).contains("n0, n1");
+      }
+
+      peer.hasGap = false;
+
+      assertThat(Polling.waitUntil(SUCCESS_TIMEOUT, () -> delivery.findGap() == null)).isTrue();
+    }
+  }
+
+  @Test
   void linkAdoptsRotatedPasswords() {
     startLink(target.createSeeds());
 

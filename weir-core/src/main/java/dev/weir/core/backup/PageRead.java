@@ -15,11 +15,14 @@ import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +89,7 @@ final class PageRead extends QuorumExport<BackupPage> {
   }
 
   @Override
-  CompletableFuture<Boolean> writeBack(BackupPage page) {
+  CompletableFuture<WriteBack.Outcome> writeBack(BackupPage page) {
     List<ReplicaPage> pages = List.copyOf(copies);
     List<Map<Key, KeyState>> states =
         pages.stream()
@@ -108,19 +111,19 @@ final class PageRead extends QuorumExport<BackupPage> {
         unreplicated.add(entry);
       }
     }
-    boolean[] isStored = {true};
+    Set<WriteBack.Outcome> outcomes = EnumSet.of(WriteBack.Outcome.STORED);
     return Futures.forEachItem(
             context.loop(),
             unreplicated,
             WRITE_BACK_CONCURRENCY,
             entry ->
-                isStored[0]
+                Collections.max(outcomes) == WriteBack.Outcome.STORED
                     ? createWriteBack()
-                        .storeOnQuorum(
+                        .storeState(
                             placement, entry, Objects.requireNonNull(copiesByKey.get(entry.key())))
-                        .thenAccept(isEntryStored -> isStored[0] &= isEntryStored)
+                        .thenAccept(outcomes::add)
                     : CompletableFuture.completedFuture(null))
-        .thenApply(finished -> isStored[0]);
+        .thenApply(finished -> Collections.max(outcomes));
   }
 
   @Override

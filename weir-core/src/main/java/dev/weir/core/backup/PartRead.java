@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.CopyMerger;
 import dev.weir.core.replica.ReplicaCopy;
+import dev.weir.core.replica.WriteBack;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Dot;
@@ -62,9 +63,9 @@ final class PartRead extends QuorumExport<KeyState> {
   }
 
   @Override
-  CompletableFuture<Boolean> writeBack(KeyState merged) {
+  CompletableFuture<WriteBack.Outcome> writeBack(KeyState merged) {
     var entry = new KeyEntry(request.key(), selectStorableWrites(merged));
-    return createWriteBack().storeOnQuorum(placement, entry, List.copyOf(copies));
+    return createWriteBack().storeState(placement, entry, List.copyOf(copies));
   }
 
   /** A replica gets the record of a replacement with the last value that it lacks, not before. */

@@ -11,8 +11,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The steps of a read whose result leaves the cluster. Thread ownership: the event loop.
  *
- * <p>Invariant: the result is durable on a quorum, unless all replicas have answered and no second
- * one can store it. Full disks must not prevent a backup, least of all that of a last copy.
+ * <p>Invariant: the result is durable on a quorum, unless no second replica that answers can store
+ * it, and all have been asked. Full disks must not prevent a backup, least of all that of a last
+ * copy.
  */
 abstract class QuorumExport<T> {
   final NodeContext context;
@@ -34,17 +35,18 @@ abstract class QuorumExport<T> {
 
   abstract T mergeCopies();
 
-  /** Returns whether a quorum holds {@code merged}. */
-  abstract CompletableFuture<Boolean> writeBack(T merged);
+  abstract CompletableFuture<WriteBack.Outcome> writeBack(T merged);
+
+  final CompletableFuture<T> readQuorum() {
+    return callSources().thenRun(quorum::requireReached).thenApply(answered -> mergeCopies());
+  }
 
   /** Asks one source after another. */
-  final CompletableFuture<T> readQuorum() {
-    return calls
-        .callUntilQuorum(
-            unansweredSources.stream().map(List::of).toList(),
-            quorum,
-            source -> readCopy(source).thenRun(() -> unansweredSources.remove(source)))
-        .thenApply(answered -> mergeCopies());
+  private CompletableFuture<Void> callSources() {
+    return calls.callGroups(
+        unansweredSources.stream().map(List::of).toList(),
+        quorum,
+        source -> readCopy(source).thenRun(() -> unansweredSources.remove(source)));
   }
 
   final CompletableFuture<T> exportState() {
@@ -53,15 +55,28 @@ abstract class QuorumExport<T> {
             merged ->
                 writeBack(merged)
                     .thenCompose(
-                        isStored ->
-                            isStored
+                        outcome ->
+                            outcome == WriteBack.Outcome.STORED
                                 ? CompletableFuture.completedFuture(merged)
                                 : exportFromAllReplicas()));
   }
 
+  /** A quorum has answered already, so the read is complete without the remaining sources. */
   private CompletableFuture<T> exportFromAllReplicas() {
     quorum.requireAllReplies();
-    return readQuorum().thenCompose(merged -> writeBack(merged).thenApply(isStored -> merged));
+    return callSources()
+        .thenCompose(
+            answered -> {
+              T merged = mergeCopies();
+              return writeBack(merged)
+                  .thenApply(
+                      outcome -> {
+                        if (outcome == WriteBack.Outcome.UNANSWERED) {
+                          quorum.requireReached();
+                        }
+                        return merged;
+                      });
+            });
   }
 
   final WriteBack createWriteBack() {

@@ -43,9 +43,15 @@ final class ReplicaCalls {
    */
   CompletableFuture<Void> callUntilQuorum(
       List<List<NodeId>> groups, Quorum quorum, Function<NodeId, CompletableFuture<Void>> call) {
+    return callGroups(groups, quorum, call).thenRun(quorum::requireReached);
+  }
+
+  /** As {@link #callUntilQuorum}, but it also succeeds if all calls end without a quorum. */
+  CompletableFuture<Void> callGroups(
+      List<List<NodeId>> groups, Quorum quorum, Function<NodeId, CompletableFuture<Void>> call) {
     var run = new Run(groups.iterator(), quorum, call);
     run.advanceRun();
-    return run.finished.thenRun(quorum::requireReached);
+    return run.finished;
   }
 
   private final class Run {

@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static dev.weir.sim.repair.RepairFixture.configureThreeNodes;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
@@ -15,6 +16,7 @@ import dev.weir.core.version.PartRequest;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackupFaultTest {
   private static final String KEY = "vehicle";
   private static final Set<Integer> BACKUP_MESSAGE_IDS = Set.of(113, 115, 116, 122, 125);
+  private static final int WRITE_BACK_MESSAGE_ID = 127;
   private static final long CHECK_ID = 1;
 
   @ParameterizedTest
@@ -59,6 +62,35 @@ class BackupFaultTest {
     assertThat(exportValues(source, readsPart)).containsExactly("writer:1");
 
     assertThat(countDurableCopies(source)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastCopyIsExportedBesideFullAndDeadReplica(boolean readsPart) {
+    RepairFixture source = createLastCopy();
+    source.second.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+
+    assertThat(exportValues(source, readsPart)).containsExactly("writer:1");
+
+    assertThat(source.cluster.getDurableValues(source.second, KEY)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unansweredWriteBackBesideDeadReplicaFailsExport(boolean readsPart) {
+    RepairFixture source = createLastCopy();
+    source.cluster.getNetwork().setFrameFilter((from, to, id) -> id != WRITE_BACK_MESSAGE_ID);
+
+    assertThatThrownBy(() -> exportValues(source, readsPart)).hasMessageContaining("no quorum");
+  }
+
+  private static RepairFixture createLastCopy() {
+    var source = new RepairFixture(configureThreeNodes());
+    source.disableExchange();
+    source.storeState(KEY, createWrite("writer", 1, source.getNowMs()), source.first, source.third);
+    source.runSeconds(0.01);
+    source.third.crash();
+    return source;
   }
 
   @Test
