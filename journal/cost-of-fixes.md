@@ -68,3 +68,30 @@ The same method, and all six runs passed all six promises. By medians, a write i
 | Writes missed in the fault, of 1.2 million | 1, 0, 0 | 2, 3, 5 |
 | Errors in the whole run | 2, 0, 0 | 5, 6, 7 |
 | Slowest result under load, ms | 516, 306, 329 | 523, 972, 812 |
+
+## Release 0.4.1 with 291baa80
+
+`benchmarks/run triple-fault` on an otherwise idle AMD EPYC virtual machine with 32 cores and 128 GiB, JDK 25 and the ahead-of-time cache: 20,000 writes/s from the default client, with Zipf keys and phases of full length.
+67de92e4 and 291baa80 ran alternately, three times each, each with its own client. All six runs passed promises 1 to 5; the benchmark did not check promise 6.
+
+The medians of the fault p99, the healing p99 and the server CPU per write are within the ranges of 67de92e4.
+Two medians are above those ranges: the client's CPU per write (21.8 against 20.7 us) and the errors (6 against 5). Every error of both commits was a write with `UNAVAILABLE`.
+Four are below them: the p99 of the first 15 s, the healthy p99, the fault p99.9 and the convergence time.
+The two commits' ranges overlap in every row, and no difference was diagnosed. Bold figures are worse than every run of 67de92e4.
+
+| Runs 1, 2, 3 | 67de92e4 | 291baa80 |
+|---|---|---|
+| Write p99 in the first 15 s, ms | 8.19, 10.62, 9.86 | 8.03, **17.66**, 7.10 |
+| Healthy p99, ms | 6.27, 5.95, 7.17 | 5.05, 4.89, 6.43 |
+| Fault p99, ms | 7.01, 7.01, 6.59 | 6.97, 6.56, 6.75 |
+| Fault p99.9, ms | 12.41, 13.95, 12.03 | 12.41, 11.84, 11.84 |
+| Healing p99, ms | 13.82, 11.20, 9.34 | 9.98, 10.24, 10.69 |
+| Read p99 in the fault, ms | 6.11, 5.92, 5.66 | 6.11, **6.14**, 6.05 |
+| Server CPU per write in the fault, us | 155, 143, 146 | **158**, 146, 141 |
+| Client CPU per write in the fault, us | 21.4, 20.7, 20.5 | **23.6, 21.8**, 20.7 |
+| Convergence, s | 11.6, 10.7, 11.6 | **14.0**, 10.5, 10.4 |
+| Writes missed in the fault, of 1.2 million | 2, 4, 0 | 2, **7**, 3 |
+| Errors in the whole run | 5, 5, 2 | **6, 8**, 3 |
+| Slowest result under load, ms | 232, 205, 143 | 147, 207, 225 |
+| p99 of a bare replicated write, ms | 6.07, 6.17, 6.14 | **6.28**, 6.13, 6.16 |
+| Wait for the host's CPUs, s | 14, 1, 1 | 2, 1, **25** |

@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """The rolling upgrade from 0.3.0, or with --from-0.4.0 from that release, loses no write and gives no wrong answer.
 
 Five nodes of the release at LAST_WEIR_LAUNCHER or WEIR_0_4_0_LAUNCHER are upgraded one at a time, as docs/upgrade.md
