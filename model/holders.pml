@@ -110,6 +110,13 @@ inline defer_confirmation() {
   REMOVE(unconfirmed_nodes, node)
 }
 
+inline clear_mark() {
+#ifndef MUTANT_UNMARK_BEFORE_DELIVERY
+  deliver_data();
+#endif
+  REMOVE(marked_nodes, node)
+}
+
 #ifdef MUTANT_COUNT_ANY_MEMBER
 #define IS_HOLDER true
 #else
@@ -145,6 +152,7 @@ end:
 #if WITHDRAWALS
   NODE_STEP("is withdrawn", !withdrawn_nodes && !HAS(REPLICAS, node), ADD(withdrawn_nodes, node))
   NODE_STEP("is not awaited after a reboot", HAS(withdrawn_nodes & unconfirmed_nodes, node) && MAY_DEFER, defer_confirmation())
+  NODE_STEP("returns, and its absence ends", HAS(marked_nodes, node), clear_mark())
   LOG_STEP("the disk loss will be detected", !lost_disks && !is_loss_known, is_loss_known = true)
 #endif
 #if DISK_LOSS_COUNT

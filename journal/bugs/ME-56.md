@@ -1,6 +1,6 @@
 # ME-56: A transient read error on one node suspends the restoration of a dead node
 
-Status: open
+Status: fixed
 
 **Found by** the independent membership tester (a model). PROMISE (M10). A regression of ME-39; 0.4.0 restores after 63 s.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** One failed read makes a node degraded for 30 s, which is an absence. `AbsenceSupervisor.Round.absentNodes` passes it to `OutageRule`, and `RECENT_OUTAGE` lasts another timeout. By the code, with the defaults and 4 to 7 hosts, one failed read per 10 minutes keeps partitions at two copies indefinitely. ME-46's slow disks count in the same way.
 
-**Test.** `read_error_suspends_restoration_of_dead_node.py`.
+**Fix.** A degraded member counts towards an outage only once it is overdue. The flag `degraded` lasts until the absence ends or the member stops working, since the last 10 s of the absence would otherwise count.
+
+**Tests.** `WorkingNodeTest.transientImpairmentDoesNotSuspendTheRestorationOfADeadNode` and `read_error_suspends_restoration_of_dead_node.py`.
+
+**Cost.** None measured. An impairment that lasts a whole timeout still counts.

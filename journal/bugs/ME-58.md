@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `SpaceCheck.estimateShare` divides a node's bytes by key counts, so that partition counts as 87% of the disk. Nothing corrects an estimate that is too high, and one refusal stops all partitions.
 
+**Not fixed.** The lower of the two estimates would undo the first half of [ME-48](ME-48.md): a large partition would fill its target to the abort, again after every timeout. This bug needs one partition with most keys and much smaller values, and the status names the obstacle, so ME-48 stays. A fix needs the bytes of each partition from the store.
+
 **Test.** `skewed_key_counts_prevent_restoration.py`.

@@ -1,6 +1,6 @@
 # ME-59: One corrupt byte in a partition that a dead node does not replicate stops the watermark
 
-Status: open
+Status: partly fixed
 
 **Found by** the independent membership tester (a model). PROMISE (M13 as of 0.4.0). A regression of ME-38 and ME-41, which the journal and membership.md state as a cost.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** `LastCopyTracker.awaitsConfirmation` waits after any known loss, in any partition. The wait ends only with the dead node's return or removal.
 
-**Test.** `second_fault_prevents_fence.py`.
+**Fix.** Corruption in a partition that does not list the absent node now counts like a reboot: the fence proceeds, and the removal is refused. After a restart of the damaged node, it counts for all partitions again.
+
+**Still open.** An erased disk, and corruption in a partition of which the absent node is a fallback, as in the script. The two nodes may have acknowledged a write there unobserved. Fencing after one known loss is the mutant `DEFER_AFTER_KNOWN_LOSS` of `holders.pml`, which leaves the last copy on an unlisted node: the watermark would pass an acknowledged write after a single detected fault. A fix needs evidence that the two did not write together.
+
+**Tests.** `WithdrawalTest.corruptionPreventsTheFenceOnlyInAPartitionThatListsTheNode`, and the expected failure of `second_fault_prevents_fence.py`.

@@ -3,7 +3,7 @@
 
 One of 6 nodes is withdrawn. It returns, and acknowledges writes with one partner while the two reach nobody. It dies,
 and the partner's disk is rolled back across a reboot. The node is fenced, and its removal is refused, as intended.
-It then returns for 20 s, reaches only the metadata leader, and dies again. The removal must still be refused.
+It then returns for up to 45 s, reaches only the metadata leader, and dies again. The removal must still be refused.
 --control omits that return. node.absence_timeout_ms is 70 s.
 """
 import time
@@ -50,7 +50,7 @@ def run_scenario():
             leader = cluster.get_leader_index(observer)
             cluster.block_links([absent], [node for node in cluster.members if node != leader])
             cluster.start_node(absent)
-            cluster.require_state(lambda: get_phase() is None, 40, "the absence has ended")
+            log_message(f"the absence has ended: {wait_until(lambda: get_phase() is None, 40)}")
             time.sleep(5)
             cluster.kill_node(absent)
             cluster.unblock_links()

@@ -96,7 +96,8 @@ public final class AbsenceSupervisor {
     Round(ClusterView view, MemberPoll.Result result) {
       this.view = view;
       reports = result.reports();
-      absences = presence.updateAbsences(view, result, nowMs);
+      absences =
+          presence.updateAbsences(view, result, nowMs).stream().map(this::updateDegraded).toList();
       absentNodes = absences.stream().map(Absence::node).collect(Collectors.toSet());
       outage = detectOutage();
       overfillingTransfers = SpaceCheck.listOverfillingTransfers(view, reports);
@@ -112,7 +113,7 @@ public final class AbsenceSupervisor {
 
     /** The first nodes of a returning zone must not receive the data of the rest. */
     private @Nullable Obstacle detectOutage() {
-      Optional<Obstacle> current = OutageRule.findOutage(view.getMemberList(), absentNodes);
+      Optional<Obstacle> current = findOutage(absences);
       if (current.isPresent() || (lastOutageMs == null && hasRecordedOutage())) {
         lastOutageMs = nowMs;
       }
@@ -123,10 +124,33 @@ public final class AbsenceSupervisor {
     private boolean hasRecordedOutage() {
       List<Absence> recorded = view.getControl().absence().absences();
       return recorded.stream().anyMatch(absence -> absence.obstacle() == Obstacle.RECENT_OUTAGE)
-          || OutageRule.findOutage(
-                  view.getMemberList(),
-                  recorded.stream().map(Absence::node).collect(Collectors.toSet()))
-              .isPresent();
+          || findOutage(recorded).isPresent();
+    }
+
+    /** A degraded member still serves its copies, so it counts only once they are due. */
+    private Optional<Obstacle> findOutage(List<Absence> candidates) {
+      return OutageRule.findOutage(
+          view.getMemberList(),
+          candidates.stream()
+              .filter(it -> !it.degraded() || it.phase() != Phase.WAITING || isDue(it))
+              .map(Absence::node)
+              .collect(Collectors.toSet()));
+    }
+
+    /** The flag outlasts the impairment, until the absence ends or the member stops working. */
+    private Absence updateDegraded(Absence absence) {
+      MemberReport report = reports.get(absence.node());
+      return absence.withDegraded(
+          report != null && report.working() && (report.degraded() || absence.degraded()));
+    }
+
+    /** The view keeps a banned member's absence until the first round after the ban. */
+    private boolean hasNewlyBannedPartner(Absence absence) {
+      return absence.withdrawn()
+          && view.getControl().absence().absences().stream()
+              .map(Absence::node)
+              .filter(view::isBanned)
+              .anyMatch(node -> view.getHolders().findRelatedNodes(absence.node()).contains(node));
     }
 
     CompletableFuture<AbsenceChange> planChange() {
@@ -207,13 +231,12 @@ public final class AbsenceSupervisor {
 
     private Absence advanceWithdrawal(Absence absence) {
       boolean isWithdrawn = shouldWithdraw(absence);
-      MemberReport report = reports.get(absence.node());
-      return absence
-          .withDegraded(report != null && report.working() && report.degraded())
+      return (hasNewlyBannedPartner(absence) ? absence.withAcceptedLoss() : absence)
           .withWithdrawal(
               isWithdrawn,
               isWithdrawn && isReplicated(absence),
               absence.unconfirmed()
+                  || hasNewlyBannedPartner(absence)
                   || reports.values().stream()
                       .anyMatch(it -> it.holders().unconfirmedNodes().contains(absence.node())));
     }

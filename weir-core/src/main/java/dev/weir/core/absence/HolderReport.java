@@ -13,13 +13,16 @@ import java.util.List;
  * @param upgradeDelivered whether it has delivered its hints from before the upgrade, and tracks no
  *     loss of a copy
  * @param unconfirmedNodes the withdrawn nodes that may hold a last copy after such a loss
+ * @param undelivered whether it is such a node itself, and has yet to hand off a partition that no
+ *     longer lists it
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record HolderReport(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> partitions,
     boolean upgradeDelivered,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> unconfirmedNodes) {
-  public static final HolderReport EMPTY = new HolderReport(List.of(), false, List.of());
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> unconfirmedNodes,
+    boolean undelivered) {
+  public static final HolderReport EMPTY = new HolderReport(List.of(), false, List.of(), false);
 
   /**
    * The node has saved the view of {@code viewEpoch}. It has since delivered its hints or, as a

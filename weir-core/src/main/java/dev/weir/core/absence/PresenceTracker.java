@@ -46,12 +46,22 @@ final class PresenceTracker {
             if (nowMs - startMs >= periodMs) {
               absences.putIfAbsent(node, Absence.begin(node, startMs));
             }
-          } else if (nowMs - observation.sinceMs() >= periodMs) {
+          } else if (nowMs - observation.sinceMs() >= periodMs
+              && !mayHoldLastCopy(view, node, poll)) {
             absences.remove(node);
             outageStartTimesMs.remove(node);
           }
         });
     return List.copyOf(absences.values());
+  }
+
+  /** Once no partition lists {@code node}, its absence is the only record that it may hold one. */
+  private static boolean mayHoldLastCopy(ClusterView view, NodeId node, MemberPoll.Result poll) {
+    MemberReport report = poll.reports().get(node);
+    return view.getControl().absence().findAbsence(node).filter(Absence::unconfirmed).isPresent()
+        && (report == null
+            || report.durableEpoch() < view.getEpoch()
+            || report.holders().undelivered());
   }
 
   /** Returns whether {@code node} failed the last poll that reached it. */

@@ -1,6 +1,7 @@
 package dev.weir.core.absence;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import java.util.ArrayList;
@@ -60,11 +61,20 @@ final class ReleaseProof {
         && omitted.stream().anyMatch(node -> placement.isReplica(node) && !former.contains(node));
   }
 
-  /** An operator has given up the writes that are only on banned nodes. */
+  /**
+   * An operator has given up the writes that are only on banned nodes. A write that is also on an
+   * unbanned node counts as given up only with {@link Absence#lossAccepted}.
+   */
   private static boolean canOmitNodes(ClusterView view, List<NodeId> nodes) {
-    return nodes.stream().allMatch(view::isBanned)
-        || (nodes.stream().allMatch(node -> view.getMember(node) != null)
-            && nodes.stream().skip(1).allMatch(node -> view.sharesHost(nodes.get(0), node)));
+    List<NodeId> unbanned = nodes.stream().filter(node -> !view.isBanned(node)).toList();
+    return (unbanned.size() == nodes.size()
+            || unbanned.stream().allMatch(node -> isLossAccepted(view, node)))
+        && unbanned.stream().allMatch(node -> view.getMember(node) != null)
+        && unbanned.stream().skip(1).allMatch(node -> view.sharesHost(unbanned.get(0), node));
+  }
+
+  private static boolean isLossAccepted(ClusterView view, NodeId node) {
+    return view.getControl().absence().findAbsence(node).filter(Absence::lossAccepted).isPresent();
   }
 
   /** Returns whether a member that no partition lists may still have a write's last copy. */

@@ -46,6 +46,9 @@ public final class MemberPoller implements MemberPoll {
   private final Supplier<Map<NodeId, Long>> getSyncLagsMs;
   private FanOut.@Nullable Result<MemberReport> lastTreeResult;
 
+  /** Whether this process lagged on a slow disk when the restoration of its copies began. */
+  private boolean isAbsentForLag;
+
   public MemberPoller(
       NodeContext context,
       Topology topology,
@@ -119,16 +122,21 @@ public final class MemberPoller implements MemberPoll {
   }
 
   /**
-   * A node that has given up its partitions has no lag, and would fall behind again after its
-   * readmission.
+   * A node that has given up its partitions for its lag has no lag, and would fall behind again
+   * after its readmission.
    */
   private boolean isTooSlow(ClusterView view) {
-    return health.isLocalDiskSlow()
-        && (view.getMemberList().hasState(context.selfId(), MemberState.ABSENT)
-            || getSyncLagsMs.get().entrySet().stream()
+    boolean isLagging =
+        health.isLocalDiskSlow()
+            && getSyncLagsMs.get().entrySet().stream()
                 .anyMatch(
                     lag ->
-                        health.isReachable(lag.getKey()) && CopyStatus.isLagging(lag.getValue())));
+                        health.isReachable(lag.getKey()) && CopyStatus.isLagging(lag.getValue()));
+    if (!view.getMemberList().hasState(context.selfId(), MemberState.ABSENT)) {
+      isAbsentForLag =
+          isLagging && view.getControl().absence().findAbsence(context.selfId()).isPresent();
+    }
+    return isLagging || (isAbsentForLag && health.isLocalDiskSlow());
   }
 
   private MemberReport createReport() {

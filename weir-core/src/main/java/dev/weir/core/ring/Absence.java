@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmed whether a related node may have lost its disk's data since then. The member
  *     may have returned unobserved, and hold the last copy of a write of the two.
  * @param degraded whether the member answers and syncs, so that a transfer can sync from it
+ * @param lossAccepted whether a related absent member was banned while this one was withdrawn,
+ *     which needs {@code --accept-data-loss}. It implies {@code unconfirmed}.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Absence(
@@ -30,7 +32,8 @@ public record Absence(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replicated,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lossAccepted) {
   public static final Setting<OptionalLong> TIMEOUT_MS =
       Setting.ofLongOrOff("node.absence_timeout_ms", "600000", 1_000, TimeUnit.DAYS.toMillis(365));
 
@@ -41,7 +44,7 @@ public record Absence(
     SUSPENDED,
     RESTORING,
     RESTORED,
-    /** The member provably holds no last copy of a write, so nothing waits for it. */
+    /** No partition lists the member, so nothing waits for it. See {@link Fences}. */
     FENCED
   }
 
@@ -65,12 +68,21 @@ public record Absence(
   }
 
   public static Absence begin(NodeId node, long sinceMs) {
-    return new Absence(node, sinceMs, Phase.WAITING, null, 0, false, false, false, false);
+    return new Absence(node, sinceMs, Phase.WAITING, null, 0, false, false, false, false, false);
   }
 
   public Absence withPhase(Phase newPhase) {
     return new Absence(
-        node, sinceMs, newPhase, null, 0, withdrawn, replicated, unconfirmed, degraded);
+        node,
+        sinceMs,
+        newPhase,
+        null,
+        0,
+        withdrawn,
+        replicated,
+        unconfirmed,
+        degraded,
+        lossAccepted);
   }
 
   public Absence withObstacle(Obstacle newObstacle) {
@@ -83,7 +95,8 @@ public record Absence(
         withdrawn,
         replicated,
         unconfirmed,
-        degraded);
+        degraded,
+        lossAccepted);
   }
 
   public Absence withFence(long currentWatermarkMs) {
@@ -96,7 +109,8 @@ public record Absence(
         withdrawn,
         replicated,
         unconfirmed,
-        degraded);
+        degraded,
+        lossAccepted);
   }
 
   public Absence withWithdrawal(boolean isWithdrawn, boolean isReplicated, boolean isUnconfirmed) {
@@ -109,7 +123,13 @@ public record Absence(
         isWithdrawn,
         isReplicated,
         isUnconfirmed,
-        degraded);
+        degraded,
+        lossAccepted);
+  }
+
+  public Absence withAcceptedLoss() {
+    return new Absence(
+        node, sinceMs, phase, obstacle, watermarkMs, withdrawn, replicated, true, degraded, true);
   }
 
   public Absence withDegraded(boolean isDegraded) {
@@ -122,6 +142,7 @@ public record Absence(
         withdrawn,
         replicated,
         unconfirmed,
-        isDegraded);
+        isDegraded,
+        lossAccepted);
   }
 }

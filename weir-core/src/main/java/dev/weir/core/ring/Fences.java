@@ -9,7 +9,8 @@ import java.util.TreeSet;
 /**
  * The absent members that no partition lists, in one view. Immutable. See {@link Holders}.
  *
- * @param fencedNodes the members that provably hold no last copy
+ * @param fencedNodes the members that hold no last copy, unless they are {@linkplain
+ *     Absence#unconfirmed unconfirmed}
  * @param requiredNodes sorted: the other unbanned members, which may hold one
  * @param maxFloorMs no context's floor may pass it. A fenced member and a disk that is rolled back
  *     to before the fence can still acknowledge a write, but none with a lower horizon.

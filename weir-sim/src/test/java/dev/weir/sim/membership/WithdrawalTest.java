@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.Absence.Phase;
+import dev.weir.core.ring.Holders;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.DirectClient;
@@ -71,6 +73,87 @@ class WithdrawalTest {
   /** To the other nodes, this history equals a reboot of the fallback beside a dead replica. */
   @Test
   void nodeThatWroteUnobservedIsNotRemovedAfterARollbackOfItsPartner() {
+    fenceReplicaWithLastCopy();
+
+    fixture.driver.expectFailure(REFUSED, it -> it.removeNode(replica.getId(), true, false));
+    replica.start();
+    cluster.runFor(Duration.ofSeconds(15));
+    fixture.driver.verifyKeys(1, "value");
+  }
+
+  @Test
+  void returnWithoutAHandoffDoesNotPermitTheRemoval() {
+    fenceReplicaWithLastCopy();
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, id) -> id != DataLossCheckTest.HINT_OFFER_MESSAGE_ID);
+    replica.start();
+    cluster.runFor(Duration.ofSeconds(20));
+    replica.crash();
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    fixture.driver.expectFailure(REFUSED, it -> it.removeNode(replica.getId(), true, false));
+    replica.start();
+    cluster.runUntil(
+        () -> cluster.getView().getControl().absence().absences().isEmpty(),
+        Duration.ofSeconds(30));
+    fixture.driver.verifyKeys(1, "value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void acceptedLossOfOneRelatedNodePermitsTheFenceOfTheOther(int removedIndex) {
+    var large =
+        new AbsenceFixture(
+            SimulatedCluster.builder().nodeCount(9).zoneCount(3), Duration.ofSeconds(40));
+    large.driver.writeKeys(1, "value");
+    List<SimulatedHost> dead = large.getHosts(8, 5);
+    for (SimulatedHost host : dead) {
+      host.cutPower();
+      large.cluster.runFor(Duration.ofSeconds(25));
+    }
+    dead.forEach(host -> large.waitForPhase(host, Phase.RESTORED));
+    SimulatedHost remaining = dead.get(1 - removedIndex);
+
+    large.driver.runOperation(
+        it -> it.removeNode(dead.get(removedIndex).getId(), true, true, false));
+
+    large.waitForPhase(remaining, Phase.FENCED);
+    large.driver.expectFailure(REFUSED, it -> it.removeNode(remaining.getId(), true, false));
+    assertThat(large.cluster.readValues(large.cluster.getHost(0), KEY)).containsExactly("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void corruptionPreventsTheFenceOnlyInAPartitionThatListsTheNode(boolean isListed) {
+    var large = new AbsenceFixture(SimulatedCluster.builder().nodeCount(9), Duration.ofSeconds(40));
+    large.driver.writeKeys(1, "value");
+    SimulatedHost damaged = large.cluster.getReplicas(KEY).get(0);
+    Holders holders = large.cluster.getView().getHolders();
+    Placement placement = large.cluster.getPlacement(KEY);
+    SimulatedHost dead =
+        large.cluster.getHost(
+            holders.findRelatedNodes(damaged.getId()).stream()
+                .filter(node -> !placement.isReplica(node))
+                .filter(node -> holders.getListedNodes(placement).contains(node) == isListed)
+                .findFirst()
+                .orElseThrow());
+    dead.cutPower();
+    large.cluster.runFor(Duration.ofSeconds(25));
+
+    damaged.getStore().corruptKey(placement.partitionIndex(), Key.of(KEY));
+    large.cluster.runUntil(
+        () -> large.cluster.getView().getOwnedPartitions(dead.getId()).isEmpty(),
+        ClusterDriver.TIMEOUT);
+    large.cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(large.cluster.getView().getFences().fencedNodes().contains(dead.getId()))
+        .isEqualTo(!isListed);
+    large.driver.expectFailure(REFUSED, it -> it.removeNode(dead.getId(), true, false));
+  }
+
+  private void fenceReplicaWithLastCopy() {
     releaseHost(replica);
     fixture.isolateHosts(List.of(replica, fallback));
     replica.start();
@@ -83,11 +166,6 @@ class WithdrawalTest {
     fallback.start();
 
     fixture.waitForPhase(replica, Phase.FENCED);
-
-    fixture.driver.expectFailure(REFUSED, it -> it.removeNode(replica.getId(), true, false));
-    replica.start();
-    cluster.runFor(Duration.ofSeconds(15));
-    fixture.driver.verifyKeys(1, "value");
   }
 
   @Test

@@ -172,6 +172,38 @@ class WorkingNodeTest {
         () -> !cluster.getReplicas("key0").contains(degraded.get(0)), Duration.ofSeconds(30));
   }
 
+  @Test
+  void transientImpairmentDoesNotSuspendTheRestorationOfADeadNode() {
+    fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(6), Duration.ofSeconds(40));
+    cluster = fixture.cluster;
+    SimulatedHost dead = cluster.getHost(5);
+    SimulatedHost impaired = cluster.getHost(4);
+    dead.cutPower();
+    cluster.runFor(Duration.ofSeconds(10));
+    impaired.getDisk().setFault("has waited over 20 s for a disk read");
+    fixture.waitForPhase(impaired, Absence.Phase.WAITING);
+    impaired.getDisk().setFault(null);
+
+    cluster.runUntil(
+        () -> cluster.getView().getOwnedPartitions(dead.getId()).isEmpty(), Duration.ofSeconds(35));
+  }
+
+  @Test
+  void slowerNodeIsReadmittedAfterAnOutage() {
+    fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(4), Duration.ofSeconds(40));
+    cluster = fixture.cluster;
+    SimulatedHost slow = getFollower();
+    slow.getDisk().setSyncLatency(Duration.ofMillis(100));
+    slow.crash();
+    fixture.waitForPhase(slow, Absence.Phase.FENCED);
+
+    slow.start();
+
+    cluster.runUntil(
+        () -> !cluster.getView().getOwnedPartitions(slow.getId()).isEmpty(),
+        Duration.ofSeconds(40));
+  }
+
   private SimulatedHost getFollower() {
     return cluster.getHost(fixture.driver.waitForLeader() == cluster.getHost(3) ? 2 : 3);
   }

@@ -6,6 +6,7 @@ import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.Repair;
+import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
@@ -44,6 +45,9 @@ public final class HolderReporter {
 
   private @Nullable Long upgradeNanos;
 
+  /** When this process first saw the current {@link Absence#unconfirmed} mark of this node. */
+  private @Nullable Long unconfirmedNanos;
+
   public HolderReporter(
       NodeContext context,
       Topology topology,
@@ -69,9 +73,34 @@ public final class HolderReporter {
     }
     return view.getHolders().areBounded()
         ? new HolderReport(
-            reportPartitions(view), false, lastCopies.listUnconfirmedWithdrawnNodes(view))
+            reportPartitions(view),
+            false,
+            lastCopies.listUnconfirmedWithdrawnNodes(view),
+            hasUndeliveredData(view))
         : new HolderReport(
-            List.of(), hasDeliveredSinceUpgrade() && !lastCopies.isTrackingLoss(), List.of());
+            List.of(),
+            hasDeliveredSinceUpgrade() && !lastCopies.isTrackingLoss(),
+            List.of(),
+            false);
+  }
+
+  /** In a partition that lists this node, {@link LastCopyTracker} on the partner waits for it. */
+  private boolean hasUndeliveredData(ClusterView view) {
+    NodeId selfId = context.selfId();
+    if (view.getControl().absence().findAbsence(selfId).filter(Absence::unconfirmed).isEmpty()) {
+      unconfirmedNanos = null;
+      return false;
+    }
+    long startNanos = Objects.requireNonNullElse(unconfirmedNanos, context.loop().getNanos());
+    unconfirmedNanos = startNanos;
+    boolean isDelivered = true;
+    for (int index : context.store().getPartitionsWithData()) {
+      Placement placement = view.getPlacement(index);
+      if (!view.getHolders().getListedNodes(placement).contains(selfId)) {
+        isDelivered &= check.handoff().requestDeliveryToHolders(placement, startNanos);
+      }
+    }
+    return !isDelivered;
   }
 
   private boolean hasDeliveredSinceUpgrade() {

@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reboot most likely loses nothing, so it does not wait for a node that was {@linkplain
  * Absence#replicated replicated} before. The view marks that node as unconfirmed instead, which
- * prevents only its removal.
+ * prevents only its removal. The same holds for corruption in a partition that does not list it.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -126,6 +126,9 @@ public final class LastCopyTracker implements DataLossCheck {
     /** Those of the first such view. A node that becomes related later shares no lost copy. */
     @Nullable Set<NodeId> relatedNodes;
 
+    /** Set if corruption that this process detected is the only known loss. */
+    @Nullable Set<Integer> corruptPartitions;
+
     Loss(long id, long nanos, boolean areDisksIntact) {
       this.areDisksIntact = areDisksIntact;
       this.id = id;
@@ -192,7 +195,7 @@ public final class LastCopyTracker implements DataLossCheck {
             DiskProbe.probeDisk(context.loop(), context.store())
                 .thenApply(isWorking -> getPositions(node, isWorking)));
     repair.getCatchUp().addRollbackListener(() -> recordLoss(/* isDiskLost= */ true));
-    context.store().addDataLossListener(partitionIndex -> recordLoss(/* isDiskLost= */ true));
+    context.store().addDataLossListener(this::recordCorruption);
     membership.addListener(this::followView);
     followView();
     pollRelatedNodes(readCommittedEpoch);
@@ -216,7 +219,7 @@ public final class LastCopyTracker implements DataLossCheck {
 
   boolean awaitsConfirmation(ClusterView view, NodeId node) {
     return isUnconfirmed(node)
-        && (hasLostDisk()
+        && (hasLostSharedData(view, node)
             || view.getControl()
                 .absence()
                 .findAbsence(node)
@@ -240,6 +243,15 @@ public final class LastCopyTracker implements DataLossCheck {
 
   private boolean hasLostDisk() {
     return loss != null && !loss.areDisksIntact;
+  }
+
+  /** Corruption cannot have hit a write of {@code node} in a partition that does not list it. */
+  private boolean hasLostSharedData(ClusterView view, NodeId node) {
+    Set<Integer> corruptPartitions = loss == null ? null : loss.corruptPartitions;
+    return corruptPartitions == null
+        ? hasLostDisk()
+        : view.getHolders().findListingPlacements(node).stream()
+            .anyMatch(placement -> corruptPartitions.contains(placement.partitionIndex()));
   }
 
   public CopyStatus getStatus() {
@@ -482,6 +494,16 @@ public final class LastCopyTracker implements DataLossCheck {
         Objects.requireNonNull(loss).confirmedNodes.addAll(progress.confirmedNodes());
         loss.relatedNodes = progress.relatedNodes();
       }
+    }
+  }
+
+  private void recordCorruption(int partitionIndex) {
+    Set<Integer> corruptPartitions =
+        loss == null || loss.areDisksIntact ? new TreeSet<>() : loss.corruptPartitions;
+    recordLoss(/* isDiskLost= */ true);
+    if (corruptPartitions != null) {
+      corruptPartitions.add(partitionIndex);
+      Objects.requireNonNull(loss).corruptPartitions = corruptPartitions;
     }
   }
 
