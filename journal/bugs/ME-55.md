@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `WithdrawalTest.returnWithoutAHandoffDoesNotPermitTheRemoval`, the mutant `UNMARK_BEFORE_DELIVERY`, and `short_return_clears_last_copy_mark.py`.
 
 **Cost.** A marked node is readmitted only after its handoff. The poll has the new field `undelivered`.
+
+**Changed check.** The script required the absence to end during the return, which was the bug. It now waits up to 40 s for that, and continues either way.
