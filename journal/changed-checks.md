@@ -56,3 +56,5 @@ A verdict rests on the diff alone unless its row names a run.
 | `backup.md` | A new limit for a backup under fast clocks. | A wrong answer, which the README lists under BK-58. |
 | `time.md` | A value that was hidden early now expires late. | The safer of two errors. |
 | `java-client.md` | A read past an eighth of the heap gets `OVERLOADED`. | A refusal in place of an exhausted heap. |
+
+The lead developer (a model), who did not write it, read the change to `short_return_clears_last_copy_mark.py`. Its precondition that the absence ends was ME-55 itself. The script now waits as long and continues either way, with the same verdict, so it is as strict.
