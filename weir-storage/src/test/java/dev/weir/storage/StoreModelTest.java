@@ -144,7 +144,7 @@ class StoreModelTest {
 
   private void recordDerivableTombstone(PartitionKey key, Version write) {
     Version tombstone =
-        Version.ofTombstone(DotGenerator.deriveDot(write), write.writtenAtMs())
+        Version.ofTombstone(DotGenerator.deriveAbsorbedWriteDot(write), write.writtenAtMs())
             .withStamp(write.timestampMs(), write.horizonMs());
     derivableTombstones
         .computeIfAbsent(key, unused -> new HashMap<>())

@@ -66,8 +66,8 @@ public final class WriteRule {
    * Invariant: a write that changes a key leaves a version at its timestamp or later, because
    * repair finds a change only through a version above the watermark. A superseded write can keep
    * its context or its marker but not its version, and a retry its bound but not its stamp. Each
-   * then leaves a tombstone until the watermark passes it. Every node and every replay derives the
-   * same one.
+   * then leaves a tombstone until the watermark passes it. Every node and every replay of one
+   * release derives the same one.
    */
   private static KeyState completeMerge(KeyState current, KeyState delta, KeyState joined) {
     KeyState merged = CrossOriginRule.freeVersions(joined);
@@ -81,7 +81,7 @@ public final class WriteRule {
     long horizonMs =
         absorbed.dot().actor().origin().isForeign() ? absorbed.timestampMs() : absorbed.horizonMs();
     Version tombstone =
-        Version.ofTombstone(DotGenerator.deriveDot(absorbed), absorbed.writtenAtMs())
+        Version.ofTombstone(DotGenerator.deriveAbsorbedWriteDot(absorbed), absorbed.writtenAtMs())
             .withStamp(absorbed.timestampMs(), horizonMs);
     return merged.merge(KeyState.ofWrite(tombstone, tombstone.timestampMs(), VersionVector.EMPTY));
   }

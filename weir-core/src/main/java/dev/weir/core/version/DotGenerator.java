@@ -153,6 +153,15 @@ public final class DotGenerator {
         new Actor(false, ByteBuffer.allocate(ACTOR_ID_BYTES).putLong(hash).array()), 0, 0);
   }
 
+  /**
+   * Returns the dot of the tombstone that stands in for {@code version} after a merge has absorbed
+   * it. It differs from {@link #deriveDot}, which {@link LateMarkers} takes as proof that {@code
+   * version} never got {@code OK}.
+   */
+  public static Dot deriveAbsorbedWriteDot(Version version) {
+    return deriveDot(version.withDot(deriveDot(version)));
+  }
+
   /** As the other overload, in {@link #DEFAULT_SCOPE}. */
   public Generated generateDot(Key key, long ttlMs, long monotonicMs) {
     return generateDot(key, DEFAULT_SCOPE, ttlMs, monotonicMs);

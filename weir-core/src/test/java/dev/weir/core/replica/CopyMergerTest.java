@@ -90,6 +90,25 @@ class CopyMergerTest {
     assertThat(listValues(merged)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartSurvivesAnOldDiskThatPulledItBelowAnEndedMarker(boolean replacesValue) {
+    KeyState sibling =
+        replacesValue ? createWrite(1, 1, 50_000, Version.NEVER_EXPIRES) : KeyState.EMPTY;
+    Version version =
+        Version.ofValue(createDot(0, 1), 200_000, Version.NEVER_EXPIRES, new byte[1]);
+    KeyState restart = KeyState.ofWrite(version, Bounds.PERMANENT, sibling.vector());
+    KeyState oldDisk =
+        WriteRule.mergeUnchecked(sibling.merge(createWrite(0, 100, 100_000, 200_000)), restart);
+    var complete = new ReplicaCopy(NODE, restart, 150_000);
+
+    assertThat(listSequences(oldDisk)).containsExactly(100L);
+    assertThat(listSequences(pullCopy(complete, oldDisk))).contains(1L);
+    assertThat(
+            listSequences(MERGER.mergeCopies(List.of(complete, new ReplicaCopy(NODE, oldDisk, 0)))))
+        .contains(1L);
+  }
+
   private static KeyState mergeWithLateMarker(CopyMerger merger, KeyState state) {
     return merger.mergeCopies(
         List.of(
