@@ -43,7 +43,7 @@ A retry that follows its write's period is now a new write during an outage too.
 
 The copy has another digest, because the original's marker can stay in branch 0 and would count as its delete. Deletes are preserved too, or a replica that missed one would bring its predecessor back.
 
-A context that saw only the original does not replace the copy. The value then stays as a sibling until the next write with a context, or a sequence above the late marker.
+A context that saw only the original does not replace the copy ([VE-64](bugs/VE-64.md)). The value then stays as a sibling until the next write with a context, or a sequence above the late marker.
 
 ## Showing an early restart
 
@@ -52,5 +52,7 @@ Such a marker now counts as late, so reads show the restart and it stays.
 
 **Wrong at first.** The first rule accepted the higher sequence from either state. In seeds 11000423 and 11000482 of that build, a value survived an acknowledged successor, probably on a replica that had missed both writes.
 The rule now needs the higher sequence in the copy that holds the restart.
+
+The rule applies only to hints, because a replica's marker may have got `OK` ([VE-63](bugs/VE-63.md)).
 
 **What remains.** If the earlier attempt of a restart with a TTL was replaced, and reaches one replica before the retry does, the merge takes the retry for deleted. No test has this order.

@@ -12,8 +12,10 @@ import java.util.List;
  * <ul>
  *   <li>The copy is complete beyond the marker's stamp. Only a disk that was out of service, or a
  *       fenced node, can bring such a marker.
- *   <li>The copy has a higher sequence that replaces the marker's write, and whose period ended
- *       before the version was written.
+ *   <li>The marker arrives as a hint, and the copy has a higher sequence that replaces the marker's
+ *       write, and whose period ended before the version was written. A replica's marker is not
+ *       late for this reason, because its write may have got {@code OK}, and the version may be a
+ *       retry.
  * </ul>
  *
  * <p>Invariant: late markers remove no version. The merge is unchanged: whoever merges them writes
@@ -26,6 +28,12 @@ import java.util.List;
  */
 public final class LateMarkers {
   private static final ClusterOrigin BRANCH = ClusterOrigin.LOCAL.withBranch(1);
+
+  /** The role of the node that supplies the markers. */
+  public enum Source {
+    REPLICA,
+    FALLBACK
+  }
 
   private LateMarkers() {}
 
@@ -52,12 +60,23 @@ public final class LateMarkers {
    */
   public static KeyState preserveValues(
       KeyState copy, long completeMs, long nowMs, KeyState other, boolean keepsWriter) {
+    return preserveValues(copy, completeMs, nowMs, other, Source.REPLICA, keepsWriter);
+  }
+
+  /** As the other overload, with {@code other} from {@code source}. */
+  public static KeyState preserveValues(
+      KeyState copy,
+      long completeMs,
+      long nowMs,
+      KeyState other,
+      Source source,
+      boolean keepsWriter) {
     KeyState writes = KeyState.EMPTY;
     List<Version> versions = copy.versions();
     for (int i = 0; i < versions.size(); i++) {
       Version version = versions.get(i);
       if ((keepsWriter || version.kind() == Version.Kind.VALUE)
-          && isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other)) {
+          && isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other, source)) {
         writes =
             writes.merge(keepsWriter ? moveToBranch(copy, version) : removeWriter(copy, version));
       }
@@ -67,8 +86,15 @@ public final class LateMarkers {
 
   /** Returns whether {@link #preserveValues} has a write to return. */
   public static boolean coversValue(KeyState copy, long completeMs, long nowMs, KeyState other) {
+    return coversValue(copy, completeMs, nowMs, other, Source.REPLICA);
+  }
+
+  /** As the other overload, with {@code other} from {@code source}. */
+  public static boolean coversValue(
+      KeyState copy, long completeMs, long nowMs, KeyState other, Source source) {
     for (int i = 0; i < copy.versions().size(); i++) {
-      if (isCoveredOnlyByLateMarkers(copy, copy.versions().get(i), completeMs, nowMs, other)) {
+      if (isCoveredOnlyByLateMarkers(
+          copy, copy.versions().get(i), completeMs, nowMs, other, source)) {
         return true;
       }
     }
@@ -77,13 +103,13 @@ public final class LateMarkers {
 
   /** Returns the part of {@code copy} that {@link #preserveValues} writes again. */
   public static KeyState selectCoveredValues(
-      KeyState copy, long completeMs, long nowMs, KeyState other) {
+      KeyState copy, long completeMs, long nowMs, KeyState other, Source source) {
     return copy.retainVersions(
-        version -> isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other));
+        version -> isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other, source));
   }
 
   private static boolean isCoveredOnlyByLateMarkers(
-      KeyState copy, Version version, long completeMs, long nowMs, KeyState other) {
+      KeyState copy, Version version, long completeMs, long nowMs, KeyState other, Source source) {
     Dot dot = version.dot();
     if (!dot.actor().origin().isLocal()
         || !(other.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer)) {
@@ -94,7 +120,7 @@ public final class LateMarkers {
       Marker marker = writer.markers.get(i);
       if (marker.dot().comparePosition(dot) > 0 && marker.coverBoundMs() >= version.horizonMs()) {
         if (!isMissedByCompleteCopy(marker, copy, version, completeMs, nowMs, other)
-            && !isReplacedInEndedPeriod(marker, copy, version)) {
+            && !isReplacedInEndedPeriod(marker, source, copy, version)) {
           return false;
         }
         hasHigherMarker = true;
@@ -102,7 +128,8 @@ public final class LateMarkers {
     }
     Marker earlierAttempt = other.vector().findMarker(dot);
     return (hasHigherMarker
-            || (earlierAttempt != null && isReplacedInEndedPeriod(earlierAttempt, copy, version)))
+            || (earlierAttempt != null
+                && isReplacedInEndedPeriod(earlierAttempt, source, copy, version)))
         && !copy.merge(other).hasVersion(dot)
         // A replica that had the late marker may have routed the write to the branch itself.
         && other.vector().findMarker(dot.withOrigin(BRANCH)) == null;
@@ -114,8 +141,10 @@ public final class LateMarkers {
         && !(marker.boundMs() < nowMs && (hasFlag(copy, version) || hasFlag(other, version)));
   }
 
-  private static boolean isReplacedInEndedPeriod(Marker marker, KeyState copy, Version version) {
-    return marker.timestampMs() < version.horizonMs()
+  private static boolean isReplacedInEndedPeriod(
+      Marker marker, Source source, KeyState copy, Version version) {
+    return source == Source.FALLBACK
+        && marker.timestampMs() < version.horizonMs()
         && hasEndedSuccessor(copy, marker, getStartMs(copy, version));
   }
 

@@ -25,6 +25,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CopyMergerTest {
   private static final Key KEY = Key.of("key");
@@ -95,8 +96,7 @@ class CopyMergerTest {
   void restartSurvivesAnOldDiskThatPulledItBelowAnEndedMarker(boolean replacesValue) {
     KeyState sibling =
         replacesValue ? createWrite(1, 1, 50_000, Version.NEVER_EXPIRES) : KeyState.EMPTY;
-    Version version =
-        Version.ofValue(createDot(0, 1), 200_000, Version.NEVER_EXPIRES, new byte[1]);
+    Version version = Version.ofValue(createDot(0, 1), 200_000, Version.NEVER_EXPIRES, new byte[1]);
     KeyState restart = KeyState.ofWrite(version, Bounds.PERMANENT, sibling.vector());
     KeyState oldDisk =
         WriteRule.mergeUnchecked(sibling.merge(createWrite(0, 100, 100_000, 200_000)), restart);
@@ -107,6 +107,42 @@ class CopyMergerTest {
     assertThat(
             listSequences(MERGER.mergeCopies(List.of(complete, new ReplicaCopy(NODE, oldDisk, 0)))))
         .contains(1L);
+  }
+
+  @Test
+  void retryAfterAnEndedSequenceStaysReplacedByTheMarkerOfAnotherReplica() {
+    var retried = new ReplicaCopy(NODE, createRetryAfterEndedSequence(), 0);
+    var replaced = new ReplicaCopy(NODE, createWrite(0, 5, 100_000, Version.NEVER_EXPIRES), 0);
+
+    assertThat(listSequences(pullCopy(retried, replaced.state()))).containsExactly(6L);
+    assertThat(listSequences(MERGER.mergeCopies(List.of(retried, replaced)))).containsExactly(6L);
+  }
+
+  @Test
+  @ExpectedToFail("VE-63: a hint does not show whether its write also got OK from two replicas")
+  void retryAfterAnEndedSequenceStaysReplacedByTheHintOfAnAcknowledgedWrite() {
+    KeyState acknowledged = createWrite(0, 5, 100_000, Version.NEVER_EXPIRES);
+    KeyState retried = createRetryAfterEndedSequence();
+    KeyState preserved =
+        LateMarkers.preserveValues(
+            retried, 0, NOW_MS, acknowledged, LateMarkers.Source.FALLBACK, /* keepsWriter= */ true);
+
+    assertThat(listSequences(retried.merge(acknowledged).merge(preserved))).doesNotContain(4L);
+  }
+
+  @Test
+  @ExpectedToFail("VE-63: one replica's copy does not show that the two others lack its marker")
+  void restartOnTwoReplicasSurvivesAnUnacknowledgedMarkerOfTheThird() {
+    var restarted = new ReplicaCopy(NODE, createRetryAfterEndedSequence(), 0);
+    var third = new ReplicaCopy(NODE, createWrite(0, 5, 100_000, Version.NEVER_EXPIRES), 0);
+
+    assertThat(listSequences(MERGER.mergeCopies(List.of(restarted, restarted, third))))
+        .contains(4L);
+  }
+
+  private static KeyState createRetryAfterEndedSequence() {
+    return createWrite(0, 6, 110_000, 1_000)
+        .merge(createWrite(0, 4, 200_000, Version.NEVER_EXPIRES));
   }
 
   private static KeyState mergeWithLateMarker(CopyMerger merger, KeyState state) {

@@ -287,7 +287,7 @@ final class EntryFetcher {
     int keyCount = deltas.size(); // A step that waits for the scheduler must not retain the values.
     CompletableFuture<Void> durable =
         lateMarkers
-            .addPreservedValues(target.partitionIndex(), deltas)
+            .addPreservedValues(target.partitionIndex(), target.source().getSourceId(), deltas)
             .thenCompose(complete -> storeDeltas(target, complete));
     return chargeStorage(target, costBytes, durable)
         .thenRun(() -> recordRepair(target.partitionIndex(), keyCount, oldestMs));

@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
@@ -30,7 +31,8 @@ final class LateMarkerGuard {
    * the flags of its late values. It completes at once unless one has a marker below this node's
    * write horizon.
    */
-  CompletableFuture<List<KeyEntry>> addPreservedValues(int partitionIndex, List<KeyEntry> deltas) {
+  CompletableFuture<List<KeyEntry>> addPreservedValues(
+      int partitionIndex, NodeId sourceId, List<KeyEntry> deltas) {
     long completeMs = context.partitions().getCompleteTimeMs(partitionIndex);
     long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
     long horizonMs = context.node().stamps().getWriteTime().horizonMs();
@@ -48,6 +50,10 @@ final class LateMarkerGuard {
       return CompletableFuture.completedFuture(deltas);
     }
     long nowMs = context.node().stamps().getMillis();
+    LateMarkers.Source source =
+        context.getPlacement(partitionIndex).isReplica(sourceId)
+            ? LateMarkers.Source.REPLICA
+            : LateMarkers.Source.FALLBACK;
     List<Integer> coveringIndexes = new ArrayList<>();
     List<KeyEntry> extended = new ArrayList<>(deltas);
     return context
@@ -63,7 +69,7 @@ final class LateMarkerGuard {
               if (!flags.isEmpty()) {
                 extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(flags)));
               }
-              if (LateMarkers.coversValue(local, completeMs, nowMs, remote)) {
+              if (LateMarkers.coversValue(local, completeMs, nowMs, remote, source)) {
                 coveringIndexes.add(index);
               }
             })
@@ -74,7 +80,7 @@ final class LateMarkerGuard {
                     coveringIndexes,
                     1,
                     index ->
-                        extendDelta(partitionIndex, completeMs, nowMs, extended.get(index))
+                        extendDelta(partitionIndex, completeMs, nowMs, extended.get(index), source)
                             .thenAccept(delta -> extended.set(index, delta))))
         .thenApply(
             loaded -> {
@@ -90,7 +96,7 @@ final class LateMarkerGuard {
   }
 
   private CompletableFuture<KeyEntry> extendDelta(
-      int partitionIndex, long completeMs, long nowMs, KeyEntry delta) {
+      int partitionIndex, long completeMs, long nowMs, KeyEntry delta, LateMarkers.Source source) {
     KeyState remote = delta.state();
     return context
         .store()
@@ -98,7 +104,9 @@ final class LateMarkerGuard {
             partitionIndex,
             List.of(delta.key()),
             states ->
-                List.of(LateMarkers.selectCoveredValues(states.get(0), completeMs, nowMs, remote)))
+                List.of(
+                    LateMarkers.selectCoveredValues(
+                        states.get(0), completeMs, nowMs, remote, source)))
         .thenApply(
             states ->
                 new KeyEntry(
@@ -109,6 +117,7 @@ final class LateMarkerGuard {
                             completeMs,
                             nowMs,
                             remote,
+                            source,
                             context.node().protocol7Features().isOpen()))));
   }
 }
