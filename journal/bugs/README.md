@@ -50,6 +50,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-43](ST-43.md) | A replay merges a removed hint with a later one | not a bug |
 | [ST-44](ST-44.md) | Low disks store new writes, but never the acknowledged ones that they missed | fixed |
 | [ST-45](ST-45.md) | A full node never applies the deletes that it missed | fixed |
+| [ST-46](ST-46.md) | A bad sector and a peer's refill wait for each other | fixed |
+| [ST-47](ST-47.md) | Two nodes with one bad sector each never repair them | fixed |
+| [ST-48](ST-48.md) | A bad sector that must be kept stops the refill of readable keys | open |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
@@ -111,6 +114,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-59](VE-59.md) | A write with the context did not lift the metadata limit | open |
 | [VE-60](VE-60.md) | A write that got `SUPERSEDED` could appear | fixed |
 | [VE-61](VE-61.md) | With a member down, an earlier outage shortens the TTL of a later write | fixed |
+| [VE-62](VE-62.md) | An old disk removed a restarted sequence that got `OK` | fixed |
+| [VE-63](VE-63.md) | A retry during a partition brought back a value that its writer had deleted | partly fixed |
+| [VE-64](VE-64.md) | A delete with a context leaves a value that was preserved after its read | open |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -167,6 +173,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-56](BK-56.md) | The earlier release refuses the backup that precedes an upgrade | fixed |
 | [BK-57](BK-57.md) | A copy's stamp does not always say what a marker has replaced | open |
 | [BK-58](BK-58.md) | Two more comparisons of different clocks hide a writer's restart | partly fixed |
+| [BK-59](BK-59.md) | No backup is possible beside one full and one dead replica | fixed |
+| [BK-60](BK-60.md) | With one node down under load, a backup times out on hints | open |
+| [BK-61](BK-61.md) | One node with broken peer links fails a backup | fixed |
+| [BK-62](BK-62.md) | After a restore, a range read with a small limit returns many empty pages | open |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
@@ -184,6 +194,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-15](FE-15.md) | A cursor of 450 nodes does not fit `Last-Event-ID` | fixed |
 | [FE-16](FE-16.md) | One run of `weir bench` ended with 9,477 `FEED_GAP` | not reproduced |
 | [FE-17](FE-17.md) | The feed falls behind on overloaded nodes | open |
+| [FE-18](FE-18.md) | One frequently written key above 2 MiB stops the feed | fixed |
+| [FE-19](FE-19.md) | One refused write stops the feed and increments while two replicas are full | fixed for keys up to 2 MiB |
+| [FE-20](FE-20.md) | A frequently written key above 1 MiB limits the feed to one log entry a page | fixed for one such key |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -235,6 +248,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-52](ME-52.md) | A Kubernetes update stops a second pod | fixed |
 | [ME-53](ME-53.md) | No read shows the writes of two processes that were replaced by force | open |
 | [ME-54](ME-54.md) | One full disk stops collection on every node | open |
+| [ME-55](ME-55.md) | A short return clears the last-copy mark, and a forced removal then loses writes | fixed |
+| [ME-56](ME-56.md) | A transient read error on one node suspends the restoration of a dead node | fixed |
+| [ME-57](ME-57.md) | A node with a slower disk that keeps up is not readmitted after an outage | fixed |
+| [ME-58](ME-58.md) | One hash tag with many small values prevents a restoration that fits | open |
+| [ME-59](ME-59.md) | One corrupt byte in a partition that a dead node does not replicate stops the watermark | partly fixed |
+| [ME-60](ME-60.md) | Two deaths 35 s apart stop the watermark, also after the documented remedy | partly fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -302,6 +321,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-65](CL-65.md) | A client that starts beside a node with a slow link keeps sending it writes | fixed |
 | [CL-66](CL-66.md) | Waiting replies without read results are in no budget | fixed |
 | [CL-67](CL-67.md) | Every local user can read an export | fixed |
+| [CL-68](CL-68.md) | Writes go to a node that the client's reads already avoid | open |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
@@ -327,3 +347,4 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CK-6](CK-6.md) | CI failed on a fresh clone | fixed |
 | [CK-7](CK-7.md) | A data-loss reproducer never reached its check, and left CI | fixed |
 | [CK-8](CK-8.md) | A full-disk test fails now and then with a false `ENOSPC` | fixed |
+| [CK-9](CK-9.md) | A two-disk loss reproducer depends on a race | fixed |
