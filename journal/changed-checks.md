@@ -45,6 +45,7 @@ A verdict rests on the diff alone unless its row names a run.
 - **The same assertions:** `ChangeFeedTest`, `ClientFaultTest`, `ClientTestBase`, `RequestFailureTest`, `WriteWindowsTest`, `rolling_upgrade.py`, `slow_disk_is_never_overdue.py` (on smaller nodes), and the fixtures that follow a new signature.
 
 `generate_release_archives.py` checks nothing, and was not reviewed.
+- **As strict:** `two_disk_loss_revives_replaced_values.py` ([CK-9](bugs/CK-9.md)), by a second independent reviewer (a model). Its assertions, workload and control are unchanged, and the pause selects the only outcome that was conclusive before. The loss is now always found without a metadata quorum. The review did not run the new script on a build with the bug.
 
 ## Narrower promises in the manual
 

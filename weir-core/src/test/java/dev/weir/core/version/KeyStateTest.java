@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyStateTest {
   private static final Key KEY = Key.of("vehicle-17");
@@ -156,6 +157,21 @@ class KeyStateTest {
     assertThat(state.merge(createWriterWrite("first", 1, "first", 2_000))).isSameAs(state);
     assertThat(createContextWrite(state, "next", 2_000).vector().getActorCount())
         .isEqualTo(KeyLimits.DEFAULT.retainedWriterCount() + 1);
+  }
+
+  @Test
+  @ExpectedToFail("VE-10: a context omits the replaced markers of all but 256 writers")
+  void contextOfManyWritersCoversAValueWhoseReplacementHasNotArrived() {
+    KeyState first = createWriterWrite("first", 1, "first", 99);
+    KeyState state = first;
+    for (int index = 0; index < 2 * KeyLimits.DEFAULT.retainedWriterCount(); index++) {
+      var dot = new Dot(new Actor(true, ("writer" + index).getBytes(UTF_8)), 1, 0);
+      state = state.merge(createWrite(dot, state, "v", 100 + index));
+    }
+
+    KeyState staleReplica = first.merge(createContextWrite(state, "next", 2_000));
+
+    assertThat(getValues(staleReplica)).containsExactly("next");
   }
 
   @Test

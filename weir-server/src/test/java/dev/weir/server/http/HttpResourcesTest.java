@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs real HTTP connections without sockets or threads. */
 class HttpResourcesTest {
@@ -176,6 +177,18 @@ class HttpResourcesTest {
 
     assertThat(sendRequest(openConnection(), formatPut("/data", 0))).contains(" 200 ");
     assertThat(channels).filteredOn(it -> !it.isOpen()).containsExactly(channels.get(2));
+  }
+
+  @Test
+  @ExpectedToFail("CL-63: a connection that has written is never displaced")
+  void writeIsAdmittedBesideIdleConnectionsThatHaveWritten() {
+    for (int index = 0; index < SLOT_COUNT; index++) {
+      assertThat(sendRequest(openConnection(), formatPut("/data", 0))).contains(" 200 ");
+    }
+
+    assertThat(sendRequest(openConnection(), formatPut("/data", 0)))
+        .as("response to a write on a new connection")
+        .contains(" 200 ");
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a backup exports during faults, and whether it waits for a node that it does not need. */
 class BackupFaultTest {
@@ -62,6 +63,23 @@ class BackupFaultTest {
     assertThat(exportValues(source, readsPart)).containsExactly("writer:1");
 
     assertThat(countDurableCopies(source)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("BK-35: a write whose write-back two full disks refuse is exported")
+  void writeThatTwoFullReplicasRefuseIsNotExportedFromOneDisk() {
+    var source = new RepairFixture(configureThreeNodes());
+    source.disableExchange();
+    source.second.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    source.third.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    source.storeState(KEY, createWrite("writer", 1, source.getNowMs()), source.first);
+    source.runSeconds(0.01);
+
+    List<String> values = exportValues(source, /* readsPart= */ true);
+
+    assertThat(values.isEmpty() || countDurableCopies(source) >= 2)
+        .as("exported values %s are durable on 2 replicas", values)
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -146,6 +164,34 @@ class BackupFaultTest {
     source.waitUntil(() -> !hasGap(source, replicas.get(1)), Duration.ofSeconds(30));
 
     assertThat(countDurableCopies(source)).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("BK-39: a transfer target cannot prove that it has delivered its writes")
+  void oneStoppedNodeLeavesNoGapDuringATransfer() {
+    var source =
+        new RepairFixture(configureThreeNodes().setting("scheduler.max_bytes_per_second", "65536"));
+    SimulatedCluster cluster = source.cluster;
+    for (int index = 0; index < 100; index++) {
+      cluster.writeValue(source.first, "{" + KEY + "}" + index, "x".repeat(50_000));
+    }
+    SimulatedHost target = cluster.addHost();
+    source.runSeconds(3);
+    cluster.callNode(
+        source.first,
+        node -> node.getOperations().replaceNode(source.third.getId(), target.getId(), false));
+    source.waitUntil(
+        () -> cluster.getDurableValues(target, "{" + KEY + "}0").size() == 1,
+        Duration.ofMinutes(2));
+    source.second.crash();
+
+    boolean hasGap = true;
+    for (int attempt = 0; attempt < 15 && hasGap; attempt++) {
+      source.runSeconds(1);
+      hasGap = hasGap(source, source.first);
+    }
+
+    assertThat(hasGap).as("gap while 1 node is down").isFalse();
   }
 
   /** Index 0 stops a replica of the key, and index 3 a fallback. */

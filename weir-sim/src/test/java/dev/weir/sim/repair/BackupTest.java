@@ -50,6 +50,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
 class BackupTest {
@@ -292,6 +293,26 @@ class BackupTest {
 
     assertThat(target.cluster.readValues(target.first, "imported")).isEmpty();
     assertThat(target.cluster.readValues(target.first, "own")).hasSize(countsDowntime ? 0 : 1);
+  }
+
+  @Test
+  @ExpectedToFail("BK-51: during the upgrade, a restore counts a clock step as downtime")
+  void restoreDuringTheUpgradeHidesNoValueUnderFastClocks() {
+    var target = new RepairFixture(configureThreeNodes().previousRelease(6));
+    submitWrite(target, "unrelated", "value", "a", 1, 0).getResult();
+    List<KeyEntry> backup = readBackup(target, () -> {});
+    restoreBackup(target, backup, () -> {});
+    target.runSeconds(5);
+    submitWrite(target, "expiring", "value", "a", 1, 60).getResult();
+    target.cluster.getHosts().forEach(host -> host.setClockSkewMs(3_600_000));
+    target.runSeconds(5);
+    assertThat(target.cluster.readValues(target.first, "expiring")).containsExactly("value");
+
+    restoreBackup(target, backup, () -> {});
+
+    assertThat(target.cluster.readValues(target.first, "expiring"))
+        .as("values after the restore")
+        .containsExactly("value");
   }
 
   /** Release 0.4.0 applies the restore period only with {@code ttl.count_downtime=false}. */

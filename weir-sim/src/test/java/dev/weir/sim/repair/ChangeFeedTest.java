@@ -602,6 +602,69 @@ class ChangeFeedTest {
   }
 
   @Test
+  @ExpectedToFail("BK-36: a rollback to snapshots above the cursor's watermark is not detected")
+  void consumerDropsAWriteThatARollbackToRecentSnapshotsUndoes() {
+    writeAndRollBackToRecentSnapshots();
+
+    if (readErrorCode() != ErrorCode.CURSOREXPIRED) {
+      assertThat(readEntries()).as("entries after the rollback").contains("undone=[]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("BK-38: a probe's resolved stamp trails the stamp clock by 10 s")
+  void expiresAProbeAfterARollbackToRecentSnapshots() {
+    long stampMs = writeAndRollBackToRecentSnapshots();
+    cursor = ProbeCursors.advanceResolvedStamp(cursor, stampMs);
+
+    assertThat(readErrorCode()).as("error of the probe").isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  /** Undoes a delivered write, and returns the coordinator's stamp at its delivery. */
+  private long writeAndRollBackToRecentSnapshots() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.runSeconds(30);
+    List<DiskImage> snapshots =
+        cluster.getHosts().stream().map(host -> host.getDisk().getImage().copy()).toList();
+    fixture.runSeconds(1);
+    cluster.writeValue(coordinator, "undone", "1");
+    assertThat(readEntries()).containsOnly("undone=[1]");
+    long stampMs = coordinator.getNode().getBackup().getStampMs();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    for (int index = 0; index < snapshots.size(); index++) {
+      cluster.getHost(index).replaceDisk(snapshots.get(index));
+    }
+    cluster.forgetLostViews();
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    fixture.runSeconds(20);
+    assertThat(cluster.readValues(coordinator, "undone")).isEmpty();
+    return stampMs;
+  }
+
+  @Test
+  @ExpectedToFail("FE-14: a hint below the watermark is delivered without a write-back")
+  void consumerAgreesWithReadsAfterTheLossOfAnOldHint() {
+    startCluster(SimulatedCluster.builder().nodeCount(5).partitionCount(8));
+    SimulatedHost fallback = cluster.getFallbacks("k").get(0);
+    coordinator = cluster.getReplicas("k").get(0);
+    long writeTimeMs = fixture.getNowMs();
+    fixture.runSeconds(30);
+    fixture.storeState("k", RepairFixture.createWrite("writer", 1, writeTimeMs), fallback);
+    fixture.runSeconds(0.01);
+    List<String> entries = new ArrayList<>(List.of("k=[]"));
+    entries.addAll(readEntries());
+
+    replaceDisk(fallback, new DiskImage());
+    fixture.runSeconds(30);
+
+    if (readErrorCode() != ErrorCode.CURSOREXPIRED) {
+      entries.addAll(readEntries());
+      assertThat(entries).last().isEqualTo("k=" + cluster.readValues(coordinator, "k"));
+    }
+  }
+
+  @Test
   void admitsABackupBesideTheMostBlockedConsumers() {
     startCluster(RepairFixture.configureThreeNodes());
     for (int i = 0; i < 300; i++) {
