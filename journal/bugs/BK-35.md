@@ -1,6 +1,6 @@
 # BK-35: A backup keeps deletes that a crash undoes
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Found by.** The independent backup tester (a model).
 

@@ -1,6 +1,6 @@
 # BK-36: After a rollback of all disks, increments and links skip new writes
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 The independent backup tester (a model) found it on real processes. `weir backup --since` exited with 0, and the chain lacked 500 of 500 new keys.
 

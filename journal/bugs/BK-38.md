@@ -1,6 +1,6 @@
 # BK-38: `replication wait` succeeds for a standby that has lost its data
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Found by.** The audit of the limits, and the independent backup tester (a model).
 

@@ -1,6 +1,6 @@
 # BK-39: Backups and `replication wait` omit `HINTED` writes
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Found by.** The audit of the limits, and the independent backup tester (a model).
 

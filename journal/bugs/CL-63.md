@@ -1,6 +1,6 @@
 # CL-63: Idle readers lock out a node's writers
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Found by.** The independent tester of the clients (a model).
 

@@ -1,6 +1,6 @@
 # FE-14: A consumer keeps values that have expired or were lost
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 An audit of the documented limits (a model) found it. A live map showed an expired vehicle for ever. On real processes of 0.4.0, a consumer had `caught_up` and 100 keys after a `DATA_LOSS`, and `KV.GET` returned none.
 

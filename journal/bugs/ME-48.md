@@ -1,6 +1,6 @@
 # ME-48: A restoration fills its target beyond 80%
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Found by** the independent tester of public reports (a model).
 

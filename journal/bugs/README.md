@@ -105,7 +105,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-50](VE-50.md) | Quorum reads hid a restarted sequence that got `OK` | fixed |
 | [VE-51](VE-51.md) | Ranges, scans, backups and direct reads omitted writes that got `OK` | fixed |
 | [VE-52](VE-52.md) | Repair never delivered a retry's bound or a refused write's marker | fixed |
-| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed |
+| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, with a known issue |
 | [VE-54](VE-54.md) | A value lost its writer | fixed |
 | [VE-55](VE-55.md) | Quorum reads hid a restarted writer while a replica was down | fixed |
 | [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed |
@@ -149,11 +149,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
 | [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | fixed |
-| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed |
-| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed |
+| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed, with a known issue |
+| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed, with a known issue |
 | [BK-37](BK-37.md) | A restore during the upgrade from 0.3.0 deletes values | fixed |
-| [BK-38](BK-38.md) | `replication wait` succeeds for a standby that has lost its data | fixed |
-| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed |
+| [BK-38](BK-38.md) | `replication wait` succeeds for a standby that has lost its data | fixed, with a known issue |
+| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed, with a known issue |
 | [BK-40](BK-40.md) | A standby keeps values that a hint has replaced | fixed |
 | [BK-41](BK-41.md) | Clients read replaced values during a chain's restore | fixed |
 | [BK-42](BK-42.md) | A standby keeps a retry's expiry time | fixed |
@@ -165,7 +165,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-48](BK-48.md) | `weir backup` fails where the temporary directory is `noexec` | fixed |
 | [BK-49](BK-49.md) | After a clock lag, a backup never passes a large key | fixed |
 | [BK-50](BK-50.md) | `replication wait` succeeds after its host's clock steps back | fixed |
-| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed |
+| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed, with a known issue |
 | [BK-52](BK-52.md) | A link makes downtime count for the target's own values | fixed |
 | [BK-53](BK-53.md) | After a failover, a delete with a fresh context removes nothing | fixed |
 | [BK-54](BK-54.md) | In a standby with slow clocks, an old backup revives replaced values | fixed |
@@ -190,7 +190,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-11](FE-11.md) | The idle timeout cuts an event on a slow link | fixed |
 | [FE-12](FE-12.md) | A default nginx delays events | fixed |
 | [FE-13](FE-13.md) | A value that is not UTF-8 stops `geofence.py` at every start | fixed |
-| [FE-14](FE-14.md) | A consumer keeps values that have expired or were lost | fixed |
+| [FE-14](FE-14.md) | A consumer keeps values that have expired or were lost | fixed, with a known issue |
 | [FE-15](FE-15.md) | A cursor of 450 nodes does not fit `Last-Event-ID` | fixed |
 | [FE-16](FE-16.md) | One run of `weir bench` ended with 9,477 `FEED_GAP` | not reproduced |
 | [FE-17](FE-17.md) | The feed falls behind on overloaded nodes | open |
@@ -241,7 +241,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-45](ME-45.md) | One broken link evicts a healthy node | fixed |
 | [ME-46](ME-46.md) | One slow disk stops collection on every node | fixed |
 | [ME-47](ME-47.md) | Shifted mount points put two nodes on one disk | fixed |
-| [ME-48](ME-48.md) | A restoration fills its target beyond 80% | fixed |
+| [ME-48](ME-48.md) | A restoration fills its target beyond 80% | fixed, with a known issue |
 | [ME-49](ME-49.md) | `host restart` accepts a config that cannot start | fixed |
 | [ME-50](ME-50.md) | The node of an unmounted disk refills the parent file system | fixed |
 | [ME-51](ME-51.md) | A Kubernetes pod cannot rejoin after a scale-down | open |
@@ -316,7 +316,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-60](CL-60.md) | A request that waited in a paused node's socket revives a replaced value | fixed |
 | [CL-61](CL-61.md) | After the round trip rises, a Java client refuses half of its writes | fixed |
 | [CL-62](CL-62.md) | The documented password rotation fails requests through the proxy | fixed |
-| [CL-63](CL-63.md) | Idle readers lock out a node's writers | fixed |
+| [CL-63](CL-63.md) | Idle readers lock out a node's writers | fixed, with a known issue |
 | [CL-64](CL-64.md) | A late report gets an unknown outcome from the Java client, with no fault | fixed |
 | [CL-65](CL-65.md) | A client that starts beside a node with a slow link keeps sending it writes | fixed |
 | [CL-66](CL-66.md) | Waiting replies without read results are in no budget | fixed |
