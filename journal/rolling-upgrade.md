@@ -22,3 +22,8 @@ Two new simulator tests first passed with their fixes removed: in one the leader
 | `78681d5a` | Idle | No verdict. Every step finished in 498 s, but a timeout of 580 s ended the final verification. The whole script needs more than 10 minutes. |
 
 On afd9cc06, the whole script passed in 564 s on 20 otherwise idle cores. It has not run on a later commit.
+
+## Release 0.4.1
+
+Both variants ran at once on ea128c58, with the Java clients of 0.1.0 and 0.2.0 too. The upgrade from 0.4.0 passed in 809 s.
+That from 0.3.0 finished every step, but failed: a CI run started beside its final verification, and three convergence checks exited with 1. The one that was examined had lost no write and seen no copy behind, and was too slow to judge the 60 s.

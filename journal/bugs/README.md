@@ -322,6 +322,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-66](CL-66.md) | Waiting replies without read results are in no budget | fixed |
 | [CL-67](CL-67.md) | Every local user can read an export | fixed |
 | [CL-68](CL-68.md) | Writes go to a node that the client's reads already avoid | open |
+| [CL-69](CL-69.md) | A Java client can fail to start although only its own event loop was blocked | fixed |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |

@@ -62,7 +62,7 @@ final class Dispatcher {
 
   final DirectRouter directRouter = new DirectRouter(this, router);
 
-  private long lastTickNanos = System.nanoTime();
+  private volatile long lastTickNanos = System.nanoTime();
   private final AtomicLong blockedNanos = new AtomicLong();
 
   Dispatcher(
@@ -90,7 +90,12 @@ final class Dispatcher {
 
   /** Returns for how long the event loop has been too busy to tick, in total. Thread-safe. */
   long getBlockedNanos() {
-    return blockedNanos.get();
+    // An operation can fail before the tick that records the delay. In this order, none is missed.
+    return getTickDelayNanos(System.nanoTime()) + blockedNanos.get();
+  }
+
+  private long getTickDelayNanos(long nowNanos) {
+    return Math.max(0, nowNanos - lastTickNanos - 2 * NodeHealth.TICK_NANOS);
   }
 
   <T> CompletableFuture<T> submit(Operation<T> operation) {
@@ -408,7 +413,7 @@ final class Dispatcher {
 
   private void runTick() {
     long nowNanos = System.nanoTime();
-    blockedNanos.addAndGet(Math.max(0, nowNanos - lastTickNanos - 2 * NodeHealth.TICK_NANOS));
+    blockedNanos.addAndGet(getTickDelayNanos(nowNanos));
     lastTickNanos = nowNanos;
     Operation<?> oldest;
     while ((oldest = pending.getOldest()) != null && isExpired(oldest, nowNanos)) {
