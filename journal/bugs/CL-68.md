@@ -1,6 +1,6 @@
 # CL-68: Writes go to a node that the client's reads already avoid
 
-Status: open
+Status: fixed
 
 **Found by.** The independent tester of the client fixes (a model). It is a regression from [CL-53](CL-53.md).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Reads and writes now have separate connections, each with its own `NodeHealth`. An idle connection gets no `PING`, so the write side learns of a silent node only from a write.
 
-**Fix.** None was tried. When one dispatcher marks a node unresponsive, the other could send it a `PING`. CL-53's fix stays, because large reads failed other callers' writes without any fault.
+**Fix.** When a dispatcher finds a node unresponsive or loses its connection, the other dispatcher of that event loop sends a `PING` on its own connection, and judges by the answer. CL-53's fix stays, because large reads failed other callers' writes without any fault.
 
-**Tests.** `known_silent_node_gets_writes.py` is expected to fail.
+**Tests.** `ClientFaultTest.writeWithNoWriterAvoidsANodeThatOnlyReadsHaveFoundSilent` failed without the fix. `known_silent_node_gets_writes.py` passed 1 of 1 runs.
+
+**Cost.** One `PING` for each such event.

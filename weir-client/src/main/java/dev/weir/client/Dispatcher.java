@@ -62,6 +62,9 @@ final class Dispatcher {
 
   final DirectRouter directRouter = new DirectRouter(this, router);
 
+  /** The other dispatcher of this event loop: one runs the writes, and one the reads. */
+  private @Nullable Dispatcher sibling;
+
   private volatile long lastTickNanos = System.nanoTime();
   private final AtomicLong blockedNanos = new AtomicLong();
 
@@ -81,6 +84,12 @@ final class Dispatcher {
     this.congestion = new CongestionControl(config.maxBatchDelayNanos(), System.nanoTime());
     this.congestionSampler = new CongestionSampler(congestion);
     this.submissions = new SubmissionQueue(eventLoop, admission, config, this::startOperation);
+  }
+
+  /** Must precede {@link #startTimer}. */
+  void pairWith(Dispatcher other) {
+    sibling = other;
+    other.sibling = this;
   }
 
   void startTimer() {
@@ -409,6 +418,15 @@ final class Dispatcher {
   void recordCoolDown() {
     counters.coolDowns.increment();
     refreshRequester.run();
+  }
+
+  /** An idle connection gets no PING, so the sibling would otherwise lose a request to find out. */
+  void reportUnresponsive(Node node, long nowNanos) {
+    Node siblingNode = sibling == null ? null : sibling.router.findNode(new Endpoint(node.address));
+    Connection connection = siblingNode == null ? null : siblingNode.getConnection();
+    if (connection != null && connection.closeFailure == null) {
+      connection.sendPing(nowNanos);
+    }
   }
 
   private void runTick() {

@@ -93,12 +93,16 @@ final class Node {
   }
 
   void runTick(boolean isPathStalled, long nowNanos) {
+    boolean wasUnresponsive = health.getState() == NodeHealth.State.UNRESPONSIVE;
     boolean needsPing =
         !isPathStalled
             && health.recordTick(
                 connection != null && connection.isAwaitingReply(),
                 dispatcher.congestion.getCongestedIntervalNanos(),
                 nowNanos);
+    if (!wasUnresponsive && health.getState() == NodeHealth.State.UNRESPONSIVE) {
+      dispatcher.reportUnresponsive(this, nowNanos);
+    }
     if (needsPing && (canAccept(nowNanos) || isFull(nowNanos))) {
       ensureConnection(nowNanos).sendPing(nowNanos);
     }
@@ -126,6 +130,7 @@ final class Node {
     reconnectNanos = nowNanos + RECONNECT_DELAY_NANOS;
     if (!retired) {
       health.recordConnectionLoss(nowNanos);
+      dispatcher.reportUnresponsive(this, nowNanos);
       dispatcher.handleConnectionLoss(closedConnection, failure, nowNanos);
     }
   }

@@ -98,6 +98,7 @@ public final class WeirClient implements AutoCloseable {
             new Dispatcher(
                 loop, config, counters, admission, slowReplies, refresher::requestRefresh);
       }
+      writeDispatchers[index].pairWith(readDispatchers[index]);
     }
     dispatchers = Stream.of(writeDispatchers, readDispatchers).flatMap(Stream::of).toList();
     dispatchers.forEach(Dispatcher::startTimer);

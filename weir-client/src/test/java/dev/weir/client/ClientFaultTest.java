@@ -684,6 +684,16 @@ class ClientFaultTest extends ClientTestBase {
   }
 
   @Test
+  void writeWithNoWriterAvoidsANodeThatOnlyReadsHaveFoundSilent() {
+    connectClient(builder -> builder.eventLoopThreadCount(1).directRequests(false));
+    firstNode.setFrozen(true);
+    client.get(key).join();
+    waitForTicks(100);
+
+    assertAcknowledged(putMany(10, WriteOptions.NONE));
+  }
+
+  @Test
   void resetsAConnectionThatItAbandons() {
     connectClient();
     firstNode.fixedReply = "not RESP\r\n";
