@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
-RESULT_BY_EXIT_STATUS = {0: "pass", 1: "fail", 2: "inconclusive", 124: "timeout"}
+RESULT_BY_EXIT_STATUS = {0: "pass", 1: "fail", 2: "inconclusive", 4: "aborted", 124: "timeout"}
 EXPECTED_RESULTS = ("pass", "fail")
 MAX_ATTEMPT_COUNT = 3
 GROUPS = ("ci", "timing", "heavy", "release")

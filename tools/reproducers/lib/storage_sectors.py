@@ -4,7 +4,7 @@ import os
 import struct
 import subprocess
 
-from .harness import execute_commands, require_precondition, wait_until
+from .harness import execute_commands, record_fault, require_precondition, wait_until
 from .history_files import build_history_put, execute_until_acknowledged, list_run_files
 
 SOURCE = r"""
@@ -60,6 +60,7 @@ class BadSector:
 
     def set_block(self, path, fraction):
         """Fail every read that overlaps the block at `fraction` of the file. A hard link prevents inode reuse."""
+        record_fault()
         os.link(path, self.link_path)
         status = path.stat()
         self.control[8:16] = struct.pack("q", int(status.st_size * fraction) & -4096)
