@@ -1,6 +1,6 @@
 # ST-33: Read errors of one file destroy intact history
 
-Status: fixed, except during a start
+Status: fixed
 
 **Found by** the independent storage tester (a model). [ST-30](ST-30.md) had recorded the rule as a limit.
 
@@ -23,8 +23,27 @@ That proof does not depend on a control read, so it also works without direct I/
 | Take the watermark as the proof | A bad block above the watermark fails the syncs that advance it. |
 | Refuse to start with an unreadable log | A power loss can tear a sector on several nodes at once, and the operator's remedy would destroy more. |
 
-**What remains.** A replay runs before the node has peers. It waits for an unreadable block until the timeout, and then reports a loss and continues. A block of the log's tail, or of a run that the replay looks up, that fails every read for over 2 minutes of a start
-and recovers later is thus still given up. `CorruptionTest.keepsLastCopyThatIsUnreadableDuringWholeStart` is the expected failure. Without direct I/O, a bad sector in the index still needs a new disk.
+**During a start.** A replay runs before the node has peers, and the first fix let it give a block up after the timeout. Its next checkpoint made that final.
+The replay now only skips the block, and the store keeps the next start able to repeat it, as after a crash:
+
+- It writes no checkpoint, runs no maintenance, imports no run and keeps the files that no replayed record refers to.
+- It logs no write as the first of its key, since a skipped run may hold that key.
+- It leaves a gap in the commit sequence. A later complete replay thus reports a loss too, and the node passes the recovered writes on as an old disk does.
+
+That ends when the data loss check lists no risk. The node tells a peer that has lost its disk that its own writes are not replicated, or that peer's catch-up from it would pass for the proof.
+A peer that has only rebooted is not told, so a sector that a power loss has torn on one node needs no operator. Neither is a peer of 0.4.0, whose query does not say why it asks.
+The proof of ST-46 does not apply, because no sync lists a skipped write.
+
+| Option for the start | Why not |
+|---|---|
+| Refuse all operations until the proof | After a power loss, the peers need a sync from this node before they can give it. |
+| Merge the block when it recovers, without a restart | It needs a second replay path for deltas, value segments and imports, and merges them out of order. |
+| Write checkpoints, and hold only the replay position | The skipped records would be merged after later ones, and the dropped entries of a run would be final. |
+
+`CorruptionTest.keepsLastCopyThatIsUnreadableDuringWholeStart` was the expected failure. It, `skippedBlockIsGivenUpOnlyOnceNoRiskRemains`, the two `…UnreadableDuringWholeStart` tests of runs and `IncompleteReplayTest` fail without the fix.
+In `unreadable_log_at_start_loses_last_copies.py`, 8 of 500 keys were missing until the restart, and none after it. With `--keep-disks`, the node gave the block up by itself (1 run each).
+
+While a related node is down, failing or has lost its disk, such a node refuses writes once its state cache is full, and frees no log. Two related nodes that both skip a block wait for the operator.
 
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
 `RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.

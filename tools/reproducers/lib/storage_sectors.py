@@ -66,6 +66,9 @@ class BadSector:
         self.control[8:16] = struct.pack("q", int(status.st_size * fraction) & -4096)
         self.control[0:8] = struct.pack("q", status.st_ino)
 
+    def clear_block(self):
+        self.control[0:8] = bytes(8)
+
     def get_hit_count(self):
         return struct.unpack("q", self.control[16:24])[0]
 

@@ -130,7 +130,12 @@ final class DeltaWriter {
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {
     KeyState located =
-        resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isNewKey);
+        resources.records.appendDelta(
+            log,
+            key.partitionIndex(),
+            key.key(),
+            delta,
+            isNewKey && !resources.isReplayIncomplete());
     // A value that stays loaded is copied to a value segment. Each of its frames repeats the key.
     diskSpace.chargeBytes(
         RecordFormat.getLoadedBytes(delta)

@@ -131,7 +131,7 @@ public final class LogStore implements Store, AutoCloseable {
     collector = new TombstoneCollector(resources, index, checkpointer::getExpiryTime);
     var cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
     var fileCheck = new SegmentFileCheck(resources, dataLoss);
-    badSectorCheck = new BadSectorCheck(resources, dataLoss);
+    badSectorCheck = new BadSectorCheck(resources, dataLoss, recovery.unreferencedValues);
     var merger =
         new RunMerger(resources, checkpointer.mergePlanner, checkpointer, diskSpace, dataLoss);
     runCollector = new RunCollector(resources, index, dataLoss, checkpointer::getExpiryTime);
@@ -498,7 +498,11 @@ public final class LogStore implements Store, AutoCloseable {
   public CompletableFuture<Long> runMaintenance(long maxBytes) {
     checkpointer.startIfLarge();
     compactor.startIfDue();
-    return runner.runOperation(() -> maintenance.runStep(maxBytes));
+    return runner.runOperation(
+        () ->
+            resources.isReplayIncomplete()
+                ? CompletableFuture.completedFuture(0L)
+                : maintenance.runStep(maxBytes));
   }
 
   /** Completes when the index is durable as of this call, and unreferenced segments are removed. */
@@ -509,6 +513,11 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public LogPosition getRecoveredPosition() {
     return recoveredPosition;
+  }
+
+  @Override
+  public boolean isReplayIncomplete() {
+    return resources.isReplayIncomplete();
   }
 
   @Override

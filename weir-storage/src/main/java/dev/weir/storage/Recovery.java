@@ -58,6 +58,12 @@ final class Recovery {
 
   private static final long MAX_UNWRITTEN_VALUE_BYTES = 8 << 20;
 
+  /**
+   * Exceeds the commits that a replay can skip. A repeated replay thus reports a loss even if it
+   * reads every block, so the node passes the recovered writes on as an old disk would.
+   */
+  private static final long SKIPPED_COMMIT_GAP = 1L << 32;
+
   private record LoggedDelta(PartitionKey key, KeyState delta, long address) {}
 
   final Manifest manifest;
@@ -76,6 +82,9 @@ final class Recovery {
 
   /** The room for copies of staged values. Without it, the index refers to them in the log. */
   private long stagingQuotaBytes;
+
+  /** Kept after an incomplete replay, because the skipped records may refer to them. */
+  @Nullable UnreferencedValues unreferencedValues;
 
   private long nextSequence;
   private int lastLogSegmentId;
@@ -133,7 +142,14 @@ final class Recovery {
         dataLoss.damagedSegmentIds.add(segmentId);
       }
     }
-    discardUnreferencedValues();
+    UnreferencedValues values = findUnreferencedValues();
+    if (resources.isReplayIncomplete()) {
+      unreferencedValues = values;
+      dataLoss.recordLoss();
+      nextSequence += SKIPPED_COMMIT_GAP;
+    } else {
+      values.discardValues(resources.files);
+    }
     if (dataLoss.getCorruptionCount() > 0) {
       index.summaries.values().forEach(summary -> summary.setWatermarkMs(0));
     }
@@ -199,19 +215,20 @@ final class Recovery {
     }
   }
 
-  /** Cuts the value segments back to what the checkpoint and the replayed log know of. */
-  private void discardUnreferencedValues() throws IOException {
+  private UnreferencedValues findUnreferencedValues() throws IOException {
+    var values = new UnreferencedValues();
     for (int segmentId : fileIds) {
       if (Addresses.isLogSegment(segmentId)) {
         continue;
       }
       long knownBytes = resources.segments.getFileBytes(segmentId);
       if (!resources.segments.hasSegment(segmentId)) {
-        resources.files.removeSegment(segmentId, false);
+        values.addSegment(segmentId);
       } else if (resources.files.getFileBytes(segmentId) > knownBytes) {
-        resources.files.truncateSegment(segmentId, knownBytes);
+        values.addTail(segmentId, knownBytes);
       }
     }
+    return values;
   }
 
   private void extendValueSegment(int segmentId, long fileBytes) throws IOException {

@@ -643,18 +643,52 @@ class CorruptionTest extends StoreTestBase {
   }
 
   @Test
-  @ExpectedToFail("ST-33: a replay gives up an unreadable block after the timeout")
   void keepsLastCopyThatIsUnreadableDuringWholeStart() throws IOException {
     writeSeparateCommits(5);
     fixture.isRedundant = false;
     makeValueUnreadable(4);
+    fixture.settings.put("storage.checkpoint_interval_ms", "10");
     fixture.restart();
-    fixture.writeCheckpoint();
+    fixture.writeKeys(5, 100, StoreTestBase::createFirstPut);
+    fixture.loop.execute(fixture.store::confirmRepair); // It requests a checkpoint.
+    fixture.runMaintenance();
+    fixture.loop.call(() -> fixture.store.writeCheckpoint().exceptionally(refusal -> null));
     fixture.disk.badSectorOffsets.clear();
 
     fixture.restart();
 
-    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+    fixture.verifyKeys(0, 100, StoreTestBase::createFirstPut);
+    fixture.verifySummary(0);
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+  }
+
+  @Test
+  void skippedBlockIsGivenUpOnlyOnceNoRiskRemains() throws IOException {
+    writeSeparateCommits(5);
+    fixture.isRedundant = false;
+    Path file = makeValueUnreadable(4);
+    fixture.settings.put("storage.checkpoint_interval_ms", "10");
+    fixture.restart();
+    var risks = new CopyOnWriteArrayList<>(List.of("n1 may have lost data"));
+    var queryCount = new AtomicInteger();
+    fixture.loop.execute(
+        () -> {
+          fixture.store.setCopyLagQuery(() -> CompletableFuture.completedFuture(0L));
+          fixture.store.setLossRisks(
+              () -> {
+                queryCount.incrementAndGet();
+                return CompletableFuture.completedFuture(List.copyOf(risks));
+              });
+        });
+    StoreFixture.waitUntil(() -> queryCount.get() >= 3);
+    assertThat(fixture.getStatus().fault()).contains(file.toString());
+    assertThatThrownBy(fixture::writeCheckpoint).hasStackTraceContaining("replay has skipped");
+
+    risks.clear();
+
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && Files.notExists(file));
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(0, 5, number -> number == 4 ? KeyState.EMPTY : createFirstPut(number));
   }
 
   @Test

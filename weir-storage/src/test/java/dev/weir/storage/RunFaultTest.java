@@ -239,6 +239,32 @@ class RunFaultTest extends RunTestBase {
     return file;
   }
 
+  @Test
+  void keepsRunThatIsUnreadableDuringWholeStart() throws IOException {
+    flushReports(1, 3);
+    applyDeltas(Map.of(expected.firstKey(), Writes.createPut("sibling", 1)));
+    fixture.isRedundant = false;
+    restartWithUnreadableBlock(getFile(listRuns().get(0).getLayout().keyShare()));
+    // The store takes this key of the skipped block for a new one.
+    applyDeltas(Map.of(expected.higherKey(expected.firstKey()), Writes.createPut("sibling", 1)));
+
+    restartWithReadableDisk();
+
+    verifyStore();
+  }
+
+  private void restartWithUnreadableBlock(Path file) throws IOException {
+    fixture.disk.badSectorOffsets.put(file, 0);
+    fixture.restart();
+    assertThat(fixture.getStatus().corruptionCount()).isPositive();
+  }
+
+  private void restartWithReadableDisk() throws IOException {
+    fixture.loop.call(() -> fixture.store.writeCheckpoint().exceptionally(refusal -> null));
+    fixture.disk.badSectorOffsets.clear();
+    fixture.restart();
+  }
+
   /** A step that finds damage can fail. */
   private long runMaintenanceStep() {
     return fixture.loop.call(

@@ -14,6 +14,7 @@ import dev.weir.core.store.RunSummary;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
+import dev.weir.storage.log.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,6 +112,22 @@ class RunShippingTest extends RunTestBase {
           .forEach(result -> assertThat(fixture.loop.await(result)).isEqualTo(ApplyResult.DURABLE));
     }
     return importedCount;
+  }
+
+  @Test
+  void keepsImportedRunWhoseRecordIsUnreadableDuringWholeStart() throws IOException {
+    assertThat(shipRuns()).isEqualTo(expected.size());
+    fixture.isRedundant = false;
+    long logEnd = fixture.loop.get(fixture.store.log::getPosition).address();
+    fixture.disk.badSectorOffsets.put(
+        fixture.listSegments(".log").get(0), Addresses.getOffset(logEnd) - 1);
+    fixture.restart();
+    assertThat(fixture.scanPartition(0)).hasSizeLessThan(expected.size());
+    fixture.disk.badSectorOffsets.clear();
+
+    fixture.restart();
+
+    verifyStore();
   }
 
   @Test

@@ -510,6 +510,11 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public boolean isReplayIncomplete() {
+    return disk.isReplayIncomplete;
+  }
+
+  @Override
   public LogPosition getDurablePosition() {
     return image.position;
   }

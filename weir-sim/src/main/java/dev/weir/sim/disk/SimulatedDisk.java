@@ -62,6 +62,7 @@ public final class SimulatedDisk {
   private KeyLimits keyLimits = KeyLimits.DEFAULT;
   private @Nullable String stalledBlobPrefix;
   @Nullable String fault;
+  boolean isReplayIncomplete;
   Space space = Space.AMPLE;
   long usedBytes;
   long freeBytes = 1L << 40;
@@ -108,6 +109,11 @@ public final class SimulatedDisk {
     List<Runnable> resumedOperations = List.copyOf(stalledOperations);
     stalledOperations.clear();
     resumedOperations.forEach(Runnable::run);
+  }
+
+  /** Sets what {@link MemoryStore#isReplayIncomplete} returns. No write is missing. */
+  public void setReplayIncomplete(boolean isIncomplete) {
+    isReplayIncomplete = isIncomplete;
   }
 
   /** Sets the fault that the store reports although appends succeed, or none if it is null. */

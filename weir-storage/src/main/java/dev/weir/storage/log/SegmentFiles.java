@@ -313,20 +313,26 @@ public final class SegmentFiles implements AutoCloseable {
       if (isReplay ? badSectors.hasTimedOut(segmentId) : badSectors.isLost(segmentId)) {
         block.put(0, new byte[Addresses.BLOCK_BYTES]);
         badSectorSegmentIds.add(segmentId);
+        if (isReplay) {
+          badSectors.recordSkippedBlock(describeBlock(address));
+        }
         return;
       }
       if (!isReplay) {
-        throw new IOException(
-            "unreadable block: file=%s, offset=%d"
-                .formatted(getPath(segmentId), Addresses.getOffset(address)));
+        throw new IOException("unreadable block: " + describeBlock(address));
       }
       LockSupport.parkNanos(REPLAY_RETRY_NANOS);
     }
   }
 
+  private String describeBlock(long address) {
+    return "file=%s, offset=%d"
+        .formatted(getPath(Addresses.getSegmentId(address)), Addresses.getOffset(address));
+  }
+
   /**
    * Runs {@code replay} on this thread. It cannot ask other nodes, so its reads wait for an
-   * unreadable block until the timeout.
+   * unreadable block until the timeout, and then skip it.
    */
   public void runReplay(IoAction replay) throws IOException {
     replayThread = Thread.currentThread();
