@@ -56,7 +56,10 @@ public final class ReadContext {
                 && (!time.isLive(version)
                     || (hasSharedActorId && CrossOriginRule.isHidden(collected, version)));
     KeyState floored =
-        collected.applyFloors(computeFloors(collected, watermarkMs, isHidden, floorOrigin));
+        mayHideOnlyCopy(collected, watermarkMs, time)
+            ? StateParts.isolateVersions(
+                collected, collected.retainVersions(isHidden.negate()).versions())
+            : collected.applyFloors(computeFloors(collected, watermarkMs, isHidden, floorOrigin));
     VersionVector context =
         removeVersions(omitOldActors(floored, limits.retainedWriterCount(), floorOrigin), isHidden);
     if (hasSharedActorId) {
@@ -65,6 +68,21 @@ public final class ReadContext {
     return context.countEntries() <= Limits.MAX_CONTEXT_ENTRY_COUNT
         ? context
         : createMinimalContext(floored.retainVersions(isHidden.negate()));
+  }
+
+  /**
+   * Returns whether a wrong wall clock may hide a live value that is on only one disk. Any other
+   * entry of the vector can come from that value's context, and would replace values on behalf of a
+   * write that the reader never saw.
+   */
+  private static boolean mayHideOnlyCopy(KeyState state, long watermarkMs, ReadTime time) {
+    for (int i = 0; i < state.versions().size(); i++) {
+      Version version = state.versions().get(i);
+      if (version.horizonMs() >= watermarkMs && time.isHiddenByWallTime(version)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -99,6 +99,17 @@ public record ReadTime(
             && !restores.hasExpired(version, countedMs);
   }
 
+  /**
+   * Returns whether {@code version} is hidden although the stamp clock has not reached its TTL. A
+   * time from {@link #ofWallTime} has no stamp clock, and is exact.
+   */
+  boolean isHiddenByWallTime(Version version) {
+    return version.kind() == Version.Kind.VALUE
+        && stampMs != 0
+        && !isLive(version)
+        && stampMs - lag.getLagMs(keyHash, version) < version.getExpiryStampMs();
+  }
+
   public boolean hasLiveVersion(KeyState state) {
     for (int i = 0; i < state.versions().size(); i++) {
       if (isLive(state.versions().get(i))) {

@@ -8,9 +8,12 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.version.Actor;
 import dev.weir.core.version.BackwardStep;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.WriteOutcome;
@@ -41,6 +44,34 @@ class StampClockTest extends SingleKeyScenario {
     assertThat(putSequence(first, 1, 600).getResult()).isEqualTo(WriteOutcome.OK);
     waitUntilWatermarkPassesNow();
     assertReplicasHold("writer:1");
+  }
+
+  /** The isolated node has the only copy of a write whose context saw the first value. */
+  @Test
+  void contextOfAReadUnderFastClocksRemovesNoValueThatOnlyAHiddenWriteReplaced() {
+    writeKey(second, "other", 1, "other:1", null, 0).getResult();
+    cluster.isolateHost(first);
+    fixture.storeState(KEY, createExpiringReplacement(getState(second)), first);
+    fixture.runSeconds(1);
+    first.setClockSkewMs(HOUR_MS);
+    fixture.runSeconds(1);
+    var staleRead = cluster.waitForResponse(cluster.submitRead(first, KEY, true)).getResult();
+    assertThat(staleRead.siblings()).isEmpty();
+
+    writeKey(second, null, 0, "later", staleRead.context(), 0).getResult();
+    first.setClockSkewMs(0);
+    first.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    first.start();
+
+    assertReplicasHold("other:1", "later");
+  }
+
+  private KeyState createExpiringReplacement(KeyState replaced) {
+    long nowMs = getStamps(first).getMillis();
+    var dot = new Dot(new Actor(true, new byte[] {1}), 1, 0);
+    return KeyState.ofWrite(
+        Version.ofValue(dot, nowMs, nowMs + 600_000, new byte[1]), replaced.vector());
   }
 
   @Test
