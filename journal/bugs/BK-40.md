@@ -17,7 +17,7 @@ Status: fixed
 
 **Tried.** Keeping the highest replaced stamp in the source's marker would be exact. It was not built, because it changes the format and the write path, and repairs no existing standby.
 
-**What remains.** [BK-57](BK-57.md). By reading, a restart after a loss is also covered if a fast host clock dated a backup of 0.4.0 later than that restart.
+**What remains.** This fix widened [BK-57](BK-57.md), whose fix reverses that. By reading, a restart after a loss is also covered if a fast host clock dated a backup of 0.4.0 later than that restart.
 
 **Tests.** `RestartedWriterTest.hintOfHigherSequenceReplacesLowerOneThatWasStampedLater` and `nextCopyRemovesReplacedValueThatAnEarlierReleaseKept` failed before. Two more tests there cover the rollback and the idle links. `standby_keeps_value_replaced_by_hinted_write.py` passes.
 

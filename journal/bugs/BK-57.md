@@ -1,17 +1,37 @@
 # BK-57: A copy's stamp does not always say what a marker has replaced
 
-Status: open
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
-**Found by.** The fixer of [BK-40](BK-40.md) (a model), by reading that fix. Neither case was run on real processes.
+**Found by.** The fixer of [BK-40](BK-40.md) (a model), by reading that fix.
 
-**How it showed.** In unit tests of the import:
+**How it showed.**
 
-- A source returns to snapshots of all its disks, and a writer restarts without an epoch. A standby drops the restart if its stamp precedes the copy of a higher sequence that a context has deleted. Release 0.4.0 did so only below that sequence's own stamp, so BK-40's fix widened this case.
-- An increment reads a lower sequence, and then the hint that replaces it. If both were written after its start, a restore keeps both. Release 0.4.0 did too.
+- A source returns to snapshots of all its disks, and a writer restarts without an epoch. A standby dropped the restart if its stamp preceded the copy of a higher sequence. Release 0.4.0 did so only below that sequence's own stamp, so BK-40's fix had widened this case.
+- In a unit test, an increment reads a lower sequence, and then the hint that replaces it. If both were written after its start, a restore kept both. Release 0.4.0 did too.
 
-**Cause.** A marker without its version has no wall time, which is the only evidence of a rollback. All pages of a backup share the stamp of its start.
+**Cause.** A marker without its version had no wall time, which is the only evidence of a rollback. All pages of a backup shared the stamp of its start.
 
-**Tried.** Nothing was built. Sparing every lower sequence beside such a marker would revive deleted values after a plain network partition.
-The first case needs the wall time of the copy in the marker, and the second a stamp for each page of an increment.
+**Fix.** Invariant: a marker that a cluster has imported covers no later import that was written after the marker's copy.
 
-**Tests.** `RestartedWriterTest.restartAfterRollbackSurvivesLaterCopyOfDeletedSequence` and `hintReplacesLowerSequenceInEarlierPageOfOneIncrement` are expected to fail.
+- An imported marker has `copiedAtMs`. `CoverExtensions` moves a later write past its cover bound, and with it the markers that replace or delete that write.
+- A chain is restored newest first, so a backward step of the wall clocks would look like a rollback. `BackupReader` therefore limits each start time to those of the later backups.
+- A page of an increment was read after every write in the earlier pages of its file. `PageStamps` uses their latest stamp as its cover bound. That needs no format, and also applies to the chains of 0.4.0.
+
+**Tried.** Counting the moved version as a restart let the writer continue in the standby. A test then lost that write: it replaced the moved version, which was its only evidence. The standby now refuses it with `SUPERSEDED`.
+Deriving the time from a marker's expiry was rejected by reasoning: it is exact only to a sixteenth of the TTL, and a value without a TTL has none.
+
+**What remains.** The restart arrives first, and then a backup with the higher sequence and a higher stamp. These two histories give a replica the same states in the same order:
+
+| History | Right result |
+|---|---|
+| Sequence 100 is backed up, all disks are rolled back, and sequence 1 is written. That is copied, and then the backup is restored. | Both stay. |
+| Sequence 1 is written and copied by a link. The wall clocks step back, and sequence 100 is written and copied. | Only 100 stays. |
+
+Sparing would leave replaced values in every standby after any backward step of over 4 s, so the higher sequence wins. A flag that tells a link from a restore would separate most cases, and was not built.
+A marker that was imported while a member ran 0.4.0 has no copy time until its key is copied again.
+
+**Tests.** `RestartedWriterTest.restartAfterRollbackSurvivesLaterCopyOfDeletedSequence`, all cases of `standbyFollowsWriterThatRestartedAfterRollback` and `ChainRestoreTest.hintReplacesLowerSequenceInEarlierPageOfOneIncrement` failed before.
+`standby_drops_restart_after_rollback.py` failed before, and passes. `restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp` is expected to fail.
+
+**Cost.** An imported marker takes 6 more bytes on disk and in a context, behind the gate of protocol 7. Every marker takes 8 more bytes of heap. Exports omit the time, so the backup format is unchanged.
+Two separate backups around a backward step of the wall clocks can return a replaced value as a sibling, if the older is restored last.

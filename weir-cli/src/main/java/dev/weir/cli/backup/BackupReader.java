@@ -3,6 +3,7 @@ package dev.weir.cli.backup;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +26,16 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The files that cover a range of slots in a backup directory; checks and restores them. */
 public final class BackupReader {
   /** The key is the number of later backups in the chain. */
   private final Map<Integer, List<PartitionFile>> filesByAge = new TreeMap<>();
+
+  /** By file: the earliest start of the later backups in its chain. */
+  private final Map<PartitionFile, Long> maxStartTimesMs = new HashMap<>();
 
   private final Instant startedAt;
 
@@ -50,8 +56,12 @@ public final class BackupReader {
       List<Shard> chain = shard.readChain();
       for (int partitionIndex : shard.listPartitions()) {
         if (selectedPartitions.contains(partitionIndex)) {
+          long maxStartMs = Long.MAX_VALUE;
           for (int age = 0; age < chain.size(); age++) {
-            getFiles(age).add(chain.get(age).getFile(partitionIndex));
+            PartitionFile file = chain.get(age).getFile(partitionIndex);
+            getFiles(age).add(file);
+            maxStartTimesMs.put(file, maxStartMs);
+            maxStartMs = Math.min(maxStartMs, chain.get(age).getStartTime().toEpochMilli());
           }
           missingPartitions.remove(partitionIndex);
         }
@@ -86,36 +96,43 @@ public final class BackupReader {
   public RestoreResult restoreFiles(
       ParallelPass pass, RestoreTarget cluster, boolean hasNewOrigin) {
     var presumedReplacedCount = new LongAdder();
-    BiConsumer<Integer, RestorePage> sender =
-        (partitionIndex, body) ->
-            presumedReplacedCount.add(
-                cluster.restorePage(
-                    partitionIndex,
-                    hasNewOrigin
-                        ? new RestorePage(body.page(), body.source().withNewOrigin())
-                        : body));
+    Function<PartitionFile, FileRestore> createRestore =
+        file ->
+            new FileRestore(
+                file,
+                cluster.getPartitionCount(),
+                (partitionIndex, body) -> {
+                  BackupSource source =
+                      hasNewOrigin
+                          ? body.source().withNewOrigin()
+                          : orderInChain(file, body.source());
+                  presumedReplacedCount.add(
+                      cluster.restorePage(partitionIndex, new RestorePage(body.page(), source)));
+                });
     try {
-      int partitionCount = cluster.getPartitionCount();
       Predicate<KeyState> isExpiring = BackupReader::hasOnlyExpiringWrites;
       ParallelPass.Totals persistent =
           runNewestFirst(
               pass,
               "restored the keys without a TTL in",
               (file, counter) ->
-                  new FileRestore(file, partitionCount, sender)
-                      .restorePages(isExpiring.negate(), counter));
+                  createRestore.apply(file).restorePages(isExpiring.negate(), counter));
       ParallelPass.Totals expiring =
           runNewestFirst(
               pass,
               "restored the other keys in",
-              (file, counter) ->
-                  new FileRestore(file, partitionCount, sender).restorePages(isExpiring, counter));
+              (file, counter) -> createRestore.apply(file).restorePages(isExpiring, counter));
       ParallelPass.Totals totals = addTotals(persistent, expiring);
       return new RestoreResult(new BackupResult(startedAt, totals), presumedReplacedCount.sum());
     } catch (CommandException e) {
       throw new CommandException(
           "the restore is incomplete: " + e.getMessage() + "; it is safe to repeat the command", e);
     }
+  }
+
+  /** After a backward step of the wall clocks, {@code file} would seem to follow a rollback. */
+  private BackupSource orderInChain(PartitionFile file, BackupSource source) {
+    return source.limitStartTime(maxStartTimesMs.getOrDefault(file, Long.MAX_VALUE));
   }
 
   /** A replaced value is then skipped, instead of being restored, saved and removed again. */

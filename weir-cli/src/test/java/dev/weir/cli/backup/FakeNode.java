@@ -9,6 +9,7 @@ import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.Polling;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.protocol.CursorFlags;
@@ -23,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** The operator API of a cluster with one partition, whose replies a test sets. */
 final class FakeNode implements AutoCloseable {
   final List<String> requestedPaths = new CopyOnWriteArrayList<>();
+  final List<RestorePage> restoredPages = new CopyOnWriteArrayList<>();
   volatile String clusterId;
   volatile boolean isUpgraded = true;
   volatile boolean hasGap;
@@ -92,6 +94,9 @@ final class FakeNode implements AutoCloseable {
     } else if (path.equals("/v1/backup/page")) {
       sendReply(exchange, 200, new BackupPage(entries, null).toBytes());
     } else if (!path.equals("/v1/backup/changes")) {
+      if (path.equals("/v1/restore/page")) {
+        restoredPages.add(RestorePage.fromBytes(exchange.getRequestBody().readAllBytes()));
+      }
       Polling.sleep(restoreDelay);
       sendJson(exchange, 200, "{}");
     } else if (query.contains("cursor=NOW") || query.contains("cursor=" + cursor)) {

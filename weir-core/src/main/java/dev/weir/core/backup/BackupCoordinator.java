@@ -7,6 +7,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
@@ -76,7 +77,8 @@ public final class BackupCoordinator {
       ClusterView view, int partitionIndex, @Nullable Key afterKey) {
     Placement placement = view.getPlacement(partitionIndex);
     return new PageRead(context, placement, calls, listSources(view, placement), afterKey)
-        .exportState();
+        .exportState()
+        .thenApply(BackupPage::removeCopyTimes);
   }
 
   /** Answers {@code request} with the merged state of a quorum of the current ring, for a store. */
@@ -90,7 +92,7 @@ public final class BackupCoordinator {
 
   /** Answers {@code request} with the merged state of a quorum, which may leave the cluster. */
   public CompletableFuture<KeyState> readPart(ClusterView view, PartRequest request) {
-    return createPartRead(view, request).exportState();
+    return createPartRead(view, request).exportState().thenApply(CoverBounds::removeCopyTimes);
   }
 
   private PartRead createPartRead(ClusterView view, PartRequest request) {
@@ -114,7 +116,8 @@ public final class BackupCoordinator {
     var body = new RestorePage(new BackupPage(check.entries(), null), check.source());
     return CompletableFuture.completedFuture(
             new PageRestore(context, topology, isUsable, calls, view, partitionIndex, body))
-        .thenCompose(restore -> restore.checkPage(check.savedEntries()));
+        .thenCompose(restore -> restore.checkPage(check.savedEntries()))
+        .thenApply(BackupPage::removeCopyTimes);
   }
 
   /**

@@ -23,6 +23,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LossPeriod;
@@ -359,7 +360,13 @@ public final class BackupReplica {
                   entries.stream().map(KeyEntry::key).toList(),
                   (state, index) -> {
                     KeyEntry entry = entries.get(index);
-                    deltas.add(new KeyEntry(entry.key(), rule.createDelta(entry.state(), state)));
+                    KeyState delta = rule.createDelta(entry.state(), state);
+                    deltas.add(
+                        new KeyEntry(
+                            entry.key(),
+                            context.protocol7Features().isOpen()
+                                ? delta
+                                : CoverBounds.removeCopyTimes(delta)));
                     presumedReplacedCount.addAndGet(
                         rule.countPresumedReplacedValues(entry.state(), state));
                   });

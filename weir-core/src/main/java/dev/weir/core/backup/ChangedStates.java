@@ -36,7 +36,8 @@ public record ChangedStates(
     return new ChangedStates(
         cursor,
         source,
-        new BackupPage(entries.stream().filter(it -> it.state().isLoaded()).toList(), null),
+        new BackupPage(entries.stream().filter(it -> it.state().isLoaded()).toList(), null)
+            .removeCopyTimes(),
         entries.stream().filter(it -> !it.state().isLoaded()).map(KeyEntry::key).toList());
   }
 

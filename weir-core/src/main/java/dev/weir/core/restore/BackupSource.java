@@ -62,6 +62,15 @@ public record BackupSource(
     this(clusterId, startedAtMs, isFormat1, NO_OFFSET);
   }
 
+  /** Corrects the wall time of a backup that is known to have started by {@code maxMs}. */
+  public BackupSource limitStartTime(long maxMs) {
+    if (startedAtMs <= maxMs || stampOffsetMs == NO_OFFSET) {
+      return this;
+    }
+    return new BackupSource(
+        clusterId, maxMs, isFormat1, stampOffsetMs + startedAtMs - maxMs, hasNewOrigin);
+  }
+
   public BackupSource withNewOrigin() {
     return new BackupSource(
         clusterId, startedAtMs, isFormat1, stampOffsetMs, /* hasNewOrigin= */ true);

@@ -25,8 +25,10 @@ record RollbackRule(StateImport stateImport, KeyState current) {
   /** Returns {@code imported} with a derived origin for what contradicts {@code current}. */
   KeyState separateHistories(KeyState imported) {
     KeyState state = imported;
-    if (isInOwnFuture(imported) || coversLaterVersion(imported)) {
-      long salt = stateImport.source().startedAtMs();
+    long futureMs = findTimeInOwnFutureMs(imported);
+    if (futureMs > 0 || coversLaterVersion(imported)) {
+      // Every copy of this state gets one origin, so two opposite links add no origin per page.
+      long salt = futureMs > 0 ? futureMs : findLatestFloorMs(imported);
       state = OriginMapper.mapOrigins(state, it -> it.isForeign() ? it : deriveOrigin(it, salt));
     }
     for (Floor floor : current.vector().getFloors().entries()) {
@@ -38,14 +40,30 @@ record RollbackRule(StateImport stateImport, KeyState current) {
     return moveRestartedWriters(LostSequenceRule.assignBranches(state, current));
   }
 
-  private boolean isInOwnFuture(KeyState imported) {
+  /** Returns the latest floor or horizon that this cluster has not reached, or else 0. */
+  private long findTimeInOwnFutureMs(KeyState imported) {
     WriteTime time = stateImport.time();
+    long floorMs = findLatestFloorMs(imported);
+    return imported.versions().stream()
+        .filter(it -> !getOrigin(it).isForeign())
+        .mapToLong(it -> getOriginalHorizonMs(it, imported))
+        .filter(it -> it > time.stampMs() + Version.MAX_CLOCK_SKEW_MS)
+        .reduce(floorMs > time.horizonMs() ? floorMs : 0, Math::max);
+  }
+
+  private static long findLatestFloorMs(KeyState imported) {
     return imported.vector().getFloors().entries().stream()
-            .filter(it -> !it.origin().isForeign())
-            .anyMatch(it -> Math.max(it.generatedMs(), it.writerMs()) > time.horizonMs())
-        || imported.versions().stream()
-            .filter(it -> !getOrigin(it).isForeign())
-            .anyMatch(it -> it.horizonMs() > time.stampMs() + Version.MAX_CLOCK_SKEW_MS);
+        .filter(it -> !it.origin().isForeign())
+        .mapToLong(it -> Math.max(it.generatedMs(), it.writerMs()))
+        .reduce(0, Math::max);
+  }
+
+  /** A standby raises the horizon of a restart past the stamps that a rollback has repeated. */
+  private static long getOriginalHorizonMs(Version version, KeyState state) {
+    Marker marker = state.vector().findMarker(version.dot());
+    return marker == null
+        ? version.horizonMs()
+        : Math.min(version.horizonMs(), marker.timestampMs());
   }
 
   private boolean coversLaterVersion(KeyState imported) {

@@ -31,8 +31,10 @@ import java.util.Map;
 public record StateImport(BackupSource source, long clusterId, WriteTime time, long graceMs) {
   public KeyState importState(KeyState state) {
     long shiftMs = time.stampMs() - estimateSourceStampMs(state);
-    KeyState limited =
-        CoverBounds.limitWriters(state, it -> !LegacyProofs.isLegacyEntry(it), getCopyStampMs());
+    KeyState limited = limitWriters(state, getCopyStampMs());
+    if (source.stampOffsetMs() != BackupSource.NO_OFFSET) {
+      limited = CoverBounds.addCopyTimes(limited, source.stampOffsetMs());
+    }
     KeyState renamed = OriginMapper.mapOrigins(limited, this::renameOrigin);
     Map<Actor, Long> valueBoundsMs = new HashMap<>();
     for (Version version : renamed.versions()) {
@@ -49,6 +51,11 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
             .toList();
     return new KeyState(new VersionVector(coverages, new Floors(floors)), renamed.versions())
         .mapVersions(it -> it.withStamp(time.stampMs(), it.horizonMs()));
+  }
+
+  /** As {@link CoverBounds#limitWriters}, for a state of a backup. */
+  public static KeyState limitWriters(KeyState state, long copyStampMs) {
+    return CoverBounds.limitWriters(state, it -> !LegacyProofs.isLegacyEntry(it), copyStampMs);
   }
 
   /** Both terms are the source's, so this cluster's wall clock has no effect. */

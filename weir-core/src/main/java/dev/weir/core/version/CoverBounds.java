@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Sets the {@link Marker#coverBoundMs} of restored markers. A cluster that has lost a marker
@@ -28,7 +29,8 @@ public final class CoverBounds {
   }
 
   /**
-   * As {@link #limitWriters(KeyState, Predicate)}.
+   * As {@link #limitWriters(KeyState, Predicate)}. A second call keeps the limit of the first, so
+   * the reader of a backup can apply a later stamp than that of its start.
    *
    * @param copyStampMs a time of the source's stamp clock at which it had not yet copied {@code
    *     backup}, or {@link Bounds#NONE}
@@ -37,12 +39,13 @@ public final class CoverBounds {
       KeyState backup, Predicate<Coverage> filter, long copyStampMs) {
     Map<Actor, Long> limitsMs = new HashMap<>();
     for (Coverage coverage : backup.vector().coverages) {
-      Actor actor = coverage.actor();
-      if (actor.isWriter()
-          && !actor.origin().isForeign()
-          && actor.origin().branch() >= 0
-          && filter.test(coverage)) {
-        limitsMs.put(actor, Math.max(copyStampMs, coverage.getLatestTimeMs()));
+      if (coverage instanceof WriterCoverage writer && isOwnWriter(writer) && filter.test(writer)) {
+        long limitMs =
+            writer.markers.stream()
+                .filter(Marker::hasLimitedCoverBound)
+                .mapToLong(Marker::coverBoundMs)
+                .reduce(Math.max(copyStampMs, writer.getLatestTimeMs()), Math::max);
+        limitsMs.put(writer.actor(), limitMs);
       }
     }
     List<Version> versions = new ArrayList<>(backup.versions());
@@ -60,6 +63,45 @@ public final class CoverBounds {
         });
     var vector = new VersionVector(coverages, backup.vector().floors);
     return new KeyState(vector, versions).retainVersions(vector::hasEntry);
+  }
+
+  private static boolean isOwnWriter(WriterCoverage writer) {
+    return !writer.actor().origin().isForeign() && writer.actor().origin().branch() >= 0;
+  }
+
+  /**
+   * Gives a {@link Marker#copiedAtMs} to the markers that {@link #limitWriters} has limited.
+   *
+   * @param stampOffsetMs the source's stamp clock minus wall time
+   */
+  public static KeyState addCopyTimes(KeyState limited, long stampOffsetMs) {
+    return mapMarkers(
+        limited,
+        writer ->
+            isOwnWriter(writer) && writer.markers.stream().anyMatch(Marker::hasLimitedCoverBound),
+        it ->
+            it.hasLimitedCoverBound() && it.coverBoundMs() > stampOffsetMs
+                ? it.withCopyTime(it.coverBoundMs() - stampOffsetMs)
+                : it);
+  }
+
+  /** Returns {@code state} as release 0.4.0 can decode it, for its members and for a backup. */
+  public static KeyState removeCopyTimes(KeyState state) {
+    return mapMarkers(
+        state,
+        writer -> writer.markers.stream().anyMatch(Marker::hasCopyTime),
+        it -> it.withCopyTime(Marker.NO_COPY_TIME));
+  }
+
+  private static KeyState mapMarkers(
+      KeyState state, Predicate<WriterCoverage> filter, UnaryOperator<Marker> mapper) {
+    List<Coverage> coverages = new ArrayList<>(state.vector().coverages);
+    coverages.replaceAll(
+        coverage ->
+            coverage instanceof WriterCoverage writer && filter.test(writer)
+                ? WriterCoverage.ofUnpruned(writer.markers.stream().map(mapper).toList())
+                : coverage);
+    return new KeyState(new VersionVector(coverages, state.vector().floors), state.versions());
   }
 
   static WriterCoverage limitMarkers(WriterCoverage writer, long limitMs) {

@@ -4,16 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Adjusts the <em>extension</em> of a restored marker's {@link CoverBounds cover bound}: the stamps
- * from its writer's last write to the copy.
+ * Adjusts the {@link CoverBounds cover bounds} of restored markers by wall time. A source that
+ * returns to snapshots of all its disks repeats its stamps, and only wall time shows that a write
+ * followed a copy. A marker's <em>extension</em> is the stamps from its writer's last write to the
+ * copy.
  *
- * <p>Invariant: it only spares versions. A source that returns to snapshots of all its disks
- * repeats those stamps, and only wall time shows that a write followed the copy.
+ * <p>Invariant: a marker that this cluster has covers no import that was written after the marker's
+ * copy. Wall time alone removes no version.
  *
  * @param current the replica's state
- * @param copiedAtMs the wall time at which the imported backup started
+ * @param startedAtMs the wall time at which the imported backup started
  */
-public record CoverExtensions(KeyState current, long copiedAtMs) {
+public record CoverExtensions(KeyState current, long startedAtMs) {
   public KeyState adjustImport(KeyState imported) {
     if (current.isEmpty()) {
       return imported;
@@ -27,30 +29,46 @@ public record CoverExtensions(KeyState current, long copiedAtMs) {
                     && current.vector().findCoverage(writer.actor()) instanceof WriterCoverage known
                 ? adjustWriter(writer, known, state)
                 : coverage);
-    return new KeyState(new VersionVector(coverages, state.vector().floors), state.versions());
+    var vector = new VersionVector(coverages, state.vector().floors);
+    return new KeyState(vector, state.versions()).retainVersions(vector::hasEntry);
   }
 
-  /** Moves {@code version} past each extension that ended before it was written. */
+  /** Moves {@code version} past the higher markers that were copied before it was written. */
   private Version spareLaterWrite(Version version, KeyState imported) {
-    long horizonMs = version.horizonMs();
     Marker own = imported.vector().findMarker(version.dot());
-    if (own != null
-        && own.hasLimitedCoverBound()
-        && current.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage known) {
-      for (Marker marker : known.markers) {
-        Version held = current.findVersion(marker.dot());
-        if (held != null
-            && marker.hasLimitedCoverBound()
-            && marker.coverBoundMs() < own.boundMs()
-            && marker.dot().comparePosition(version.dot()) > 0
-            && version.horizonMs() > marker.timestampMs()
-            && version.writtenAtMs() - held.writtenAtMs() - CoverBounds.MAX_RACE_MS
-                > marker.coverBoundMs() - marker.timestampMs()) {
-          horizonMs = Math.max(horizonMs, marker.coverBoundMs() + 1);
-        }
+    if (own == null
+        || !own.hasLimitedCoverBound()
+        || !(current.vector().findCoverage(version.dot().actor())
+            instanceof WriterCoverage known)) {
+      return version;
+    }
+    long horizonMs = version.horizonMs();
+    for (Marker marker : known.markers) {
+      int order = marker.dot().comparePosition(version.dot());
+      if (order > 0 && isCopiedBefore(marker, version)) {
+        horizonMs = Math.max(horizonMs, marker.coverBoundMs() + 1);
+      } else if (order > 0 && marker.coverBoundMs() >= version.horizonMs()) {
+        return version;
       }
     }
     return version.withStamp(version.timestampMs(), horizonMs);
+  }
+
+  /** Without a copy time, a held version dates the extension, and nothing before it. */
+  private boolean isCopiedBefore(Marker marker, Version version) {
+    if (marker.hasCopyTime()) {
+      return isCopiedBefore(marker, Math.min(version.writtenAtMs(), startedAtMs));
+    }
+    Version held = current.findVersion(marker.dot());
+    return held != null
+        && marker.hasLimitedCoverBound()
+        && version.horizonMs() > marker.timestampMs()
+        && version.writtenAtMs() - held.writtenAtMs() - CoverBounds.MAX_RACE_MS
+            > marker.coverBoundMs() - marker.timestampMs();
+  }
+
+  private static boolean isCopiedBefore(Marker marker, long wallMs) {
+    return marker.copiedAtMs() < wallMs - CoverBounds.MAX_RACE_MS;
   }
 
   private WriterCoverage adjustWriter(WriterCoverage writer, WriterCoverage known, KeyState state) {
@@ -65,13 +83,20 @@ public record CoverExtensions(KeyState current, long copiedAtMs) {
             .filter(it -> writer.covers(it) && !state.hasVersion(it.dot()))
             .toList();
     long limitMs = replaced.isEmpty() ? findReusableLimitMs(writer, known) : Bounds.PERMANENT;
+    long copiedAtMs =
+        writer.markers.stream()
+            .filter(Marker::hasCopyTime)
+            .mapToLong(Marker::copiedAtMs)
+            .reduce(startedAtMs, Math::max);
     for (Version version : replaced) {
       if (version.writtenAtMs() - CoverBounds.MAX_RACE_MS > copiedAtMs) {
         limitMs = Math.min(limitMs, version.horizonMs() - 1);
       }
     }
-    return coverHeldVersions(
-        CoverBounds.limitMarkers(writer, Math.max(minLimitMs, limitMs)), state);
+    return WriterCoverage.of(
+        CoverBounds.limitMarkers(writer, Math.max(minLimitMs, limitMs)).markers.stream()
+            .map(it -> coverMovedVersions(it, writer, known, state))
+            .toList());
   }
 
   /**
@@ -84,23 +109,32 @@ public record CoverExtensions(KeyState current, long copiedAtMs) {
     return isKnown && limitMs > known.getLatestTimeMs() ? limitMs : Bounds.PERMANENT;
   }
 
-  /** The marker of a version that {@link #spareLaterWrite} has moved must still cover it. */
-  private static WriterCoverage coverHeldVersions(WriterCoverage writer, KeyState state) {
-    List<Marker> markers = new ArrayList<>(writer.markers);
-    markers.replaceAll(
-        marker -> {
-          Version held = state.findVersion(marker.dot());
-          return held == null || held.horizonMs() <= marker.coverBoundMs()
-              ? marker
-              : new Marker(
-                  marker.dot(),
-                  marker.timestampMs(),
-                  marker.boundMs(),
-                  marker.localBoundMs(),
-                  marker.expiresAtMs(),
-                  held.horizonMs());
-        });
-    return WriterCoverage.of(markers);
+  /**
+   * A marker from after a rollback covers its versions where {@link #spareLaterWrite} puts them.
+   */
+  private Marker coverMovedVersions(
+      Marker marker, WriterCoverage writer, WriterCoverage known, KeyState state) {
+    Version held = state.findVersion(marker.dot());
+    long minBoundMs = held == null ? Bounds.NONE : held.horizonMs();
+    if (!marker.hasCopyTime()) {
+      return marker.raiseCoverBound(minBoundMs);
+    }
+    Dot highest = writer.markers.get(writer.markers.size() - 1).dot();
+    for (Marker other : known.markers) {
+      Version moved = current.findVersion(other.dot());
+      if (other.dot().comparePosition(highest) > 0) {
+        if (isCopiedBefore(other, startedAtMs)) {
+          minBoundMs = Math.max(minBoundMs, other.coverBoundMs() + 1);
+        }
+      } else if (other.dot().comparePosition(marker.dot()) < 0
+          && moved != null
+          && moved.horizonMs() > other.timestampMs()
+          && other.timestampMs() <= marker.coverBoundMs()
+          && moved.writtenAtMs() <= marker.copiedAtMs()) {
+        minBoundMs = Math.max(minBoundMs, moved.horizonMs());
+      }
+    }
+    return marker.raiseCoverBound(minBoundMs);
   }
 
   private static List<Version> listVersions(KeyState state, WriterCoverage writer) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * origin   = cluster id (8 bytes), loss epoch, start of the backup of format 1
  * coverage = flags (1 byte), id length, id, [origin], (marker count, marker... | ranges)
  * marker   = epoch, sequence, digest, timestamp, bound (0: permanent), [local bound], [expiry],
- *            [cover bound]
+ *            [cover bound], [copy time]
  * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound, copy time]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
@@ -59,6 +59,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   /** Each marker has its cover bound. */
   private static final int COVER_BOUND_FLAG = 0x08;
+
+  /** Each marker has its copy time. Release 0.4.0 cannot decode this. */
+  private static final int COPY_TIME_FLAG = 0x10;
 
   /** Starts a state of one marker and its version. No vector starts with these bytes. */
   private static final short SINGLE_WRITE_TAG = 0x0220;
@@ -341,6 +344,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
       Marker marker = writer.markers.get(i);
       flags |= marker.expiresAtMs() == Marker.NO_EXPIRY_TIME ? 0 : EXPIRY_FLAG;
       flags |= marker.hasLimitedCoverBound() ? COVER_BOUND_FLAG : 0;
+      flags |= marker.hasCopyTime() ? COPY_TIME_FLAG : 0;
     }
     return flags;
   }
@@ -359,6 +363,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
     if ((flags & COVER_BOUND_FLAG) != 0) {
       writeOptionalTime(output, marker.coverBoundMs());
+    }
+    if ((flags & COPY_TIME_FLAG) != 0) {
+      writeOptionalTime(output, marker.copiedAtMs());
     }
   }
 
@@ -422,7 +429,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
   private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
     int flags = input.readUnsignedByte();
     requireValid(
-        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | COVER_BOUND_FLAG)) == 0, "flags");
+        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | COVER_BOUND_FLAG | COPY_TIME_FLAG))
+            == 0,
+        "flags");
     var actor =
         new Actor(
             (flags & WRITER_FLAG) != 0,
@@ -466,7 +475,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long expiresAtMs = (flags & EXPIRY_FLAG) == 0 ? Marker.NO_EXPIRY_TIME : Wire.readVarLong(input);
     long coverBoundMs = (flags & COVER_BOUND_FLAG) == 0 ? boundMs : readOptionalTime(input);
     requireValid(coverBoundMs <= boundMs, "cover bound");
-    return new Marker(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs);
+    long copiedAtMs = (flags & COPY_TIME_FLAG) == 0 ? Marker.NO_COPY_TIME : readOptionalTime(input);
+    return new Marker(
+        dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, copiedAtMs);
   }
 
   private static long readLocalBound(Actor actor, long boundMs, ByteBuf input) {

@@ -10,6 +10,8 @@ package dev.weir.core.version;
  * @param expiresAtMs the wall time at which its value expires, or {@link #NO_EXPIRY_TIME}
  * @param coverBoundMs equals {@code boundMs} unless a restore has lowered it: see {@link
  *     CoverBounds}
+ * @param copiedAtMs the wall time at which its origin's stamp clock showed a lowered {@code
+ *     coverBoundMs}, or {@link #NO_COPY_TIME}: see {@link CoverExtensions}
  */
 public record Marker(
     Dot dot,
@@ -17,9 +19,12 @@ public record Marker(
     long boundMs,
     long localBoundMs,
     long expiresAtMs,
-    long coverBoundMs) {
+    long coverBoundMs,
+    long copiedAtMs) {
   /** The write has no TTL, or its coordinator's release did not record the time. */
   public static final long NO_EXPIRY_TIME = 0;
+
+  public static final long NO_COPY_TIME = Long.MAX_VALUE;
 
   public Marker(Dot dot, long timestampMs, long boundMs) {
     this(dot, timestampMs, boundMs, boundMs, NO_EXPIRY_TIME);
@@ -29,17 +34,58 @@ public record Marker(
     this(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, boundMs);
   }
 
+  public Marker(
+      Dot dot,
+      long timestampMs,
+      long boundMs,
+      long localBoundMs,
+      long expiresAtMs,
+      long coverBoundMs) {
+    this(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, NO_COPY_TIME);
+  }
+
   public Marker withExpiryTime(long newExpiresAtMs) {
-    return new Marker(dot, timestampMs, boundMs, localBoundMs, newExpiresAtMs, coverBoundMs);
+    return new Marker(
+        dot, timestampMs, boundMs, localBoundMs, newExpiresAtMs, coverBoundMs, copiedAtMs);
   }
 
   public Marker withLocalBound(long newLocalBoundMs) {
-    return new Marker(dot, timestampMs, boundMs, newLocalBoundMs, expiresAtMs, coverBoundMs);
+    return new Marker(
+        dot, timestampMs, boundMs, newLocalBoundMs, expiresAtMs, coverBoundMs, copiedAtMs);
   }
 
   Marker limitCoverBound(long maxMs) {
     return new Marker(
-        dot, timestampMs, boundMs, localBoundMs, expiresAtMs, Math.min(coverBoundMs, maxMs));
+        dot,
+        timestampMs,
+        boundMs,
+        localBoundMs,
+        expiresAtMs,
+        Math.min(coverBoundMs, maxMs),
+        copiedAtMs);
+  }
+
+  /** The result still {@link #hasLimitedCoverBound}. */
+  Marker raiseCoverBound(long minMs) {
+    return minMs <= coverBoundMs
+        ? this
+        : new Marker(
+            dot,
+            timestampMs,
+            Math.max(boundMs, minMs + 1),
+            dot.actor().origin().isForeign() ? localBoundMs : Math.max(boundMs, minMs + 1),
+            expiresAtMs,
+            minMs,
+            copiedAtMs);
+  }
+
+  Marker withCopyTime(long newCopiedAtMs) {
+    return new Marker(
+        dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, newCopiedAtMs);
+  }
+
+  boolean hasCopyTime() {
+    return copiedAtMs != NO_COPY_TIME;
   }
 
   boolean hasLimitedCoverBound() {
@@ -61,7 +107,9 @@ public record Marker(
     if (timestampMs != other.timestampMs) {
       return other.timestampMs < timestampMs ? other : this;
     }
-    return localBoundMs == other.localBoundMs && expiresAtMs == other.expiresAtMs
+    return localBoundMs == other.localBoundMs
+            && expiresAtMs == other.expiresAtMs
+            && copiedAtMs == other.copiedAtMs
         ? this
         : new Marker(
             dot,
@@ -69,10 +117,11 @@ public record Marker(
             boundMs,
             Math.min(localBoundMs, other.localBoundMs),
             Math.max(expiresAtMs, other.expiresAtMs),
-            coverBoundMs);
+            coverBoundMs,
+            Math.min(copiedAtMs, other.copiedAtMs));
   }
 
-  /** Omits {@code expiresAtMs}, which replicas can differ in for a write during the upgrade. */
+  /** Omits the wall times, which replicas can differ in for a write during an upgrade. */
   long getHash() {
     return Key.HASHER.hashLongLongLongToLong(
         dot.getHash() + (boundMs - coverBoundMs),

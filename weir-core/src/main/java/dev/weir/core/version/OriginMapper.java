@@ -59,6 +59,7 @@ public final class OriginMapper {
         marker.boundMs(),
         origin.isForeign() ? marker.localBoundMs() : marker.boundMs(),
         marker.expiresAtMs(),
-        marker.coverBoundMs());
+        marker.coverBoundMs(),
+        marker.copiedAtMs());
   }
 }

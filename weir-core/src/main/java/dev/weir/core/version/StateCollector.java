@@ -21,9 +21,13 @@ final class StateCollector {
   /** See {@link CrossOriginRule#computeRetentionTimesMs}. */
   private final Map<Actor, Long> retentionTimesMs;
 
+  /** See {@link WriterBranches#computeRetentionTimesMs}. */
+  private final Map<Dot, Long> restartTimesMs;
+
   private StateCollector(KeyState state) {
     this.state = state;
     this.retentionTimesMs = CrossOriginRule.computeRetentionTimesMs(state);
+    this.restartTimesMs = WriterBranches.computeRetentionTimesMs(state);
   }
 
   /** {@code state} has nothing below its floors, which a state that 0.2.0 stored can have. */
@@ -156,7 +160,10 @@ final class StateCollector {
   }
 
   private long getEndMs(Marker marker) {
-    return getEndMs(marker.dot().actor(), marker.localBoundMs());
+    long endMs = getEndMs(marker.dot().actor(), marker.localBoundMs());
+    return restartTimesMs.isEmpty()
+        ? endMs
+        : Math.max(endMs, restartTimesMs.getOrDefault(marker.dot(), endMs));
   }
 
   private long getEndMs(Coverage coverage) {

@@ -1,7 +1,10 @@
 package dev.weir.core.version;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -118,12 +121,45 @@ public final class WriterBranches {
    */
   static boolean isRestart(KeyState state, Marker marker, Version version) {
     if (marker.dot().actor().origin().clusterId() != version.dot().actor().origin().clusterId()) {
-      return version.writtenAtMs() > getMinWriteTimeMs(state, marker)
-          && listRestarts(state, marker).stream()
-              .anyMatch(it -> version.writtenAtMs() > getMinWriteTimeMs(state, it))
-          && marker.dot().comparePosition(version.dot()) > 0;
+      return findContinuedRestart(state, marker, version).isPresent();
     }
     return isRestart(marker, version.dot(), getWriteStampMs(state, version), version.horizonMs());
+  }
+
+  /** Returns a restart below {@code marker} that {@code version} continues in another cluster. */
+  private static Optional<Marker> findContinuedRestart(
+      KeyState state, Marker marker, Version version) {
+    if (marker.dot().actor().origin().clusterId() == version.dot().actor().origin().clusterId()
+        || marker.dot().comparePosition(version.dot()) <= 0
+        || version.writtenAtMs() <= getMinWriteTimeMs(state, marker)) {
+      return Optional.empty();
+    }
+    return listRestarts(state, marker).stream()
+        .filter(it -> version.writtenAtMs() > getMinWriteTimeMs(state, it))
+        .findFirst();
+  }
+
+  /**
+   * Returns the time until which the marker of a restart must stay, because it alone keeps a higher
+   * sequence from replacing the version that continues it.
+   */
+  static Map<Dot, Long> computeRetentionTimesMs(KeyState state) {
+    if (!state.vector().hasSharedActorId()) {
+      return Map.of();
+    }
+    Map<Dot, Long> timesMs = new HashMap<>();
+    for (Version version : state.versions()) {
+      for (Marker marker : CrossOriginRule.listOtherMarkers(state, version.dot())) {
+        findContinuedRestart(state, marker, version)
+            .ifPresent(
+                it ->
+                    timesMs.merge(
+                        it.dot(),
+                        Math.min(marker.localBoundMs(), state.getBoundMs(version)),
+                        Math::max));
+      }
+    }
+    return timesMs;
   }
 
   private static boolean isRestart(Marker marker, Dot dot, long timestampMs, long horizonMs) {

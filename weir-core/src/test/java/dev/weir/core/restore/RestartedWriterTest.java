@@ -8,6 +8,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
+import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -242,7 +243,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-57: a marker without its version has no wall time")
   void restartAfterRollbackSurvivesLaterCopyOfDeletedSequence() {
     primary.writeSequence(100, NO_TTL);
     primary.deleteWithContext();
@@ -257,18 +257,154 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(1L);
   }
 
+  /** The restart's stamp is in the extension of the lost marker, or precedes that marker. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, 200000", "false, true, 200000", "true, false, 200000", "true, true, 200000",
+    "false, false, 500000", "false, true, 500000", "true, false, 500000", "true, true, 500000"
+  })
+  void standbyFollowsWriterThatRestartedAfterRollback(
+      boolean hasTtl, boolean isDeleted, long rollbackMs) {
+    long ttlMs = hasTtl ? 10 * TTL_MS : NO_TTL;
+    rollBackAfterCopy(ttlMs, isDeleted, rollbackMs);
+    List<Long> lost = isDeleted ? List.of() : List.of(100L);
+
+    for (long sequence = 1; sequence <= 2; sequence++) {
+      primary.writeSequence(sequence, ttlMs);
+      standby.restoreBackup(primary.createBackup());
+      assertThat(standby.readSequences()).startsWith(sequence).hasSize(lost.size() + 1);
+    }
+    KeyState expected = standby.state;
+    wallMs += 1_000;
+    standby.restoreBackup(primary.createBackup());
+    assertThat(standby.state.vector()).isEqualTo(expected.vector());
+
+    primary.deleteWithContext();
+    standby.restoreBackup(primary.createBackup());
+    assertThat(standby.readSequences()).isEqualTo(lost);
+
+    primary.writeSequence(3, ttlMs);
+    standby.restoreBackup(primary.createBackup());
+    primary.writeSequence(101, ttlMs);
+    standby.restoreBackup(primary.createBackup());
+    assertThat(standby.readSequences()).containsExactly(101L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2, 101})
+  void earlierBackupAfterRollbackRevivesNoReplacedRestart(long successor) {
+    rollBackAfterCopy(NO_TTL, /* isDeleted= */ true, 500_000);
+    primary.writeSequence(1, NO_TTL);
+    Backup earlier = primary.createBackup();
+    if (successor == 0) {
+      primary.deleteWithContext();
+    } else {
+      primary.writeSequence(successor, NO_TTL);
+    }
+
+    standby.restoreBackup(primary.createBackup());
+    standby.restoreBackup(earlier);
+
+    assertThat(standby.readSequences()).isEqualTo(primary.readSequences());
+  }
+
   @Test
-  @ExpectedToFail("BK-57: all pages of an increment share one stamp")
-  void hintReplacesLowerSequenceInEarlierPageOfOneIncrement() {
-    BackupSource increment = primary.createBackup().source;
-    KeyState hint = primary.createWrite(3, NO_TTL, VersionVector.EMPTY);
+  void restartAfterRollbackSurvivesRepairWithStaleReplica() {
+    rollBackAfterCopy(NO_TTL, /* isDeleted= */ true, 500_000);
+    primary.writeSequence(1, TTL_MS / 10);
+    var staleReplica = new Cluster(standby.id);
+    staleReplica.restoreBackup(primary.createBackup());
+    standby.restoreBackup(primary.createBackup());
+
+    standby.mergeRepair(staleReplica.state);
+    staleReplica.mergeRepair(standby.state);
+    assertThat(staleReplica.readSequences()).containsExactly(1L);
+    standby.assertRefused(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {NO_TTL, 10 * TTL_MS})
+  void continuedRestartOutlivesTheMarkerOfItsPredecessor(long ttlMs) {
+    primary.writeSequence(100, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+    primary.state = KeyState.EMPTY;
+    primary.writeSequence(1, TTL_MS);
+    standby.restoreBackup(primary.createBackup());
+    standby.writeSequence(2, ttlMs);
+    assertThat(standby.readSequences()).containsExactly(2L, 100L);
+
+    wallMs += 3 * TTL_MS;
+    standby.mergeRepair(KeyState.EMPTY);
+    standby.mergeRepair(KeyState.EMPTY);
+
+    assertThat(standby.readSequences()).containsExactly(2L, 100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200_000, 500_000})
+  void oppositeLinksBecomeIdleAfterRollback(long rollbackMs) {
+    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, rollbackMs);
+    List<Integer> entryCounts = new ArrayList<>();
+    for (int round = 0; round < 6; round++) {
+      wallMs += 100;
+      primary.restoreBackup(standby.createBackup());
+      standby.restoreBackup(primary.createBackup());
+      entryCounts.add(primary.state.vector().countMarkers());
+    }
+
+    assertThat(entryCounts.subList(2, 6)).containsOnly(entryCounts.get(2));
+    assertThat(primary.readSequences()).containsExactly(100L);
+  }
+
+  @Test
+  void restartAfterRollbackSurvivesFailback() {
+    rollBackAfterCopy(NO_TTL, /* isDeleted= */ true, 200_000);
+    primary.writeSequence(1, NO_TTL);
+
+    assertConvergence(List.of(1L));
     primary.writeSequence(2, NO_TTL);
-    standby.restoreBackup(new Backup(increment, primary.state));
-    primary.mergeRepair(hint);
+    assertConvergence(List.of(2L));
+  }
 
-    standby.restoreBackup(new Backup(increment, primary.state));
+  @Test
+  @ExpectedToFail("BK-57: the same states follow from a backward step of the wall clocks")
+  void restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp() {
+    primary.writeSequence(100, NO_TTL);
+    Backup earlier = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+    primary.writeSequence(1, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
 
-    assertThat(standby.readSequences()).containsExactly(3L);
+    standby.restoreBackup(earlier);
+
+    assertThat(standby.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @Test
+  void backwardStepOfWallClocksKeepsNoReplacedSequenceInTheStandby() {
+    primary.writeSequence(1, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+    wallMs -= TTL_MS;
+    primary.offsetMs += TTL_MS;
+    standby.offsetMs += TTL_MS;
+    primary.writeSequence(2, NO_TTL);
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(2L);
+  }
+
+  /** The standby copies sequence 100 after 300 s, and the primary then returns to a snapshot. */
+  private void rollBackAfterCopy(long ttlMs, boolean isDeleted, long rollbackMs) {
+    primary.writeSequence(100, ttlMs);
+    if (isDeleted) {
+      primary.deleteWithContext();
+    }
+    wallMs += 300_000;
+    standby.restoreBackup(primary.createBackup());
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= rollbackMs;
   }
 
   @Test
@@ -541,7 +677,8 @@ class RestartedWriterTest {
     }
 
     Backup createBackup() {
-      return new Backup(new BackupSource(id, wallMs, false, offsetMs), state);
+      return new Backup(
+          new BackupSource(id, wallMs, false, offsetMs), CoverBounds.removeCopyTimes(state));
     }
 
     void restoreBackup(Backup backup) {
