@@ -20,6 +20,7 @@ import dev.weir.core.durability.copies.LastCopyTracker;
 import dev.weir.core.feed.ChangeCoordinator;
 import dev.weir.core.feed.ChangeSource;
 import dev.weir.core.health.PeerHealth;
+import dev.weir.core.hint.DisplacedHandoff;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HintReceiver;
 import dev.weir.core.membership.ClusterOperations;
@@ -115,11 +116,6 @@ public final class Node {
         new HintReceiver(
             context,
             topology,
-            (partitionIndex, source, entries) ->
-                repair
-                    .getPartitionSync()
-                    .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF)
-                    .thenRun(() -> arrivals.recordHints(partitionIndex, entries)),
             repair.getPartitionSync()::isRecoveringWithoutFailures,
             () ->
                 !repair.getPartitionSync().hasRecentInterruption()
@@ -164,7 +160,18 @@ public final class Node {
     repair.getInSyncReporter().start(poller::isWorking, operations::changeInSyncReplicas);
     transfers.start();
     arrivals.start();
-    hintReceiver.start();
+    hintReceiver.start(
+        (partitionIndex, source, entries) ->
+            repair
+                .getPartitionSync()
+                .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF)
+                .thenRun(() -> arrivals.recordHints(partitionIndex, entries)),
+        repair.getPartitionSync()::fetchDisplaced);
+    Futures.detachFuture(
+        context.loop(),
+        clockSampler
+            .awaitDirectoryCheck()
+            .thenRun(new DisplacedHandoff(context, topology, scheduler)::start));
     Futures.detachFuture(
         context.loop(),
         clockSampler

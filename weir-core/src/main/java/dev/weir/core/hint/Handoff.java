@@ -44,13 +44,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Handoff {
   private static final long TIMER_INTERVAL_MS = 100;
-  private static final int BATCH_KEY_COUNT = 256;
+  static final int BATCH_KEY_COUNT = 256;
 
   /** One index entry: its bytes, and the CPU time to look it up and to encode it. */
-  private static final long KEY_COST_BYTES = 128;
+  static final long KEY_COST_BYTES = 128;
 
   /** Lets a recipient that is throttled to its floor fetch the batches of several senders. */
-  private static final long OFFER_TIMEOUT_MS = 10_000;
+  static final long OFFER_TIMEOUT_MS = 10_000;
 
   private static final long PROBE_TIMEOUT_MS = 2_000;
   private static final long PULL_POLL_MS = 2_000;

@@ -51,4 +51,15 @@ public record HintOffer(int partitionIndex, List<KeyEntry> entries, Deferral def
                       ENTRIES_CODEC.decode(input),
                       Wire.readEnum(input, Deferral.values()))),
           Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong));
+
+  /** As {@link #METHOD}, for {@link DisplacedHandoff}. */
+  static final RpcMethod<HintOffer, Long> DISPLACED_METHOD =
+      new RpcMethod<>(
+          70,
+          "displaced offer",
+          TrafficClass.BACKGROUND,
+          MessageSafety.DISPLACED_CONTROL,
+          MessageSafety.REPLICA_DATA,
+          METHOD.requestCodec(),
+          METHOD.responseCodec());
 }

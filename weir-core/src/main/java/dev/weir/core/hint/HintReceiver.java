@@ -38,7 +38,6 @@ public final class HintReceiver {
 
   private final NodeContext context;
   private final Topology topology;
-  private final Fetcher fetcher;
   private final IntPredicate isPulling;
   private final BooleanSupplier isCatchingUp;
   private final Map<NodeId, Long> pendingEntryCounts = new HashMap<>();
@@ -47,21 +46,27 @@ public final class HintReceiver {
   public HintReceiver(
       NodeContext context,
       Topology topology,
-      Fetcher fetcher,
       IntPredicate isPulling,
       BooleanSupplier isCatchingUp) {
     this.context = context;
     this.topology = topology;
-    this.fetcher = fetcher;
     this.isPulling = isPulling;
     this.isCatchingUp = isCatchingUp;
   }
 
-  public void start() {
-    context.rpc().register(HintOffer.METHOD, this::acceptOffer);
+  /** {@code displacedFetcher} serves the offers of {@link DisplacedHandoff}. */
+  public void start(Fetcher fetcher, Fetcher displacedFetcher) {
+    context
+        .rpc()
+        .register(HintOffer.METHOD, (sender, offer) -> acceptOffer(sender, offer, fetcher));
+    context
+        .rpc()
+        .register(
+            HintOffer.DISPLACED_METHOD,
+            (sender, offer) -> acceptOffer(sender, offer, displacedFetcher));
   }
 
-  private CompletableFuture<Long> acceptOffer(NodeId sender, HintOffer offer) {
+  private CompletableFuture<Long> acceptOffer(NodeId sender, HintOffer offer, Fetcher fetcher) {
     long epoch = getOwnedEpoch(offer.partitionIndex());
     if (epoch == HintOffer.NOT_AN_OWNER) {
       return CompletableFuture.completedFuture(epoch);

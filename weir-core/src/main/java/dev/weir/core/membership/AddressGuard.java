@@ -67,18 +67,21 @@ final class AddressGuard {
 
   private static boolean acceptsWhileUnrecorded(AddressRule rule) {
     return switch (rule) {
-      case ANY, RECORDED_SENDER, ANNOUNCED_SENDER -> true;
+      case ANY, ANY_OR_DISPLACED, RECORDED_SENDER, ANNOUNCED_SENDER -> true;
       case RECORDED_RECEIVER, RECORDED_BOTH -> false;
     };
   }
 
   private boolean acceptsFromUnrecordedPeer(
       NodeId sender, AddressRule rule, Predicate<NodeDescriptor> hasAnnounced) {
+    NodeDescriptor process = connectedProcesses.get(sender);
+    if (process == null) {
+      return rule == AddressRule.ANY_OR_DISPLACED; // The sender is a process id.
+    }
     return switch (rule) {
-      case ANY, RECORDED_RECEIVER -> true;
+      case ANY, ANY_OR_DISPLACED, RECORDED_RECEIVER -> true;
       case RECORDED_SENDER, RECORDED_BOTH -> false;
-      case ANNOUNCED_SENDER ->
-          hasAnnounced.test(Objects.requireNonNull(connectedProcesses.get(sender)));
+      case ANNOUNCED_SENDER -> hasAnnounced.test(process);
     };
   }
 
@@ -98,6 +101,10 @@ final class AddressGuard {
   void followView(@Nullable ClusterView view) {
     this.view = view;
     connectedProcesses.values().forEach(this::classifyPeer);
+    if (view != null) {
+      unrecordedPeers.addAll(view.getControl().displacedProcesses());
+      context.network().setDisplacedProcesses(view.getControl().displacedProcesses());
+    }
     NodeDescriptor self = context.self();
     if (view == null || !view.hasAddressConflict(self)) {
       problem = null;

@@ -157,7 +157,7 @@ final class MembershipCommands {
           command.replacement(),
           command.acceptDataLoss(),
           command.dryRun(),
-          editor -> editor.recordReplacement(node));
+          editor -> editor.recordReplacement(command.replacement(), command.acceptDataLoss()));
     }
     if (view.getMember(replacement) != null) {
       if (view.isBanned(node) || view.getMemberList().isLeaving(node)) {

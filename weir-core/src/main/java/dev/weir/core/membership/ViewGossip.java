@@ -42,14 +42,14 @@ final class ViewGossip {
   private static final Codec<Long> EPOCH_CODEC =
       Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong);
   private static final MessageType<Long> ANNOUNCE =
-      new MessageType<>(20, TrafficClass.CONTROL, MessageSafety.CONTROL, EPOCH_CODEC);
+      new MessageType<>(20, TrafficClass.CONTROL, MessageSafety.DISPLACED_CONTROL, EPOCH_CODEC);
   private static final RpcMethod<Long, List<byte[]>> PULL =
       new RpcMethod<>(
           21,
           "pull ring",
           TrafficClass.CONTROL,
-          MessageSafety.CONTROL,
-          MessageSafety.CONTROL,
+          MessageSafety.DISPLACED_CONTROL,
+          MessageSafety.DISPLACED_CONTROL,
           EPOCH_CODEC,
           ViewStore.UPDATES_CODEC);
 
@@ -117,7 +117,10 @@ final class ViewGossip {
 
   private void announceIfKnown(NodeId node) {
     ClusterView view = views.getView();
-    if (view != null && (view.getMember(node) != null || view.isBanned(node))) {
+    if (view != null
+        && (view.getMember(node) != null
+            || view.isBanned(node)
+            || view.getControl().displacedProcesses().contains(node))) {
       announceEpoch(node);
     }
   }

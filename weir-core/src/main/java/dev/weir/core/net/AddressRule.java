@@ -7,6 +7,11 @@ package dev.weir.core.net;
 public enum AddressRule {
   /** No node concludes from the message what a member holds. */
   ANY,
+  /**
+   * As {@link #ANY}, and also from a displaced process that is connected beside its successor. See
+   * {@link Network#setDisplacedProcesses}.
+   */
+  ANY_OR_DISPLACED,
   /** The receiver counts the message as its sender's copy, and drops an unrecorded sender's. */
   RECORDED_SENDER,
   /** An unrecorded process drops the request, because its response would stand for the member. */

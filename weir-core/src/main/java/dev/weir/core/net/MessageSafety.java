@@ -5,6 +5,10 @@ public record MessageSafety(AddressRule address, StampRule stamps) {
   /** Says nothing about the data that a member holds. */
   public static final MessageSafety CONTROL = new MessageSafety(AddressRule.ANY, StampRule.CHECKED);
 
+  /** As {@link #CONTROL}, and a displaced process takes part. */
+  public static final MessageSafety DISPLACED_CONTROL =
+      new MessageSafety(AddressRule.ANY_OR_DISPLACED, StampRule.CHECKED);
+
   /** Repair, catch-up, the watermark and handoff, where both sides stand for a member's copy. */
   public static final MessageSafety REPAIR =
       new MessageSafety(AddressRule.RECORDED_BOTH, StampRule.CHECKED);

@@ -2,6 +2,7 @@ package dev.weir.core.net;
 
 import dev.weir.core.version.ContextSigner;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -33,4 +34,11 @@ public interface Network extends ContextSigner {
 
   /** Sets or replaces the address at which {@code node} is dialled. */
   void registerAddress(NodeDescriptor node);
+
+  /**
+   * While another process is connected under its name, a process whose {@link
+   * NodeDescriptor#toProcessId} is in {@code processIds} is connected under that id instead of
+   * being refused. It is never dialled, and {@link Messenger#onPeerIdentified} does not report it.
+   */
+  default void setDisplacedProcesses(List<NodeId> processIds) {}
 }

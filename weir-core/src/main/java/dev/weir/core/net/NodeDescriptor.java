@@ -26,6 +26,14 @@ public record NodeDescriptor(
     return new NodeDescriptor(id, host, clientPort, zone, identity);
   }
 
+  /**
+   * Returns an id for this name at this address. It is no member's, since no name contains '@'. Not
+   * a getter, which would add a JSON field.
+   */
+  public NodeId toProcessId() {
+    return new NodeId(id + "@" + host + ":" + clientPort);
+  }
+
   public boolean hasSameNameAndAddress(NodeDescriptor other) {
     return id.equals(other.id) && host.equals(other.host) && clientPort == other.clientPort;
   }

@@ -13,6 +13,8 @@ import java.util.TreeMap;
  *
  * @param replacementCounts by name: how often an operator has given it to another process
  * @param lossEpoch a stamp above the end of every acknowledged data loss, or 0
+ * @param displacedProcesses the {@linkplain dev.weir.core.net.NodeDescriptor#toProcessId ids} of
+ *     the latest members that lost their name without the data loss check, oldest first
  */
 public record ControlState(
     List<Voter> voters,
@@ -21,7 +23,11 @@ public record ControlState(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> replacementCounts,
     ProtocolState protocol,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lossEpoch,
-    AbsenceState absence) {
+    AbsenceState absence,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<NodeId> displacedProcesses) {
+
+  /** Every view update carries the ids. */
+  private static final int MAX_DISPLACED_COUNT = 64;
 
   public static final ControlState EMPTY = new ControlState(List.of(), 1, HangFault.NONE);
 
@@ -33,15 +39,35 @@ public record ControlState(
             new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
     protocol = Objects.requireNonNullElse(protocol, ProtocolState.PREVIOUS);
     absence = Objects.requireNonNullElse(absence, AbsenceState.EMPTY);
+    displacedProcesses = Objects.requireNonNullElse(displacedProcesses, List.of());
+    displacedProcesses =
+        displacedProcesses.stream()
+            .skip(Math.max(0, displacedProcesses.size() - MAX_DISPLACED_COUNT))
+            .toList();
   }
 
   public ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
-    this(voters, nextTransferId, hangFault, Map.of(), ProtocolState.CURRENT, 0, AbsenceState.EMPTY);
+    this(
+        voters,
+        nextTransferId,
+        hangFault,
+        Map.of(),
+        ProtocolState.CURRENT,
+        0,
+        AbsenceState.EMPTY,
+        List.of());
   }
 
   public ControlState withProtocol(ProtocolState newProtocol) {
     return new ControlState(
-        voters, nextTransferId, hangFault, replacementCounts, newProtocol, lossEpoch, absence);
+        voters,
+        nextTransferId,
+        hangFault,
+        replacementCounts,
+        newProtocol,
+        lossEpoch,
+        absence,
+        displacedProcesses);
   }
 
   public int getReplacementCount(NodeId node) {

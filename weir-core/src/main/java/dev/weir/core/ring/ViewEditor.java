@@ -1,5 +1,6 @@
 package dev.weir.core.ring;
 
+import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,7 @@ public final class ViewEditor {
   private final Map<Integer, Placement> changed = new TreeMap<>();
   private final Map<Long, Placement> placementsByTransferId = new TreeMap<>();
   private final Map<String, Integer> replacementCounts;
+  private final List<NodeId> displacedProcesses;
   private MemberList memberList;
   private List<Voter> voters;
   private long nextTransferId;
@@ -38,6 +40,7 @@ public final class ViewEditor {
     this.lossEpoch = base.getControl().lossEpoch();
     this.absence = base.getControl().absence();
     this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
+    this.displacedProcesses = new ArrayList<>(base.getControl().displacedProcesses());
     this.memberList = base.getMemberList();
     this.voters = base.getControl().voters();
     this.nextTransferId = base.getControl().nextTransferId();
@@ -60,6 +63,7 @@ public final class ViewEditor {
     for (Member member : memberList.getMembers()) {
       if (base.hasAddressConflict(member.descriptor())) {
         fenceOldAddress(member.id());
+        displacedProcesses.remove(member.descriptor().toProcessId());
       }
     }
   }
@@ -76,8 +80,13 @@ public final class ViewEditor {
     }
   }
 
-  public void recordReplacement(NodeId node) {
-    replacementCounts.merge(node.name(), 1, Integer::sum);
+  /** Without the data loss check, the process at the old address may hold last copies. */
+  public void recordReplacement(NodeDescriptor successor, boolean acceptDataLoss) {
+    replacementCounts.merge(successor.id().name(), 1, Integer::sum);
+    if (acceptDataLoss && base.hasAddressConflict(successor)) {
+      displacedProcesses.add(
+          Objects.requireNonNull(base.getMember(successor.id())).descriptor().toProcessId());
+    }
   }
 
   /** The end of an upgrade leaves hints on nodes that are no holders. */
@@ -261,7 +270,14 @@ public final class ViewEditor {
   public ClusterView buildView() {
     var control =
         new ControlState(
-            voters, nextTransferId, hangFault, replacementCounts, protocol, lossEpoch, absence);
+            voters,
+            nextTransferId,
+            hangFault,
+            replacementCounts,
+            protocol,
+            lossEpoch,
+            absence,
+            displacedProcesses);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

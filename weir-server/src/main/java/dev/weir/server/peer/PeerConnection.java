@@ -2,6 +2,7 @@ package dev.weir.server.peer;
 
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.server.config.Secret;
 import dev.weir.server.loop.NettyEventLoop;
@@ -41,6 +42,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final PeerCounters counters;
   private final Channel channel;
   private final Hello remote;
+  private final NodeId peerId;
   private final byte[] diallerNonce;
   private final boolean isBackground;
   private final int protocolVersion;
@@ -57,7 +59,12 @@ final class PeerConnection extends ByteToMessageDecoder {
   private String closeReason = "closed by the remote side";
 
   PeerConnection(
-      NettyEventLoop loop, Messenger messenger, PeerCounters counters, Handshake.Result handshake) {
+      NettyEventLoop loop,
+      Messenger messenger,
+      PeerCounters counters,
+      Handshake.Result handshake,
+      NodeId peerId) {
+    this.peerId = peerId;
     this.loop = loop;
     this.messenger = messenger;
     this.counters = counters;
@@ -220,7 +227,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private void deliverFrame(ByteBuf frame) {
     try {
-      messenger.receive(remote.node().id(), frame);
+      messenger.receive(peerId, frame);
     } catch (RuntimeException | Error e) {
       loop.fail(e);
       close("internal error");
@@ -266,6 +273,11 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   int getProtocolVersion() {
     return protocolVersion;
+  }
+
+  /** Returns the remote node's name, or its process id beside its successor. */
+  NodeId getPeerId() {
+    return peerId;
   }
 
   Hello getRemote() {

@@ -98,6 +98,7 @@ public final class PeerNetwork implements Network {
   private final PeerCounters counters = new PeerCounters();
   private final DeduplicatingLog log = new DeduplicatingLog(PeerNetwork.class);
   private final Supplier<Secret> secret;
+  private List<NodeId> displacedProcessIds = List.of();
   private VersionRange versions = VersionRange.SUPPORTED;
   private @Nullable Messenger messenger;
   private @Nullable Long lastRefusalNanos;
@@ -207,6 +208,31 @@ public final class PeerNetwork implements Network {
     }
     peer.address = address;
     peer.isAddressRegistered = true;
+  }
+
+  @Override
+  public void setDisplacedProcesses(List<NodeId> processIds) {
+    for (NodeId id : displacedProcessIds) {
+      if (!processIds.contains(id)) {
+        closeConnections(id, "it is no longer a displaced process");
+      }
+    }
+    displacedProcessIds = processIds;
+  }
+
+  private void closeConnections(NodeId id, String reason) {
+    getPeer(id).streamConnections().toList().forEach(connection -> connection.close(reason));
+  }
+
+  /** Returns the id under which {@code node} is to be connected now. */
+  private NodeId resolvePeerId(NodeDescriptor node) {
+    Peer peer = peers.get(node.id());
+    boolean isBesideSuccessor =
+        peer != null
+            && displacedProcessIds.contains(node.toProcessId())
+            && peer.streamConnections()
+                .anyMatch(it -> !it.getRemote().node().hasSameNameAndAddress(node));
+    return isBesideSuccessor ? node.toProcessId() : node.id();
   }
 
   /** Takes over a socket accepted on the peer port. */
@@ -377,7 +403,7 @@ public final class PeerNetwork implements Network {
       throw new OperationException("the remote node has this node's name, " + id);
     }
     versions.negotiateVersion(remote.versions()); // They may have narrowed since this node's hello.
-    Peer peer = peers.get(id);
+    Peer peer = peers.get(resolvePeerId(remote.node()));
     if (peer != null
         && peer.isAddressRegistered
         && HostPort.of(remote.node()).equals(peer.address)) {
@@ -397,22 +423,26 @@ public final class PeerNetwork implements Network {
 
   private void addConnection(Handshake.Result handshake) {
     Hello remote = handshake.remote();
-    Peer peer = getPeer(remote.node().id());
+    NodeId id = resolvePeerId(remote.node());
+    boolean isNamed = id.equals(remote.node().id());
+    Peer peer = getPeer(id);
     peer.streamConnections()
         .filter(connection -> connection.getRemote().processId() != remote.processId())
         .toList()
         .forEach(connection -> connection.close("the node restarted"));
     peer.isPortClosed = false;
-    if (!peer.isAddressRegistered) {
+    if (isNamed && !peer.isAddressRegistered) {
       peer.address = HostPort.of(remote.node());
     }
-    var connection = new PeerConnection(loop, getMessenger(), counters, handshake);
+    var connection = new PeerConnection(loop, getMessenger(), counters, handshake, id);
     Link link = peer.links[handshake.dialler().trafficClass().ordinal()];
     link.addConnection(connection);
     connectedLinks.add(link);
     Stream.of(peer.links).forEach(Link::resetBackoff);
     handshake.channel().closeFuture().addListener(closed -> removeConnection(link, connection));
-    getMessenger().onPeerIdentified(remote.node());
+    if (isNamed) {
+      getMessenger().onPeerIdentified(remote.node());
+    }
     // Last, because this passes on any frames that arrived behind the handshake.
     handshake.channel().pipeline().replace(Handshake.class, "frames", connection);
   }
@@ -423,7 +453,7 @@ public final class PeerNetwork implements Network {
       connectedLinks.remove(link);
     }
     if (connection.wasRecentlyUsed()) {
-      NodeId id = connection.getRemote().node().id();
+      NodeId id = connection.getPeerId();
       counters.lostConnectionCount++;
       loop.execute(
           () -> log.warn("lost a connection to node " + id + ": " + connection.getCloseReason()));
@@ -437,6 +467,14 @@ public final class PeerNetwork implements Network {
 
   private void runTick() {
     List.copyOf(connectedLinks).forEach(link -> link.runTick(connector.timeoutMs()));
+    // Without its successor, a displaced process reconnects under its name, which it may regain.
+    for (NodeId id : displacedProcessIds) {
+      if (getPeer(id)
+          .streamConnections()
+          .anyMatch(it -> !resolvePeerId(it.getRemote().node()).equals(id))) {
+        closeConnections(id, "its successor is no longer connected");
+      }
+    }
   }
 
   private Peer getPeer(NodeId id) {

@@ -224,7 +224,9 @@ class PeerFuzzTest {
             createHello("peer"),
             VersionRange.SUPPORTED.max(),
             proofs);
-    channel.pipeline().addLast(new PeerConnection(loop, messenger, counters, handshake));
+    channel
+        .pipeline()
+        .addLast(new PeerConnection(loop, messenger, counters, handshake, new NodeId("peer")));
     return channel;
   }
 

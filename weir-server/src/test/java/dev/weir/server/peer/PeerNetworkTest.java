@@ -236,6 +236,33 @@ class PeerNetworkTest {
   }
 
   @Test
+  void displacedProcessUsesItsProcessIdOnlyBesideItsSuccessor() throws Exception {
+    var a = new TestNode("a");
+    var successor = new TestNode("b");
+    var displaced = new TestNode("b");
+    NodeId processId = displaced.self.toProcessId();
+    a.registerAddress(successor.self);
+    a.loop.execute(() -> a.network.setDisplacedProcesses(List.of(processId)));
+    a.sendUntilReceived(successor, "first");
+
+    displaced.registerAddress(a.self);
+    displaced.sendUntilReceived(a, "offer");
+    a.sendText(processId.name(), "reply");
+    a.sendUntilReceived(successor, "second");
+
+    waitUntil("the reply is received", () -> displaced.received.contains("reply"));
+    assertThat(displaced.received).containsExactly("reply");
+    assertThat(a.events).doesNotContain("unreachable b", "identified " + processId);
+
+    successor.loop.close();
+    waitUntil(
+        "the process id is disconnected",
+        () -> a.callOnLoop(() -> a.network.getStatus().connectionCount()) == 0);
+    displaced.sendUntilReceived(a, "announcement");
+    a.sendUntilReceived(displaced, "by name");
+  }
+
+  @Test
   void dialsEveryAddressOfASeed() throws Exception {
     var seed = new TestNode("seed");
     List<HostPort> seeds = List.of(new HostPort("seeds.test", seed.self.clientPort()));

@@ -183,6 +183,7 @@ public final class SimulatedNetwork {
     private final NodeId address;
     private final SimulatedLoop loop;
     private final Map<NodeId, Route> routes = new HashMap<>();
+    private List<NodeId> displacedProcessIds = List.of();
     private VersionRange versions = VersionRange.SUPPORTED;
     private @Nullable Messenger messenger;
 
@@ -264,6 +265,20 @@ public final class SimulatedNetwork {
     }
 
     @Override
+    public void setDisplacedProcesses(List<NodeId> processIds) {
+      displacedProcessIds = processIds;
+    }
+
+    /** Returns the id under which {@code peer} is to be connected now. */
+    private NodeId resolvePeerId(Endpoint peer) {
+      return !displacedProcessIds.isEmpty()
+              && displacedProcessIds.contains(peer.self.toProcessId())
+              && isNameConnectedElsewhere(peer)
+          ? peer.self.toProcessId()
+          : peer.self.id();
+    }
+
+    @Override
     public boolean send(
         NodeId destination, TrafficClass trafficClass, Consumer<ByteBuf> frameWriter) {
       Route route = routes.get(destination);
@@ -315,15 +330,15 @@ public final class SimulatedNetwork {
       if (drawEvent(conditions.delayProbability())) {
         arrivalNanos += random.nextLong(conditions.maxDelayMs() * 1_000_000);
       }
+      NodeId sender = receiver.resolvePeerId(this);
       receiver.loop.scheduleArrival(
-          arrivalNanos - simulator.getNanos(), () -> receiver.receiveFrame(this, frame));
+          arrivalNanos - simulator.getNanos(), () -> receiver.receiveFrame(this, sender, frame));
     }
 
-    private void receiveFrame(Endpoint source, byte[] frame) {
+    private void receiveFrame(Endpoint source, NodeId sender, byte[] frame) {
       if (!sharesVersionWith(source)) {
         return;
       }
-      NodeId sender = source.self.id();
       deliveryListener.onDelivery(sender, self.id(), frame);
       getMessenger().receive(sender, Unpooled.wrappedBuffer(frame));
       if (getMessenger().getMalformedFrameCount() > 0) {
@@ -359,12 +374,16 @@ public final class SimulatedNetwork {
     }
 
     private boolean isConnectedTo(Endpoint peer) {
-      Route route = routes.get(peer.self.id());
+      Route route = routes.get(resolvePeerId(peer));
       return route != null && route.connectedEndpoint == peer;
     }
 
     /** As {@code PeerNetwork}: a name is connected at one address, the registered one first. */
     private boolean refusesHandshake(Endpoint peer) {
+      return isNameConnectedElsewhere(peer) && resolvePeerId(peer).equals(peer.self.id());
+    }
+
+    private boolean isNameConnectedElsewhere(Endpoint peer) {
       Route route = routes.get(peer.self.id());
       return route != null
           && !route.address.equals(peer.address)
@@ -391,6 +410,11 @@ public final class SimulatedNetwork {
     }
 
     private void acceptHandshake(Endpoint peer) {
+      NodeId peerId = resolvePeerId(peer);
+      if (!peerId.equals(peer.self.id())) {
+        routes.computeIfAbsent(peerId, id -> new Route(peer.address)).connectedEndpoint = peer;
+        return;
+      }
       Route route = getRoute(peer.self);
       Endpoint previous = route.connectedEndpoint;
       boolean wasConnectedToEarlierProcess = previous != null;

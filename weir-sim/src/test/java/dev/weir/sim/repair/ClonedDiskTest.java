@@ -22,7 +22,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClonedDiskTest {
   private static final String KEY = "key";
@@ -352,11 +351,59 @@ class ClonedDiskTest {
   }
 
   @Test
-  @ExpectedToFail("ME-53: a process at an unrecorded address hands off nothing")
   void originalsThatWereReplacedByForceHandOffTheirWrites() {
-    writeOnReplacedOriginals();
+    List<SimulatedHost> clones = writeOnReplacedOriginals();
 
     assertThat(cluster.readValues(third, KEY)).containsExactly("value");
+    assertThat(clones).allMatch(this::isMember);
+    for (SimulatedHost clone : clones) {
+      assertThat(cluster.getDurableValues(clone, KEY)).containsExactly("value");
+    }
+    assertReadFails(original);
+  }
+
+  @Test
+  void replacedOriginalHandsOffAfterItsRestartWhileAnOwnerIsDown() {
+    List<SimulatedHost> clones = startConnectedClones(List.of(original, second));
+    partitionNetwork(original, second);
+    fixture.runSeconds(10);
+    clones.forEach(clone -> replaceNode(third, clone, true));
+    fixture.runSeconds(15);
+    String value = "v".repeat((1 << 20) - 1);
+    for (int i = 0; i < 10; i++) {
+      cluster.writeValue(original, KEY, value + i);
+    }
+    List<String> expectedValues = cluster.getDurableValues(original, KEY);
+    List.of(original, second, third).forEach(SimulatedHost::crash);
+    cluster.getNetwork().heal();
+
+    original.start();
+    fixture.runSeconds(30);
+
+    assertThat(cluster.getDurableValues(clones.get(1), KEY).equals(expectedValues)).isTrue();
+    third.start();
+    fixture.runSeconds(30);
+    assertThat(cluster.getDurableValues(clones.get(0), KEY).equals(expectedValues)).isTrue();
+  }
+
+  @Test
+  void copyAtAnotherAddressHandsOffNothingBesideADisplacedProcess() {
+    DiskImage image = original.getDisk().getImage().copy();
+    fixture.storeState(KEY, RepairFixture.createWrite("writer", 1, fixture.getNowMs()), original);
+    cluster.isolateHost(original);
+    fixture.runSeconds(1);
+    original.crash();
+    cluster.getFallbacks(KEY).get(0).crash();
+    SimulatedHost successor = cluster.startClone(original, image);
+    fixture.runSeconds(10);
+    replaceNode(third, successor, true);
+    successor.crash();
+
+    startClone();
+    fixture.runSeconds(30);
+
+    assertThat(cluster.getView().getControl().displacedProcesses()).hasSize(1);
+    assertThat(cluster.getDurableValues(third, KEY)).isEmpty();
   }
 
   @Test

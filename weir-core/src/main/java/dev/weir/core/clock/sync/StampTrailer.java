@@ -38,7 +38,7 @@ public final class StampTrailer implements FrameTrailer {
       new MessageType<>(
           18,
           TrafficClass.FOREGROUND,
-          new MessageSafety(AddressRule.ANY, StampRule.EXEMPT),
+          new MessageSafety(AddressRule.ANY_OR_DISPLACED, StampRule.EXEMPT),
           StampState.CODEC);
 
   /** The request gives its recipient this node's clock, so no later message from it lags. */

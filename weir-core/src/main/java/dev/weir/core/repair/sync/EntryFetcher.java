@@ -47,12 +47,14 @@ final class EntryFetcher {
   final RefusedListings refusedListings;
   private final RepairContext context;
   private final Store store;
+  private final SyncProtocol.FetchMethods fetchMethods;
   private final LateMarkerGuard lateMarkers;
 
   private long unstoredBytes;
   private boolean isBackingOff;
 
-  EntryFetcher(RepairContext context) {
+  EntryFetcher(RepairContext context, SyncProtocol.FetchMethods fetchMethods) {
+    this.fetchMethods = fetchMethods;
     this.context = context;
     this.store = context.store();
     this.refusedListings = new RefusedListings(context);
@@ -222,7 +224,7 @@ final class EntryFetcher {
     return target
         .source()
         .callInWindow(
-            SyncProtocol.FETCH,
+            fetchMethods.keys(),
             request,
             costBytes,
             states -> {
@@ -262,7 +264,7 @@ final class EntryFetcher {
     return target
         .source()
         .callInWindow(
-            SyncProtocol.FETCH_PART,
+            fetchMethods.part(),
             new FetchPartRequest(target.partitionIndex(), target.workClass(), request),
             ValueBudget.MAX_PART_BYTES,
             part -> {

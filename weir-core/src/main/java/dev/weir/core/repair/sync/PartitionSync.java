@@ -55,11 +55,16 @@ public final class PartitionSync {
    * floor, it would wait in a window that this work shrank.
    */
   private final class Puller {
-    final EntryFetcher fetcher = new EntryFetcher(context);
+    final EntryFetcher fetcher;
     private final Map<NodeId, SourceClient> sources = new HashMap<>();
     private final long windowBytes;
 
     Puller(long windowBytes) {
+      this(windowBytes, SyncProtocol.MEMBER_FETCH);
+    }
+
+    Puller(long windowBytes, SyncProtocol.FetchMethods fetchMethods) {
+      this.fetcher = new EntryFetcher(context, fetchMethods);
       this.windowBytes = windowBytes;
     }
 
@@ -78,6 +83,7 @@ public final class PartitionSync {
   private final Puller recoveryPuller;
   private final Puller routinePuller;
   private final Puller watermarkPuller;
+  private final Puller displacedPuller;
   private final Map<Integer, PartitionRepair> repairs = new TreeMap<>();
   private final Map<SlotKey, SourceSlots> slots = new HashMap<>();
   private final Map<WorkClass, CompletableFuture<Void>> queuedSyncs =
@@ -90,6 +96,7 @@ public final class PartitionSync {
     this.routinePuller = new Puller(ROUTINE_WINDOW_BYTES);
     this.interruptionExpiryNanos = context.loop().getNanos();
     this.watermarkPuller = new Puller(WATERMARK_WINDOW_BYTES);
+    this.displacedPuller = new Puller(ROUTINE_WINDOW_BYTES, SyncProtocol.DISPLACED_FETCH);
   }
 
   public void start() {
@@ -124,12 +131,44 @@ public final class PartitionSync {
       int partitionIndex, NodeId source, List<KeyEntry> entries, WorkClass workClass) {
     Puller puller = getPuller(workClass);
     var target = new EntryFetcher.Target(puller.getSource(source), partitionIndex, workClass);
+    return fetchPages(puller, target, entries, (entry, local) -> {});
+  }
+
+  /**
+   * As {@link #fetchMissing}, from a displaced process. That cannot reach its successor, and the
+   * watermark does not wait for it, so a backfill passes on whatever was missing here.
+   */
+  public CompletableFuture<Void> fetchDisplaced(
+      int partitionIndex, NodeId source, List<KeyEntry> entries) {
+    var target =
+        new EntryFetcher.Target(
+            displacedPuller.getSource(source), partitionIndex, WorkClass.HANDOFF);
+    boolean[] hasMissingEntry = {false};
+    return fetchPages(
+            displacedPuller,
+            target,
+            entries,
+            (entry, local) ->
+                hasMissingEntry[0] |= displacedPuller.fetcher.isMissing(target, entry, local))
+        .whenComplete(
+            (result, failure) -> {
+              if (hasMissingEntry[0]) {
+                context.partitions().requestBackfill(partitionIndex);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> fetchPages(
+      Puller puller,
+      EntryFetcher.Target target,
+      List<KeyEntry> entries,
+      BiConsumer<KeyEntry, KeyState> observer) {
     return Futures.forEachItem(
             context.loop(),
             EntryFetcher.splitIntoPages(entries),
             2,
-            page -> puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
-        .thenCompose(result -> syncStore(workClass));
+            page -> puller.fetcher.fetchMissing(target, page, observer))
+        .thenCompose(result -> syncStore(target.workClass()));
   }
 
   /** Returns the metadata that {@code owner} has of a prefix of {@code keys}. */

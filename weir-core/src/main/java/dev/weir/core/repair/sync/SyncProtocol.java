@@ -285,6 +285,16 @@ final class SyncProtocol {
                       PartRequest.CODEC.decode(input))),
           KeyStateCodec.WITH_LOADED_VALUES);
 
+  /** The methods that fetch values from one kind of source. */
+  record FetchMethods(
+      RpcMethod<KeysRequest, List<KeyState>> keys, RpcMethod<FetchPartRequest, KeyState> part) {}
+
+  static final FetchMethods MEMBER_FETCH = new FetchMethods(FETCH, FETCH_PART);
+
+  /** They have their own ids, so that no displaced process answers a fetch from a member. */
+  static final FetchMethods DISPLACED_FETCH =
+      new FetchMethods(createDisplacedMethod(71, FETCH), createDisplacedMethod(72, FETCH_PART));
+
   /** Takes the partition index. */
   static final RpcMethod<Integer, RunListing> LIST_RUNS =
       createMethod(
@@ -363,6 +373,17 @@ final class SyncProtocol {
         RESPONSE_SAFETY,
         requestCodec,
         responseCodec);
+  }
+
+  private static <Q, R> RpcMethod<Q, R> createDisplacedMethod(int id, RpcMethod<Q, R> method) {
+    return new RpcMethod<>(
+        id,
+        method.name() + "_displaced",
+        method.trafficClass(),
+        new MessageSafety(AddressRule.ANY, method.requestSafety().stamps()),
+        new MessageSafety(AddressRule.ANY_OR_DISPLACED, method.responseSafety().stamps()),
+        method.requestCodec(),
+        method.responseCodec());
   }
 
   private static void writeScanRequest(ScanRequest request, ByteBuf output) {

@@ -98,8 +98,10 @@ public final class SyncSource {
     rpc.registerQuery(SyncProtocol.LIST_RUNS, (sender, partitionIndex) -> listRuns(partitionIndex));
     rpc.registerQuery(SyncProtocol.FETCH_RUN_PAGE, (sender, request) -> fetchRunPage(request));
     rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
-    rpc.registerQuery(SyncProtocol.FETCH, (sender, request) -> fetchKeys(request));
-    rpc.registerQuery(SyncProtocol.FETCH_PART, (sender, request) -> fetchPart(request));
+    for (var methods : List.of(SyncProtocol.MEMBER_FETCH, SyncProtocol.DISPLACED_FETCH)) {
+      rpc.registerQuery(methods.keys(), (sender, request) -> fetchKeys(request));
+      rpc.registerQuery(methods.part(), (sender, request) -> fetchPart(request));
+    }
   }
 
   private CompletableFuture<Description> describeTree(NodeId sender, DescribeRequest request) {
