@@ -1,5 +1,6 @@
 package dev.weir.core;
 
+import dev.weir.core.absence.PartitionSizeMeter;
 import dev.weir.core.admin.ActivityMonitor;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.LossEpochRaiser;
@@ -106,6 +107,7 @@ public final class Node {
             fanOut,
             repair.getCollectionHolds(),
             new HolderReporter(context, topology, repair, handoff, fanOut, lastCopies),
+            new PartitionSizeMeter(context, scheduler),
             health,
             repair::getSyncLagsMs);
     operations = new ClusterOperations(context, topology, lastCopies, poller);

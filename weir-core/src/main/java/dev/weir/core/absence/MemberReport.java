@@ -13,7 +13,8 @@ import java.util.Map;
  *     works
  * @param restoring whether a restore holds collection on this node
  * @param watermarkMs the highest of its partitions
- * @param keyCountsByPartition empty unless a member is absent
+ * @param sizesByPartition in a unit that is common only to this map; empty unless a member is
+ *     absent
  */
 public record MemberReport(
     boolean working,
@@ -26,7 +27,7 @@ public record MemberReport(
     long watermarkMs,
     HolderReport holders,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<Integer, Long> keyCountsByPartition) {
+        Map<Integer, Long> sizesByPartition) {
   boolean isPresent() {
     return working && !degraded;
   }

@@ -2,10 +2,10 @@ package dev.weir.core.absence;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.transfer.PlacementGoal;
+import dev.weir.core.transfer.RestorationSpace;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates whether the targets of a placement goal have room for their new copies. */
 final class SpaceCheck {
-  /** Of a node's used and free bytes together. Cleaning, hints and new writes need the room. */
-  private static final double MAX_USED_SHARE = 0.8;
-
   private SpaceCheck() {}
 
   /** A target without a report receives nothing until it answers, and passes. */
@@ -56,18 +53,14 @@ final class SpaceCheck {
     return maxBytes;
   }
 
-  /**
-   * The store does not know a partition's bytes, so {@link #listOverfillingTransfers} corrects
-   * this.
-   */
+  /** The target stops at the limit if this is too low. See {@link PartitionSizeMeter}. */
   private static double estimateShare(
       MemberReport report, Placement placement, int partitionCount) {
-    long keyCount =
-        report.keyCountsByPartition().values().stream().mapToLong(Long::longValue).sum();
-    return keyCount == 0
+    long totalSize = report.sizesByPartition().values().stream().mapToLong(Long::longValue).sum();
+    return totalSize == 0
         ? 1.0 / partitionCount
-        : (double) report.keyCountsByPartition().getOrDefault(placement.partitionIndex(), 0L)
-            / keyCount;
+        : (double) report.sizesByPartition().getOrDefault(placement.partitionIndex(), 0L)
+            / totalSize;
   }
 
   /** Returns the transfers that restore an absent member's copies on a target without room. */
@@ -77,7 +70,7 @@ final class SpaceCheck {
         .map(Placement::requireTransfer)
         .filter(
             transfer ->
-                view.getMemberList().hasState(transfer.source(), MemberState.ABSENT)
+                RestorationSpace.limitsTransfer(view, transfer)
                     && !canStore(reports.get(transfer.target()), 0))
         .toList();
   }
@@ -85,7 +78,6 @@ final class SpaceCheck {
   private static boolean canStore(@Nullable MemberReport report, double addedBytes) {
     return report == null
         || (!report.diskLow()
-            && report.diskBytes() + addedBytes
-                <= MAX_USED_SHARE * (report.diskBytes() + report.freeDiskBytes()));
+            && RestorationSpace.canStore(report.diskBytes(), report.freeDiskBytes(), addedBytes));
   }
 }

@@ -3,6 +3,7 @@ package dev.weir.core.admin;
 import dev.weir.core.absence.HolderReport;
 import dev.weir.core.absence.MemberPoll;
 import dev.weir.core.absence.MemberReport;
+import dev.weir.core.absence.PartitionSizeMeter;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.durability.copies.CopyStatus;
 import dev.weir.core.durability.copies.HolderReporter;
@@ -42,6 +43,7 @@ public final class MemberPoller implements MemberPoll {
   private final FanOut fanOut;
   private final CollectionHolds holds;
   private final HolderReporter holderReporter;
+  private final PartitionSizeMeter sizeMeter;
   private final PeerHealth health;
   private final Supplier<Map<NodeId, Long>> getSyncLagsMs;
   private FanOut.@Nullable Result<MemberReport> lastTreeResult;
@@ -55,8 +57,10 @@ public final class MemberPoller implements MemberPoll {
       FanOut fanOut,
       CollectionHolds holds,
       HolderReporter holderReporter,
+      PartitionSizeMeter sizeMeter,
       PeerHealth health,
       Supplier<Map<NodeId, Long>> getSyncLagsMs) {
+    this.sizeMeter = sizeMeter;
     this.health = health;
     this.getSyncLagsMs = getSyncLagsMs;
     this.holderReporter = holderReporter;
@@ -153,17 +157,6 @@ public final class MemberPoller implements MemberPoll {
         durableView == null ? 0 : durableView.getEpoch(),
         view == null ? 0 : findMaxWatermarkMs(view),
         isWorking() ? holderReporter.createReport() : HolderReport.EMPTY,
-        countKeysIfNeeded(view));
-  }
-
-  private Map<Integer, Long> countKeysIfNeeded(@Nullable ClusterView view) {
-    Map<Integer, Long> keyCounts = new TreeMap<>();
-    if (view != null && !view.getControl().absence().absences().isEmpty()) {
-      context
-          .store()
-          .getPartitionsWithData()
-          .forEach(index -> keyCounts.put(index, context.store().getKeyCount(index)));
-    }
-    return keyCounts;
+        sizeMeter.estimateSizes(view));
   }
 }

@@ -325,7 +325,7 @@ final class TransferAttempt {
         SyncOptions.of(task.workClass())
             .withMinPlacementEpoch(task.placementEpoch())
             .withProgressListener(progress -> recordProgress(source, progress))
-            .withCancellation(() -> !syncing);
+            .withCancellation(() -> !syncing || hasReachedSpaceLimit());
     scannedKeyCounts.remove(source);
     CompletableFuture<SyncResult> sync =
         repair
@@ -357,6 +357,15 @@ final class TransferAttempt {
             onFailure.run();
           }
         });
+  }
+
+  /** The leader's next poll aborts the transfer. A fenced one lacks only the latest writes. */
+  private boolean hasReachedSpaceLimit() {
+    return task.transfer().state() == TransferState.COPYING
+        && RestorationSpace.limitsTransfer(
+            Objects.requireNonNull(topology.getView()), task.transfer())
+        && !RestorationSpace.canStore(
+            context.store().getDiskBytes(), context.store().getFreeDiskBytes(), 0);
   }
 
   private CompletableFuture<TransferReport> requestReport(NodeId source) {

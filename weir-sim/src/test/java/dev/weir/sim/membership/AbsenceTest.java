@@ -200,6 +200,53 @@ class AbsenceTest {
   }
 
   @Test
+  void restorationMeasuresAPartitionOfManySmallValues() {
+    var fixture = new AbsenceFixture(SimulatedCluster.builder().nodeCount(4));
+    SimulatedCluster cluster = fixture.cluster;
+    fixture.driver.writeKeys(40, "x".repeat(50_000));
+    for (int i = 0; i < 300; i++) {
+      cluster.writeValue(cluster.getHost(0), "{tag}" + i, "x");
+    }
+    cluster.getHosts().forEach(host -> host.getDisk().setSpace(40L << 30, 60L << 30));
+    cluster.getFallbacks("{tag}").get(0).getDisk().setSpace(50L << 30, 50L << 30);
+    SimulatedHost dead = cluster.getReplicas("{tag}").get(0);
+    dead.cutPower();
+
+    fixture.waitForObstacle(dead, Obstacle.NO_SPACE);
+    fixture.waitForPhase(dead, Phase.FENCED);
+
+    assertThat(cluster.readValues(cluster.getReplicas("{tag}").get(0), "{tag}0"))
+        .containsExactly("x");
+  }
+
+  /** One page lists all keys, and no poll reaches the target. */
+  @Test
+  void targetStopsAtTheSpaceLimitWithoutTheLeader() {
+    var fixture =
+        new AbsenceFixture(
+            SimulatedCluster.builder()
+                .nodeCount(4)
+                .setting("scheduler.max_bytes_per_second", "4000000"));
+    SimulatedCluster cluster = fixture.cluster;
+    int keyCount = 60;
+    for (int i = 0; i < keyCount; i++) {
+      cluster.writeValue(cluster.getHost(0), "{tag}" + i, "x".repeat(1_000_000));
+    }
+    cluster.waitUntilConverged();
+    SimulatedHost target = cluster.getFallbacks("{tag}").get(0);
+    int partitionIndex = cluster.getPlacement("{tag}").partitionIndex();
+    cluster.getReplicas("{tag}").get(0).cutPower();
+    cluster.runUntil(
+        () -> target.getStore().getKeyCount(partitionIndex) > 0, ClusterDriver.TIMEOUT);
+
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != 90 && id != 91);
+    target.getDisk().setSpace(81L << 30, 19L << 30);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(target.getStore().getKeyCount(partitionIndex)).isLessThan(keyCount / 3);
+  }
+
+  @Test
   void restorationStopsWhenItsTargetPassesTheSpaceLimit() {
     var fixture =
         new AbsenceFixture(

@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Compares another node's metadata with the local states, and fetches and applies what is missing.
@@ -36,8 +37,24 @@ import java.util.function.BiConsumer;
  * <p>Thread ownership: the event loop.
  */
 final class EntryFetcher {
-  /** One partition on one source. */
-  record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
+  /**
+   * One partition on one source.
+   *
+   * @param isCancelled polled before each request for values, of which one page can need hundreds
+   */
+  record Target(
+      SourceClient source, int partitionIndex, WorkClass workClass, BooleanSupplier isCancelled) {
+    Target(SourceClient source, int partitionIndex, WorkClass workClass) {
+      this(source, partitionIndex, workClass, () -> false);
+    }
+
+    void checkNotCancelled() {
+      if (isCancelled.getAsBoolean()) {
+        throw new OperationException(
+            "the fetch of partitionIndex=" + partitionIndex + " was cancelled");
+      }
+    }
+  }
 
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
@@ -214,6 +231,7 @@ final class EntryFetcher {
 
   /** Returns the number of leading entries that the source sent. */
   private CompletableFuture<Integer> fetchBatch(Target target, List<KeyEntry> batch) {
+    target.checkNotCancelled();
     checkStoreAccepts();
     if (batch.get(0).state().getValueBytes() > ValueBudget.MAX_PART_BYTES) {
       return fetchInParts(target, batch.get(0));
@@ -259,6 +277,7 @@ final class EntryFetcher {
   }
 
   private CompletableFuture<Void> fetchPart(Target target, KeyTransfer transfer, KeyState local) {
+    target.checkNotCancelled();
     checkStoreAccepts();
     PartRequest request = transfer.createRequest(local);
     return target

@@ -55,7 +55,8 @@ final class SyncSession {
 
   SyncSession(RepairContext context, SourceClient source, int partitionIndex, SyncOptions options) {
     this.context = context;
-    this.target = new EntryFetcher.Target(source, partitionIndex, options.workClass());
+    this.target =
+        new EntryFetcher.Target(source, partitionIndex, options.workClass(), options.isCancelled());
     this.options = options;
     this.partitionIndex = partitionIndex;
     this.localGeneration = context.partitions().getGeneration(partitionIndex);
