@@ -8,6 +8,10 @@
 
 #define WRITE_LISTED 1
 
+#ifndef BANS
+#define BANS 0
+#endif
+
 #ifndef WITHDRAWALS
 #define WITHDRAWALS 0
 #endif
@@ -39,11 +43,19 @@ byte marked_nodes; /* Those that the view records as unconfirmed, so that their 
 /* A withdrawn node still acknowledges writes. Its withdrawal can be recorded at any time. */
 byte withdrawn_nodes;
 
+/* A banned node may still run and acknowledge writes, but nothing is read from it. */
+byte banned_nodes;
+byte accepted_nodes; /* Withdrawn nodes whose writes with the banned one an operator has given up. */
+
 byte write_view, write_replies;
 #define IS_ACKNOWLEDGED HAS_TWO(write_replies)
 
 inline check_properties() {
+#if BANS
+  assert(!IS_ACKNOWLEDGED || (copies & ~banned_nodes & (LISTED | (accepted_nodes & marked_nodes))) != 0)
+#else
   assert(!CHECKS(WRITE_LISTED) || !IS_ACKNOWLEDGED || (lost_disks -> (copies & PROTECTED) != 0 : HAS_TWO(copies & LISTED)))
+#endif
 }
 
 inline save_view(new_view) {
@@ -65,9 +77,23 @@ inline toggle_holder() {
 #define HAS_ENOUGH_REPORTS (!HAS_THREE(LISTED & ~reports))
 #elif defined(MUTANT_WAIT_FOR_ALL_HOLDERS)
 #define HAS_ENOUGH_REPORTS INCLUDES(reports, LISTED)
+#elif defined(MUTANT_OMIT_WITHDRAWN_HOST)
+#define HAS_ENOUGH_REPORTS (!HAS_TWO(LISTED & ~reports & ~replicated_nodes))
+#elif defined(MUTANT_OMIT_ANY_HOST_BESIDE_BAN)
+#define HAS_ENOUGH_REPORTS (!HAS_TWO(LISTED & ~reports & ~banned_nodes))
 #else
-#define HAS_ENOUGH_REPORTS (!HAS_TWO(LISTED & ~reports))
+#define HAS_ENOUGH_REPORTS (!HAS_TWO(LISTED & ~reports) || INCLUDES(banned_nodes | accepted_nodes, LISTED & ~reports))
 #endif
+
+/* The withdrawn node's earlier writes are replicated, which says nothing about its later ones. */
+byte replicated_nodes;
+
+inline accept_loss() {
+#ifndef MUTANT_ACCEPT_WITHOUT_MARK
+  ADD(marked_nodes, node);
+#endif
+  ADD(accepted_nodes, node)
+}
 
 #ifdef MUTANT_REPORT_BEFORE_EPOCH
 #define HAS_NEWEST_VIEW true
@@ -114,7 +140,8 @@ inline clear_mark() {
 #ifndef MUTANT_UNMARK_BEFORE_DELIVERY
   deliver_data();
 #endif
-  REMOVE(marked_nodes, node)
+  REMOVE(marked_nodes, node);
+  REMOVE(accepted_nodes, node)
 }
 
 #ifdef MUTANT_COUNT_ANY_MEMBER
@@ -140,8 +167,8 @@ active [PROCESS_COUNT] proctype run_pair() {
 end:
   do
   SAVE_VIEW_STEPS
-  NODE_STEP("is added or dropped as a holder", !is_stable && !HAS(REPLICAS, node) && newest_view < CHANGE_COUNT, toggle_holder())
-  NODE_STEP("delivers its data and reports", former_holders && HAS(LISTED & ~reports, node) && HAS_NEWEST_VIEW && !TRACKS_LOSS,
+  NODE_STEP("is added or dropped as a holder", !is_stable && !HAS(REPLICAS | banned_nodes, node) && newest_view < CHANGE_COUNT, toggle_holder())
+  NODE_STEP("delivers its data and reports", former_holders && HAS(LISTED & ~reports & ~banned_nodes, node) && HAS_NEWEST_VIEW && !TRACKS_LOSS,
     report_delivery())
   LOG_STEP("log: releases the former holders", former_holders && HAS_ENOUGH_REPORTS, former_holders = 0; reports = 0)
 #if CHECKS(WRITE_LISTED)
@@ -152,8 +179,17 @@ end:
 #if WITHDRAWALS
   NODE_STEP("is withdrawn", !withdrawn_nodes && !HAS(REPLICAS, node), ADD(withdrawn_nodes, node))
   NODE_STEP("is not awaited after a reboot", HAS(withdrawn_nodes & unconfirmed_nodes, node) && MAY_DEFER, defer_confirmation())
-  NODE_STEP("returns, and its absence ends", HAS(marked_nodes, node), clear_mark())
+  NODE_STEP("returns, and its absence ends", HAS(marked_nodes, node) && (!BANS || HAS_NEWEST_VIEW), clear_mark())
   LOG_STEP("the disk loss will be detected", !lost_disks && !is_loss_known, is_loss_known = true)
+#endif
+#ifdef MUTANT_OMIT_WITHDRAWN_HOST
+  NODE_STEP("is replicated", HAS(withdrawn_nodes & ~replicated_nodes, node), deliver_data(); ADD(replicated_nodes, node))
+#endif
+#if BANS
+  NODE_STEP("is banned", !banned_nodes && HAS(holders[newest_view] & ~REPLICAS, node) && newest_view < CHANGE_COUNT,
+    ADD(banned_nodes, node); toggle_holder())
+  NODE_STEP("is given up with the banned node",
+    banned_nodes && HAS(withdrawn_nodes & ~banned_nodes & ~accepted_nodes, node), accept_loss())
 #endif
 #if DISK_LOSS_COUNT
   NODE_STEP("loses its disk", !lost_disks,

@@ -13,6 +13,10 @@ from lib.namespaces import NamespaceCluster, enter_private_namespaces, is_stale_
 ORIGINALS_BY_COPY = {5: 3, 6: 4}
 
 
+def list_check_codes(cluster):
+    return [check["code"] for check in cluster.get_status(0)["health"]]
+
+
 def replace_originals(cluster):
     for copy_index, index in ORIGINALS_BY_COPY.items():
         cluster.start_node(copy_index, name=f"n{index}")
@@ -22,7 +26,9 @@ def replace_originals(cluster):
             lambda: cluster.run_cli(0, "node", "replace", f"n{index}", "--accept-data-loss")[0] == 0, 40, 1
         )
         require_precondition(is_replaced, f"n{index} was not replaced")
-    require_precondition(cluster.wait_until_healthy(60), "not healthy after the replacements")
+    # Two outdated replicas of one partition are reported as DATA_LOSS.
+    is_recovered = wait_until(lambda: set(list_check_codes(cluster)) <= {"DATA_LOSS"}, 60, 1)
+    require_precondition(is_recovered, f"failed checks after the replacements: {cluster.get_status(0)['health']}")
 
 
 def run_scenario():

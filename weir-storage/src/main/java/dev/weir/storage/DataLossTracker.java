@@ -1,6 +1,8 @@
 package dev.weir.storage;
 
+import dev.weir.core.store.CorruptionListener;
 import dev.weir.core.store.ExpiryTime;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
@@ -13,9 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +30,7 @@ final class DataLossTracker {
 
   private final KeyIndex index;
   private final RunTable runs;
-  private final List<IntConsumer> listeners = new ArrayList<>();
+  private final List<CorruptionListener> listeners = new ArrayList<>();
 
   /** Segments that may hold more corrupt values, which only a sweep of the index can find. */
   final IntSet damagedSegmentIds = new IntOpenHashSet();
@@ -43,7 +45,7 @@ final class DataLossTracker {
     this.index = index;
   }
 
-  void addListener(IntConsumer listener) {
+  void addListener(CorruptionListener listener) {
     listeners.add(listener);
   }
 
@@ -83,12 +85,12 @@ final class DataLossTracker {
     if (!remaining.merge(lost).equals(current)) {
       index.withheldMarkers.withholdMarkers(key, current);
     }
-    reportLoss(key.partitionIndex());
+    reportLoss(key.partitionIndex(), new KeyEntry(key.key(), current.toMetadata()));
   }
 
-  private void reportLoss(int partitionIndex) {
+  private void reportLoss(int partitionIndex, @Nullable KeyEntry previous) {
     index.getOrCreateSummary(partitionIndex).setWatermarkMs(0);
-    listeners.forEach(listener -> listener.accept(partitionIndex));
+    listeners.forEach(listener -> listener.onCorruption(partitionIndex, previous));
   }
 
   /** A run that no longer exists has lost nothing: the store has removed its segments. */
@@ -113,7 +115,7 @@ final class DataLossTracker {
       index.getOrCreateSummary(partitionIndex).markTreeStale();
       index.getOrCreateSummary(partitionIndex).recordDroppedVersions();
       recordLoss();
-      reportLoss(partitionIndex);
+      reportLoss(partitionIndex, null);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ChangeLog;
+import dev.weir.core.store.CorruptionListener;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
@@ -41,7 +42,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -526,7 +526,7 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void addDataLossListener(IntConsumer listener) {
+  public void addCorruptionListener(CorruptionListener listener) {
     dataLoss.addListener(listener);
   }
 

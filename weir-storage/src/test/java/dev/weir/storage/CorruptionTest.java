@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Key;
@@ -143,6 +144,20 @@ class CorruptionTest extends StoreTestBase {
     fixture.verifySummary(0);
     fixture.loop.await(fixture.startApply(0, getKey(3), createFirstPut(3), Origin.REPAIR));
     fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void reportsTheMetadataOfACorruptValue() throws IOException {
+    fixture.writeKeys(0, 5, StoreTestBase::createFirstPut);
+    emptyCaches();
+    corruptValue(3);
+    var entries = new CopyOnWriteArrayList<KeyEntry>();
+    fixture.loop.execute(
+        () -> fixture.store.addCorruptionListener((index, previous) -> entries.add(previous)));
+
+    assertThat(fixture.read(0, getKey(3))).isEqualTo(KeyState.EMPTY);
+
+    assertThat(entries).containsExactly(new KeyEntry(getKey(3), createFirstPut(3).toMetadata()));
   }
 
   @Test

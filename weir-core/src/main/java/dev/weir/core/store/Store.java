@@ -318,7 +318,12 @@ public interface Store {
    * partition and set its watermark to 0. The listener runs before any read shows the loss. A
    * restart either detects the loss again or reports it through {@link #getRecoveredPosition}.
    */
-  void addDataLossListener(IntConsumer listener);
+  default void addDataLossListener(IntConsumer listener) {
+    addCorruptionListener((partitionIndex, previous) -> listener.accept(partitionIndex));
+  }
+
+  /** As {@link #addDataLossListener}, with the damaged key where that is known. */
+  void addCorruptionListener(CorruptionListener listener);
 
   /**
    * Stops reporting the losses so far to later processes. The caller has repaired them, and all

@@ -3,6 +3,7 @@ package dev.weir.sim.disk;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ChangeLog;
+import dev.weir.core.store.CorruptionListener;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
@@ -37,7 +38,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -65,7 +65,7 @@ public final class MemoryStore implements Store {
   private final ChangeLog changeLog;
   private final MemoryRuns runs;
   private final NavigableMap<Integer, MemoryPartition> partitions = new TreeMap<>();
-  private final List<IntConsumer> dataLossListeners = new ArrayList<>();
+  private final List<CorruptionListener> dataLossListeners = new ArrayList<>();
 
   /** A tenth of the default heap lets tests reach the limits with little data. */
   private final ValueBudget valueBudget = new ValueBudget(/* heapBytes= */ 64 << 20);
@@ -125,6 +125,18 @@ public final class MemoryStore implements Store {
 
   /** Drops {@code key}, as the detection of a bad checksum does. */
   public void corruptKey(int partitionIndex, Key key) {
+    dropKey(partitionIndex, key, null);
+  }
+
+  /** As {@link #corruptKey}, for damage that leaves the metadata readable. */
+  public void corruptValue(int partitionIndex, Key key) {
+    dropKey(
+        partitionIndex,
+        key,
+        new KeyEntry(key, getPartition(partitionIndex).getState(key).toMetadata()));
+  }
+
+  private void dropKey(int partitionIndex, Key key, @Nullable KeyEntry previous) {
     MemoryPartition partition = getPartition(partitionIndex);
     partition.setState(key, KeyState.EMPTY);
     partition.watermarkMs = 0;
@@ -133,7 +145,7 @@ public final class MemoryStore implements Store {
     log.append(() -> image.getPartition(partitionIndex).remove(key));
     image.isCorrupt = true;
     corruptionCount++;
-    dataLossListeners.forEach(listener -> listener.accept(partitionIndex));
+    dataLossListeners.forEach(listener -> listener.onCorruption(partitionIndex, previous));
   }
 
   @Override
@@ -520,7 +532,7 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public void addDataLossListener(IntConsumer listener) {
+  public void addCorruptionListener(CorruptionListener listener) {
     dataLossListeners.add(listener);
   }
 

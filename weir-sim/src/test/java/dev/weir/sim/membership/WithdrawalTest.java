@@ -153,6 +153,69 @@ class WithdrawalTest {
     large.driver.expectFailure(REFUSED, it -> it.removeNode(dead.getId(), true, false));
   }
 
+  @Test
+  void repairedValueDoesNotPreventTheFenceAlsoAfterARestart() {
+    fixture.driver.writeKeys(1, "value");
+    fallback.cutPower();
+    cluster.runFor(Duration.ofSeconds(25));
+
+    replica.getStore().corruptValue(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY));
+    cluster.runFor(Duration.ofSeconds(20));
+    replica.crash();
+    replica.start();
+
+    fixture.waitForPhase(fallback, Phase.FENCED);
+    assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("value");
+  }
+
+  /** To the other nodes, the last two equal a fault of the replica long after a death. */
+  @ParameterizedTest
+  @ValueSource(strings = {"corrupt value", "erased disk", "death"})
+  void withdrawnNodeThatWroteUnobservedIsNotFencedAfterAFaultOfItsPartner(String fault) {
+    var large = new AbsenceFixture(SimulatedCluster.builder().nodeCount(9), Duration.ofSeconds(40));
+    SimulatedHost withdrawn = large.cluster.getFallbacks(KEY).get(0);
+    // Two replicas of one partition would not be restored.
+    SimulatedHost partner =
+        large.cluster.getReplicas(KEY).stream()
+            .filter(
+                host -> !large.cluster.getView().getPeers(withdrawn.getId()).contains(host.getId()))
+            .findFirst()
+            .orElseThrow();
+    withdrawn.cutPower();
+    large.cluster.runFor(Duration.ofSeconds(25));
+    large.isolateHosts(List.of(partner, withdrawn));
+    withdrawn.start();
+    large.cluster.runFor(Duration.ofSeconds(3));
+    assertThat(large.cluster.writeValue(partner, KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+    withdrawn.cutPower();
+
+    switch (fault) {
+      case "corrupt value" ->
+          partner
+              .getStore()
+              .corruptValue(large.cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY));
+      case "erased disk" -> {
+        partner.replaceDisk(new DiskImage());
+        partner.start();
+      }
+      default -> partner.cutPower();
+    }
+    large.cluster.getNetwork().heal();
+    large.waitForPhase(withdrawn, Phase.RESTORED);
+    large.cluster.runFor(Duration.ofSeconds(45));
+
+    assertThat(large.cluster.getView().getFences().fencedNodes()).isEmpty();
+    SimulatedHost reader =
+        large.cluster.getReplicas(KEY).stream()
+            .filter(host -> host != partner)
+            .findFirst()
+            .orElseThrow();
+    assertThat(large.cluster.readValues(reader, KEY)).isEmpty();
+    withdrawn.start();
+    large.cluster.runFor(Duration.ofSeconds(15));
+    assertThat(large.cluster.readValues(reader, KEY)).containsExactly("value");
+  }
+
   private void fenceReplicaWithLastCopy() {
     releaseHost(replica);
     fixture.isolateHosts(List.of(replica, fallback));

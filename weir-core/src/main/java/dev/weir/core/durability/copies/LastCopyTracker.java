@@ -23,6 +23,7 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reboot most likely loses nothing, so it does not wait for a node that was {@linkplain
  * Absence#replicated replicated} before. The view marks that node as unconfirmed instead, which
- * prevents only its removal. The same holds for corruption in a partition that does not list it.
+ * prevents only its removal. The same holds for corruption in a partition that does not list it, or
+ * of a value that the present replicas have.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -128,7 +130,7 @@ public final class LastCopyTracker implements DataLossCheck {
     @Nullable Set<NodeId> relatedNodes;
 
     /** Set if corruption that this process detected is the only known loss. */
-    @Nullable Set<Integer> corruptPartitions;
+    @Nullable CorruptKeys corruptKeys;
 
     Loss(long id, long nanos, boolean areDisksIntact) {
       this.areDisksIntact = areDisksIntact;
@@ -171,9 +173,7 @@ public final class LastCopyTracker implements DataLossCheck {
     return loss == null
         ? new Saved(lineageId, true, null)
         : new Saved(
-            null,
-            loss.areDisksIntact,
-            new Progress(lineageId, loss.confirmedNodes, loss.relatedNodes));
+            null, !hasLostDisk(), new Progress(lineageId, loss.confirmedNodes, loss.relatedNodes));
   }
 
   public void start(Supplier<CompletableFuture<Long>> readCommittedEpoch) {
@@ -190,7 +190,7 @@ public final class LastCopyTracker implements DataLossCheck {
             DiskProbe.probeDisk(context.loop(), context.store())
                 .thenApply(isWorking -> getPositions(node, isWorking)));
     repair.getCatchUp().addRollbackListener(() -> recordLoss(/* isDiskLost= */ true));
-    context.store().addDataLossListener(this::recordCorruption);
+    context.store().addCorruptionListener(this::recordCorruption);
     membership.addListener(this::followView);
     followView();
     pollRelatedNodes(readCommittedEpoch);
@@ -237,16 +237,18 @@ public final class LastCopyTracker implements DataLossCheck {
   }
 
   private boolean hasLostDisk() {
-    return loss != null && !loss.areDisksIntact;
+    return loss != null
+        && !loss.areDisksIntact
+        && (loss.corruptKeys == null || !loss.corruptKeys.isEmpty());
   }
 
   /** Corruption cannot have hit a write of {@code node} in a partition that does not list it. */
   private boolean hasLostSharedData(ClusterView view, NodeId node) {
-    Set<Integer> corruptPartitions = loss == null ? null : loss.corruptPartitions;
-    return corruptPartitions == null
+    CorruptKeys corruptKeys = loss == null ? null : loss.corruptKeys;
+    return corruptKeys == null
         ? hasLostDisk()
         : view.getHolders().findListingPlacements(node).stream()
-            .anyMatch(placement -> corruptPartitions.contains(placement.partitionIndex()));
+            .anyMatch(placement -> corruptKeys.affectsPartition(placement.partitionIndex()));
   }
 
   public CopyStatus getStatus() {
@@ -504,14 +506,33 @@ public final class LastCopyTracker implements DataLossCheck {
     }
   }
 
-  private void recordCorruption(int partitionIndex) {
-    Set<Integer> corruptPartitions =
-        loss == null || loss.areDisksIntact ? new TreeSet<>() : loss.corruptPartitions;
+  private void recordCorruption(int partitionIndex, @Nullable KeyEntry previous) {
+    CorruptKeys corruptKeys =
+        loss == null || loss.areDisksIntact ? new CorruptKeys() : loss.corruptKeys;
     recordLoss(/* isDiskLost= */ true);
-    if (corruptPartitions != null) {
-      corruptPartitions.add(partitionIndex);
-      Objects.requireNonNull(loss).corruptPartitions = corruptPartitions;
+    if (corruptKeys != null) {
+      corruptKeys.recordCorruption(partitionIndex, previous);
+      Objects.requireNonNull(loss).corruptKeys = corruptKeys;
     }
+  }
+
+  private CompletableFuture<Void> checkCorruptKeys() {
+    ClusterView view = membership.getView();
+    CorruptKeys corruptKeys = loss == null ? null : loss.corruptKeys;
+    if (view == null
+        || corruptKeys == null
+        || corruptKeys.isEmpty()
+        || view.getControl().absence().absences().isEmpty()) {
+      return completedFuture(null);
+    }
+    return corruptKeys
+        .removeReplicatedKeys(context, view, repair.getPartitionSync())
+        .thenRun(
+            () -> {
+              if (corruptKeys.isEmpty()) {
+                blob.requestWrite();
+              }
+            });
   }
 
   private void recordLoss(boolean isDiskLost) {
@@ -531,6 +552,7 @@ public final class LastCopyTracker implements DataLossCheck {
     Futures.detachFuture(
         context.loop(),
         confirmRelatedNodes(view, loss, readCommittedEpoch)
+            .thenCompose(unused -> checkCorruptKeys())
             .whenComplete(
                 (unused, failure) ->
                     context
