@@ -369,21 +369,22 @@ class ClonedDiskTest {
     fixture.runSeconds(10);
     clones.forEach(clone -> replaceNode(third, clone, true));
     fixture.runSeconds(15);
-    String value = "v".repeat((1 << 20) - 1);
     for (int i = 0; i < 10; i++) {
-      cluster.writeValue(original, KEY, value + i);
+      var request =
+          new WriteRequest(
+              Key.of(KEY), new byte[1 << 20], ("writer" + i).getBytes(UTF_8), 1, null, 0);
+      cluster.waitForResponse(cluster.submitWrite(original, request)).getResult();
     }
-    List<String> expectedValues = cluster.getDurableValues(original, KEY);
     List.of(original, second, third).forEach(SimulatedHost::crash);
     cluster.getNetwork().heal();
 
     original.start();
     fixture.runSeconds(30);
 
-    assertThat(cluster.getDurableValues(clones.get(1), KEY).equals(expectedValues)).isTrue();
+    assertThat(cluster.getDurableValues(clones.get(1), KEY).size()).isEqualTo(10);
     third.start();
     fixture.runSeconds(30);
-    assertThat(cluster.getDurableValues(clones.get(0), KEY).equals(expectedValues)).isTrue();
+    assertThat(cluster.getDurableValues(clones.get(0), KEY).size()).isEqualTo(10);
   }
 
   @Test

@@ -88,6 +88,7 @@ class FrameFuzzTest {
     runLargeKey(RepairFixture.configureThreeNodes().build());
     runDelayCheck(RepairFixture.configureThreeNodes().build());
     runUpgrade(RepairFixture.configureThreeNodes().previousRelease().build());
+    runDisplacedHandoff(SimulatedCluster.builder().nodeCount(4).build());
     SimulatedHost added = cluster.addHost();
     cluster.runFor(Duration.ofSeconds(2));
     cluster.callNode(added, node -> node.getOperations().addNodes(List.of(added.getId()), false));
@@ -125,6 +126,33 @@ class FrameFuzzTest {
           .forEach(type -> codecsByMessageId.put(type.id(), type.codec()));
     }
     assertThat(framesByMessageId.keySet()).containsAll(codecsByMessageId.keySet());
+  }
+
+  /** The key is large enough for a fetch in parts. */
+  private void runDisplacedHandoff(SimulatedCluster four) {
+    SimulatedHost displaced = four.getReplicas("key").get(0);
+    SimulatedHost partner = four.getFallbacks("key").get(0);
+    SimulatedHost other = four.getReplicas("key").get(1);
+    DiskImage image = displaced.getDisk().getImage().copy();
+    four.getReplicas("key").subList(1, 3).forEach(four::isolateHost);
+    for (int i = 0; i < 3; i++) {
+      var request =
+          new WriteRequest(
+              Key.of("key"), new byte[1 << 20], new byte[] {(byte) ('a' + i)}, 1, null, 0);
+      four.waitForResponse(four.submitWrite(displaced, request)).getResult();
+    }
+    four.writeValue(displaced, "{key}small", "value");
+    displaced.crash();
+    partner.replaceDisk(new DiskImage());
+    four.getNetwork().heal();
+    partner.start();
+    four.startClone(displaced, image);
+    four.runFor(Duration.ofSeconds(10));
+    four.callNode(
+        other, node -> node.getOperations().replaceNode(displaced.getId(), null, true, false));
+    four.getNetwork().setFrameListener(this::recordFrame);
+    displaced.start();
+    four.runFor(Duration.ofSeconds(20));
   }
 
   private void runUpgrade(SimulatedCluster previous) {
