@@ -1,6 +1,6 @@
 # ST-3: A fast clock turns a lost segment into an expired one
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The independent storage tester (a model).
 
@@ -10,9 +10,14 @@ Status: partly fixed
 
 **Fix.** Recovery goes by the removal record of ST-1. Between otherwise equal copies of a version, the one with a payload wins in either order.
 
-The start that upgrades a directory from format 1 or 2 has no removal record to go by. A segment that is lost at exactly that start, on a host with a fast clock, still passes for expired. docs/upgrade.md asks for correct clocks.
-`CorruptionTest.reportsLostSegmentOfFormat2WhenWallClockIsFast` is the expected failure. Taking every missing segment for lost was not tried: those releases removed expired segments between checkpoints, so an upgrade that stops all nodes would raise a false `DATA_LOSS`.
+The start that upgrades a directory from format 1 or 2 has no removal record to go by, and at first still used the wall clock. Taking every missing segment for lost was not tried: those releases removed expired segments between checkpoints,
+so an upgrade that stops all nodes would raise a false `DATA_LOSS`. That start now asks whether the segment had expired while the former process ran. It goes by the file times, which that process's clock set:
+a removal modifies the directory, and a running process syncs its log in each watermark round.
 
-**Tests.** `CorruptionTest.reportsLostSegmentWhenWallClockIsFast` failed before the fix. `KeyStateTest.copyWithPayloadWinsInEitherOrder` covers the merge. `fast_clock_hides_lost_segment.py` passes.
+A clock that was already fast under the former release made it remove such segments itself, which no later start can tell from an expiry. A copy that resets the file times under a fast clock leaves the same state.
+A segment that expires in the minute after the stop, and is then lost, passes for expired if its loss modified the directory after that expiry by the host's clock.
 
-**Cost.** See ST-1.
+**Tests.** `CorruptionTest.reportsLostSegmentWhenWallClockIsFast` failed before the fix. `KeyStateTest.copyWithPayloadWinsInEitherOrder` covers the merge. `reportsLostSegmentOfFormat2WhenWallClockIsFast` failed before the second fix. Its store now has the file times of a process that stopped before the expiry; with the former times, a correct removal leaves the same state.
+`fast_clock_hides_lost_segment.py` passes, also with `--upgrade`.
+
+**Cost.** See ST-1. A former process that removed a segment while it could not write its log for a minute causes a needless catch-up.

@@ -194,13 +194,17 @@ final class Recovery {
     return replayIds;
   }
 
-  /** Formats 1 and 2 kept no record of a removal, so only their last checkpoint needs a clock. */
+  /**
+   * Formats 1 and 2 kept no record of a removal. Their process removed only what had expired while
+   * it ran, whatever the wall clock shows now.
+   */
   private boolean wasRemovedAtExpiry(Segment segment) {
     return resources.files.hasExpiryMarker(segment.id())
         || (!manifest.hasExpiryMarkers()
             && !manifest.replayStart().isReplayed(segment.id())
             && segment.expiry().lastExpiryMs()
-                <= System.currentTimeMillis() + Version.MAX_CLOCK_SKEW_MS);
+                <= Math.min(System.currentTimeMillis(), resources.files.getLastRemovalBoundMs())
+                    + Version.MAX_CLOCK_SKEW_MS);
   }
 
   private void checkFileLength(int segmentId, long expectedBytes) throws IOException {

@@ -23,6 +23,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -34,8 +35,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorruptionTest extends StoreTestBase {
   private record ValuePosition(Path file, int offset) {}
@@ -341,19 +342,40 @@ class CorruptionTest extends StoreTestBase {
     assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "ST-3: format 2 has no record of a removal, so its last checkpoint needs a clock",
-      withExceptions = AssertionError.class)
-  void reportsLostSegmentOfFormat2WhenWallClockIsFast() throws IOException {
-    Path segment = writeExpiringSegments(System.currentTimeMillis() - 86_400_000);
+  /** Stops a store of format 2 at the wall time {@code stopMs}, and returns an expiring segment. */
+  private Path stopFormat2Store(long expiresAtMs, long stopMs) throws IOException {
+    Path segment = writeExpiringSegments(expiresAtMs);
     RowEditor.convertManifestToFormat2(fixture.store.resources.database);
     fixture.close();
-    Files.delete(segment);
+    for (Path file : DurableFiles.listFiles(segment.getParent())) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(stopMs));
+    }
+    return segment;
+  }
+
+  @Test
+  void reportsLostSegmentOfFormat2WhenWallClockIsFast() throws IOException {
+    long expiresAtMs = System.currentTimeMillis() - 86_400_000;
+    Files.delete(stopFormat2Store(expiresAtMs, expiresAtMs - 120_000));
 
     fixture.restart();
 
     assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-10000, true", "0, false"})
+  void segmentOfFormat2IsLostIfItWasRemovedBeforeItsExpiry(long removalDelayMs, boolean isLost)
+      throws IOException {
+    long expiresAtMs = System.currentTimeMillis() - 86_400_000;
+    Path segment = stopFormat2Store(expiresAtMs, expiresAtMs - 30_000);
+    Files.delete(segment);
+    Files.setLastModifiedTime(
+        segment.getParent(), FileTime.fromMillis(expiresAtMs + removalDelayMs));
+
+    fixture.restart();
+
+    assertThat(fixture.store.getRecoveredPosition().equals(LogPosition.EMPTY)).isEqualTo(isLost);
   }
 
   /** Returns a write of the value that {@link #corruptValue} finds for key 0. */

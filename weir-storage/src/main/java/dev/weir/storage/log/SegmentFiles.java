@@ -55,6 +55,9 @@ public final class SegmentFiles implements AutoCloseable {
   private static final int CONTROL_SEGMENT_COUNT = 3;
   private static final long REPLAY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** Every release syncs its log in each watermark round, so at least twice in this time. */
+  private static final long MAX_LOG_IDLE_MS = 60_000;
+
   /** Opens files. Tests substitute a disk that fails, fills up or loses unsynced writes. */
   public interface ChannelOpener {
     FileChannel open(Path file, Set<OpenOption> options) throws IOException;
@@ -87,6 +90,7 @@ public final class SegmentFiles implements AutoCloseable {
   private final IntList initialSegmentIds = new IntArrayList();
   private final ReadErrors readErrors;
   private final BadSectors badSectors;
+  private final long lastRemovalBoundMs;
   private final Set<Integer> badSectorSegmentIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> expiredSegmentIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CommitPathVerifier> createdFiles = new ConcurrentHashMap<>();
@@ -106,6 +110,8 @@ public final class SegmentFiles implements AutoCloseable {
     this.directory = directory;
     this.opener = opener;
     this.faults = faults;
+    long directoryModifiedMs = Files.getLastModifiedTime(directory).toMillis();
+    long logModifiedMs = 0;
     for (Path file : DurableFiles.listFiles(directory)) {
       String name = file.getFileName().toString();
       Matcher matcher = SEGMENT_NAME.matcher(name);
@@ -119,11 +125,21 @@ public final class SegmentFiles implements AutoCloseable {
         initialSegmentIds.add(segmentId);
         if (Addresses.isLogSegment(segmentId)) {
           initialFileBytes.put(segmentId, Files.size(file));
+          logModifiedMs = Math.max(logModifiedMs, Files.getLastModifiedTime(file).toMillis());
         }
       } else if (name.endsWith(SPARE_SUFFIX)) {
         spareFiles.add(file);
       }
     }
+    lastRemovalBoundMs = Math.min(directoryModifiedMs, logModifiedMs + MAX_LOG_IDLE_MS);
+  }
+
+  /**
+   * Returns a wall time after which no earlier process has removed a segment. A removal modifies
+   * the directory, and needs a process that is running.
+   */
+  public long getLastRemovalBoundMs() {
+    return lastRemovalBoundMs;
   }
 
   static ByteBuffer allocateAligned(int byteCount) {
