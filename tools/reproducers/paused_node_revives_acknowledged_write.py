@@ -7,17 +7,20 @@ half of them get OK for a restarted sequence 0. Then the node resumes. Those key
 must stay empty (promises B1, A6, A18, T3 and X3). Run it from the project root.
 
 tombstone.grace_ms is 5000 and node.absence_timeout_ms is 10000, to shorten the pause.
+A node purges keys only while its disk is low, so the volumes of the running nodes shrink until the keys are forgotten.
 
 --control   sends the writes to a running node instead of the proxy, so the paused node gets no client request.
 --restart   kills and restarts the paused node instead of resuming it, which discards its socket buffers.
 --defaults  keeps both settings at their defaults, and pauses for up to 30 minutes.
 """
+import shutil
 import signal
+import subprocess
 import sys
 import time
 
 from lib.clients_support import Proxy
-from lib.cluster import Cluster
+from lib.cluster import SMALL_CACHE_SETTINGS, Cluster
 from lib.harness import (
     IS_CONTROL,
     build_keys,
@@ -28,10 +31,15 @@ from lib.harness import (
     run_main,
     wait_until,
 )
+from lib.history_files import mount_volumes
+from lib.volumes import enter_mount_namespace
 
 USES_DEFAULTS = "--defaults" in sys.argv
 TTL_S = 20
 KEY_COUNT = 100
+RUNNING_NODES = ["n0", "n1"]
+VOLUME_BYTES = 2048 << 20
+RESERVED_MIB = 64  # A node reserves at most a tenth of its volume, and its disk is low below twice the reserve.
 
 
 def read_sequences(cluster, keys):
@@ -41,9 +49,33 @@ def read_sequences(cluster, keys):
     return {key: [int(sibling[2]) for sibling in reply[1]] for key, reply in zip(keys, replies) if reply[1]}
 
 
+def resize_volume(directory, size_bytes):
+    subprocess.run(["mount", "-o", f"remount,size={size_bytes}", directory], check=True)
+
+
+def wait_for_purge(cluster):
+    directories = [cluster.get_data_directory(node) for node in RUNNING_NODES]
+    for directory in directories:
+        resize_volume(directory, shutil.disk_usage(directory).used + (RESERVED_MIB << 20))
+    is_forgotten = wait_until(
+        lambda: not any(cluster.get_metric(node, "weir_store_keys") for node in RUNNING_NODES),
+        1800 if USES_DEFAULTS else 240,
+        2,
+    )
+    require_precondition(is_forgotten, "the expired keys were not collected")
+    for directory in directories:
+        resize_volume(directory, VOLUME_BYTES)
+    require_precondition(
+        wait_until(lambda: "DISK_FULL" not in cluster.get_failed_checks(), 30), "DISK_FULL outlasted the resize"
+    )
+
+
 def run_scenario():
+    enter_mount_namespace()
     settings = [] if USES_DEFAULTS else ["tombstone.grace_ms=5000", "node.absence_timeout_ms=10000"]
-    with Cluster(settings) as cluster:
+    with Cluster() as cluster, mount_volumes(cluster, VOLUME_BYTES >> 20, RUNNING_NODES):
+        cluster.settings = [*SMALL_CACHE_SETTINGS, f"storage.reserved_disk_mib={RESERVED_MIB}", *settings]
+        cluster.footprint = "small"
         cluster.form_cluster(3)
         keys = build_keys("vehicle", KEY_COUNT)
         with Proxy(cluster) as proxy, cluster.open_connection(
@@ -60,12 +92,7 @@ def run_scenario():
                 time.sleep(1)
             require_precondition(len(keys) >= KEY_COUNT // 4, "too few keys got OK for both sequences")
             require_precondition(read_sequences(cluster, keys) == dict.fromkeys(keys, [2]), "sequence 2 is missing")
-            is_forgotten = wait_until(
-                lambda: not any(cluster.get_metric(node, "weir_store_keys") for node in ("n0", "n1")),
-                1800 if USES_DEFAULTS else 240,
-                2,
-            )
-            require_precondition(is_forgotten, "the expired keys were not collected")
+            wait_for_purge(cluster)
             require_precondition(not read_sequences(cluster, keys), "the keys have not expired")
             log_message("the keys have expired and are collected")
             restarted_keys, empty_keys = keys[::2], keys[1::2]
