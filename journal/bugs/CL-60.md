@@ -22,6 +22,9 @@ A request that the network holds for the grace period is still a new write, like
 
 **Tests.** `StaleInputGuardTest` and `ClientFaultTest.resetsAConnectionThatItAbandons` failed without the fix. `paused_node_revives_acknowledged_write.py` passed once with the fix.
 
-That script has been inconclusive since a purge needs scarce disk space, because its keys are no longer collected. Without the purge it passes also with the fix disabled, so that variant was dropped. With the running nodes' volumes filled to half of the reserve, or to 8 MiB above it, the keys were not collected within about 115 s; the cause was not traced.
+That script was inconclusive for a while after [VE-56](VE-56.md), because a purge needs scarce disk space. Without the purge it passes also with the fix disabled, so that variant was dropped.
+Two attempts with filled volumes saw no purge either, which looked like a bug of the purge. They had left 512 and 1,032 MiB of a 2.5 GiB volume free, but a node reserves at most a tenth of its volume, so that disk is low only below 512 MiB.
+A repeat of the second showed no `DISK_FULL` in 125 s. With a reserve of 64 MiB and 32 or 72 MiB free, the keys were purged 45 s after the volumes filled.
+The script now shrinks the volumes. It passed on this release, and failed on 0.4.0 with 1 of 50 acknowledged writes lost (1 run each).
 
 **Cost.** Idle clients must reconnect after such a pause. Four clock readings per socket read, and one `getsockopt` per connection. Not measured.

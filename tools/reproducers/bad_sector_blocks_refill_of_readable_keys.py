@@ -5,9 +5,11 @@ n0 and n1 acknowledge history while n2 is down. The disk of n1 is then destroyed
 n0 returns EIO. n0 must keep that block, but n1 and n2 must get every key that n0 can read within --wait seconds (default
 90). storage.read_error_timeout_ms is 5,000, and storage.checkpoint_interval_ms is 2,000 to shorten the set-up.
 
---control leaves the bad sector out.
+--values   puts the bad sector in a file of values.
+--control  leaves the bad sector out.
 """
 import shutil
+import sys
 
 from lib.cluster import Cluster, delete_evidence
 from lib.harness import IS_CONTROL, execute_commands, log_message, read_keys, require_precondition, run_main, wait_until
@@ -30,7 +32,7 @@ def run_scenario():
         delete_evidence(cluster.get_data_directory("n1"))
         cluster.start_nodes(["n0"])
         if not IS_CONTROL:
-            sector.set_block(find_run_file(cluster, "n0", has_values=False), 0.2)
+            sector.set_block(find_run_file(cluster, "n0", has_values="--values" in sys.argv), 0.2)
         replies = execute_commands(cluster.ports["n0"], [("KV.LOCAL", key) for key in KEYS])
         readable_keys = [key for key, reply in zip(KEYS, replies) if not isinstance(reply, str) and reply[1]]
         log_message(f"n0 reads {len(readable_keys)} of {len(KEYS)} keys")

@@ -16,6 +16,7 @@ import dev.weir.storage.index.StoredStates;
 import dev.weir.storage.index.TimeTags;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.run.Run;
+import dev.weir.storage.run.RunReader;
 import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -83,10 +85,28 @@ final class KeyScanner {
 
   private final StoreResources resources;
   private final KeyIndex index;
+  private final StoredStates storedStates;
 
   KeyScanner(StoreResources resources, KeyIndex index) {
+    this(resources, index, resources.storedStates);
+  }
+
+  private KeyScanner(StoreResources resources, KeyIndex index, StoredStates storedStates) {
+    this.storedStates = storedStates;
     this.resources = resources;
     this.index = index;
+  }
+
+  /**
+   * Runs {@code scan} on a scanner that omits unreadable blocks of runs, and says so in the page.
+   */
+  CompletableFuture<ScanPage> scanReadableKeys(
+      Function<KeyScanner, CompletableFuture<ScanPage>> scan) {
+    var readError = new AtomicReference<@Nullable String>();
+    RunReader runs =
+        storedStates.runs().withScanErrorHandler(error -> readError.set(error.getMessage()));
+    return scan.apply(new KeyScanner(resources, index, new StoredStates(resources.database, runs)))
+        .thenApply(page -> new ScanPage(page.entries(), page.nextCursor(), readError.get()));
   }
 
   /** Returns the first page of {@code range}, current in the task that completes the future. */
@@ -98,7 +118,7 @@ final class KeyScanner {
       IoExecutor readers) {
     long generation = index.cache.getDurableGeneration();
     return readers
-        .call(() -> resources.storedStates.readPage(partitionIndex, range, limit, skippedShares))
+        .call(() -> storedStates.readPage(partitionIndex, range, limit, skippedShares))
         .thenCompose(
             stored ->
                 index.cache.getDurableGeneration() == generation
@@ -329,7 +349,7 @@ final class KeyScanner {
         .backgroundReaders
         .call(
             () ->
-                resources.storedStates.readRunPageByTime(
+                storedStates.readRunPageByTime(
                     partitionIndex, range, fromMs, toMs, limit, skippedRunIds))
         .thenCompose(
             page -> {

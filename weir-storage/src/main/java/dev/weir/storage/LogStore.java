@@ -351,8 +351,15 @@ public final class LogStore implements Store, AutoCloseable {
       Set<Long> skippedRunIds) {
     return runner.runReadQuery(
         () ->
-            scanner.scanByHash(
-                partitionIndex, firstHash, lastHash, cursor, Math.max(1, limit), skippedRunIds));
+            scanner.scanReadableKeys(
+                readable ->
+                    readable.scanByHash(
+                        partitionIndex,
+                        firstHash,
+                        lastHash,
+                        cursor,
+                        Math.max(1, limit),
+                        skippedRunIds)));
   }
 
   @Override
@@ -365,8 +372,10 @@ public final class LogStore implements Store, AutoCloseable {
       Set<Long> skippedRunIds) {
     return runner.runReadQuery(
         () ->
-            scanner.scanByTime(
-                partitionIndex, fromMs, toMs, cursor, Math.max(1, limit), skippedRunIds));
+            scanner.scanReadableKeys(
+                readable ->
+                    readable.scanByTime(
+                        partitionIndex, fromMs, toMs, cursor, Math.max(1, limit), skippedRunIds)));
   }
 
   @Override

@@ -43,7 +43,7 @@ record StoreHealth(
     }
     String skippedBlock = resources.files.getBadSectors().getSkippedBlock();
     if (skippedBlock != null) {
-      return ("has skipped an unreadable block at its start (%s), and writes no checkpoint while"
+      return ("has skipped writes at its start (%s), and writes no checkpoint while"
               + " that may hold last copies; restart it once the block is readable")
           .formatted(skippedBlock);
     }

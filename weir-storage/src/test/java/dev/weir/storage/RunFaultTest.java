@@ -239,6 +239,31 @@ class RunFaultTest extends RunTestBase {
     return file;
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void listingForRepairOmitsOnlyTheKeysOfUnreadableBlocks(boolean isByTime) throws IOException {
+    flushReports(1, 30);
+    fixture.isRedundant = false;
+    restartWithDamage(getFile(listRuns().get(0).getLayout().keyShare()), Damage.BAD_SECTOR);
+    List<Key> readableKeys =
+        expected.keySet().stream().filter(key -> fixture.read(0, key) != null).toList();
+    assertThat(readableKeys).isNotEmpty().hasSizeLessThan(expected.size());
+    var readErrors = new CopyOnWriteArrayList<String>();
+
+    Map<Key, KeyState> listed =
+        fixture.collectPages(
+            cursor ->
+                (isByTime
+                        ? fixture.store.scanByTime(0, 0, Long.MAX_VALUE / 2, cursor, 100, Set.of())
+                        : fixture.store.scanByHash(0, 0, -1, cursor, 100, Set.of()))
+                    .whenComplete(
+                        (page, failure) -> readErrors.add(String.valueOf(page.readError()))));
+
+    assertThat(listed.keySet()).containsExactlyElementsOf(readableKeys);
+    assertThat(readErrors).anyMatch(error -> error.contains(StoreException.UNREADABLE_BLOCK_ERROR));
+    assertThatThrownBy(() -> fixture.scanPartition(0)).hasRootCauseInstanceOf(StoreException.class);
+  }
+
   @Test
   void keepsRunThatIsUnreadableDuringWholeStart() throws IOException {
     flushReports(1, 3);

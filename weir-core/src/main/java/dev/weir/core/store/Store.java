@@ -197,10 +197,14 @@ public interface Store {
    */
   default CompletableFuture<ScanPage> scanByHash(
       int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
-    return scanByHash(partitionIndex, firstHash, lastHash, cursor, limit, Set.of());
+    return scanByHash(partitionIndex, firstHash, lastHash, cursor, limit, Set.of())
+        .thenApply(ScanPage::requireComplete);
   }
 
-  /** May omit the live entries of {@code skippedRunIds}. */
+  /**
+   * May omit the live entries of {@code skippedRunIds}, and others with a {@link
+   * ScanPage#readError}.
+   */
   CompletableFuture<ScanPage> scanByHash(
       int partitionIndex,
       long firstHash,
@@ -216,10 +220,14 @@ public interface Store {
    */
   default CompletableFuture<ScanPage> scanByTime(
       int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
-    return scanByTime(partitionIndex, fromMs, toMs, cursor, limit, Set.of());
+    return scanByTime(partitionIndex, fromMs, toMs, cursor, limit, Set.of())
+        .thenApply(ScanPage::requireComplete);
   }
 
-  /** May omit the live entries of {@code skippedRunIds}. */
+  /**
+   * May omit the live entries of {@code skippedRunIds}, and others with a {@link
+   * ScanPage#readError}.
+   */
   CompletableFuture<ScanPage> scanByTime(
       int partitionIndex,
       long fromMs,

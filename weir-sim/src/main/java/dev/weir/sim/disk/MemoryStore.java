@@ -222,7 +222,12 @@ public final class MemoryStore implements Store {
                 IntStream.range(0, states.size())
                     .mapToObj(i -> dropExpiredValues(partitionIndex, keys.get(i), states.get(i)))
                     .toList())
-        .thenApply(states -> checkLoad(selector.apply(states), ValueBudget.Use.BACKGROUND_LOAD));
+        .thenApply(
+            states -> {
+              List<KeyState> selected = selector.apply(states);
+              disk.badSector.checkValues(keys.subList(0, selected.size()));
+              return checkLoad(selected, ValueBudget.Use.BACKGROUND_LOAD);
+            });
   }
 
   @Override
@@ -323,7 +328,7 @@ public final class MemoryStore implements Store {
       byte @Nullable [] cursor,
       int limit,
       Set<Long> skippedRunIds) {
-    return readKeys(
+    return readScanPage(
         () ->
             getPartition(partitionIndex)
                 .scanEntries(
@@ -345,7 +350,7 @@ public final class MemoryStore implements Store {
       int limit,
       Set<Long> skippedRunIds) {
     MemoryPartition partition = getPartition(partitionIndex);
-    return readKeys(
+    return readScanPage(
         () -> {
           long firstMs = Math.max(fromMs, partition.watermarkMs);
           return partition.scanEntries(
@@ -598,6 +603,10 @@ public final class MemoryStore implements Store {
 
   private <T> CompletableFuture<T> readDisk(Supplier<T> reader) {
     return disk.read(loop, false, reader);
+  }
+
+  private CompletableFuture<ScanPage> readScanPage(Supplier<ScanPage> scan) {
+    return readKeys(() -> disk.badSector.omitKeys(scan.get()));
   }
 
   <T> CompletableFuture<T> readKeys(Supplier<T> reader) {

@@ -63,6 +63,7 @@ public final class SimulatedDisk {
   private @Nullable String stalledBlobPrefix;
   @Nullable String fault;
   boolean isReplayIncomplete;
+  BadSector badSector = BadSector.NONE;
   Space space = Space.AMPLE;
   long usedBytes;
   long freeBytes = 1L << 40;
@@ -109,6 +110,10 @@ public final class SimulatedDisk {
     List<Runnable> resumedOperations = List.copyOf(stalledOperations);
     stalledOperations.clear();
     resumedOperations.forEach(Runnable::run);
+  }
+
+  public void setBadSector(BadSector newBadSector) {
+    badSector = newBadSector;
   }
 
   /** Sets what {@link MemoryStore#isReplayIncomplete} returns. No write is missing. */

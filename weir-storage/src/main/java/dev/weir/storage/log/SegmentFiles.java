@@ -326,24 +326,21 @@ public final class SegmentFiles implements AutoCloseable {
     while (!tryRead(address, block, Addresses.BLOCK_BYTES)) {
       badSectors.recordFailure(address);
       boolean isReplay = Thread.currentThread().equals(replayThread);
+      var failure =
+          new UnreadableBlockException(getPath(segmentId).toString(), Addresses.getOffset(address));
       if (isReplay ? badSectors.hasTimedOut(segmentId) : badSectors.isLost(segmentId)) {
         block.put(0, new byte[Addresses.BLOCK_BYTES]);
         badSectorSegmentIds.add(segmentId);
         if (isReplay) {
-          badSectors.recordSkippedBlock(describeBlock(address));
+          badSectors.recordSkippedBlock(String.valueOf(failure.getMessage()));
         }
         return;
       }
       if (!isReplay) {
-        throw new IOException("unreadable block: " + describeBlock(address));
+        throw failure;
       }
       LockSupport.parkNanos(REPLAY_RETRY_NANOS);
     }
-  }
-
-  private String describeBlock(long address) {
-    return "file=%s, offset=%d"
-        .formatted(getPath(Addresses.getSegmentId(address)), Addresses.getOffset(address));
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.storage.log.UnreadableBlockException;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Objects;
@@ -20,6 +21,7 @@ public final class RunCursor {
   private final Run run;
   private final KeyRange range;
   private final BlockSource blocks;
+  private final ReadErrorHandler errorHandler;
   private final int step;
   private final long skippedShareMask;
   private @Nullable KeyBlock block;
@@ -32,11 +34,17 @@ public final class RunCursor {
   private KeyBound position;
 
   public RunCursor(Run run, KeyRange range, BlockSource blocks) {
-    this(run, range, blocks, /* skippedShareMask= */ 0);
+    this(run, range, blocks, /* skippedShareMask= */ 0, ReadErrorHandler.RETHROW);
   }
 
   /** Omits the entries whose values are in the shares of {@code skippedShareMask}. */
-  RunCursor(Run run, KeyRange range, BlockSource blocks, long skippedShareMask) {
+  RunCursor(
+      Run run,
+      KeyRange range,
+      BlockSource blocks,
+      long skippedShareMask,
+      ReadErrorHandler errorHandler) {
+    this.errorHandler = errorHandler;
     this.skippedShareMask = skippedShareMask;
     this.run = run;
     this.range = range;
@@ -85,7 +93,13 @@ public final class RunCursor {
     if (isFirst && !run.hasLiveEntry(0, run.getLayout().entryCount())) {
       return false;
     }
-    RunDirectory directory = run.loadDirectory(blocks);
+    RunDirectory directory;
+    try {
+      directory = run.loadDirectory(blocks);
+    } catch (UnreadableBlockException e) {
+      errorHandler.handleError(e);
+      return false;
+    }
     blockIndex = isFirst ? findFirstBlock(directory) : blockIndex + step;
     if (blockIndex < 0 || blockIndex >= directory.getBlockCount() || !overlapsRange(directory)) {
       return false;
@@ -94,7 +108,12 @@ public final class RunCursor {
     block = null;
     if ((directory.getShareMask(blockIndex) & ~skippedShareMask) != 0
         && run.hasLiveEntry(firstEntryIndex, directory.getFirstEntryIndex(blockIndex + 1))) {
-      block = run.readKeyBlock(blockIndex, blocks);
+      try {
+        block = run.readKeyBlock(blockIndex, blocks);
+      } catch (UnreadableBlockException e) {
+        errorHandler.handleError(e);
+        return true;
+      }
       int boundaryIndex = range.isReversed() ? block.getEntryCount() : 0;
       indexInBlock =
           (isFirst ? block.countKeysBelow(getStartBound()) : boundaryIndex) + Math.min(0, step);

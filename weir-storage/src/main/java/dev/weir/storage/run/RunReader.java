@@ -26,6 +26,7 @@ public final class RunReader {
   private final BlockCache blocks;
   private final LongSupplier filterBytesPerPartition;
   private final Consumer<LostEntriesException> lossListener;
+  private final ReadErrorHandler scanErrorHandler;
 
   /** {@code lossListener} runs on the reading thread, before the read fails. */
   public RunReader(
@@ -33,10 +34,25 @@ public final class RunReader {
       BlockCache blocks,
       LongSupplier filterBytesPerPartition,
       Consumer<LostEntriesException> lossListener) {
+    this(table, blocks, filterBytesPerPartition, lossListener, ReadErrorHandler.RETHROW);
+  }
+
+  private RunReader(
+      RunTable table,
+      BlockCache blocks,
+      LongSupplier filterBytesPerPartition,
+      Consumer<LostEntriesException> lossListener,
+      ReadErrorHandler scanErrorHandler) {
+    this.scanErrorHandler = scanErrorHandler;
     this.table = table;
     this.blocks = blocks;
     this.filterBytesPerPartition = filterBytesPerPartition;
     this.lossListener = lossListener;
+  }
+
+  /** Returns a reader whose {@link #openScan} passes each unreadable block to {@code handler}. */
+  public RunReader withScanErrorHandler(ReadErrorHandler handler) {
+    return new RunReader(table, blocks, filterBytesPerPartition, lossListener, handler);
   }
 
   public BlockSource getBlocks() {
@@ -69,7 +85,11 @@ public final class RunReader {
   /** {@code skippedShares} gives the mask of a run's value shares whose entries are omitted. */
   public RunScan openScan(List<StoredRun> runs, KeyRange range, ToLongFunction<Run> skippedShares) {
     return new RunScan(
-        runs.stream().map(stored -> stored.run).toList(), range, () -> blocks, skippedShares);
+        runs.stream().map(stored -> stored.run).toList(),
+        range,
+        () -> blocks,
+        skippedShares,
+        scanErrorHandler);
   }
 
   /** As {@link #openScan}, for a long scan, which bypasses the cache. */

@@ -21,7 +21,7 @@ public final class RunScan {
 
   /** {@code blocks} gives the source of each run's key blocks. */
   public RunScan(List<Run> runs, KeyRange range, Supplier<BlockSource> blocks) {
-    this(runs, range, blocks, run -> 0);
+    this(runs, range, blocks, run -> 0, ReadErrorHandler.RETHROW);
   }
 
   /** {@code skippedShares} gives the mask of a run's value shares whose entries are omitted. */
@@ -29,7 +29,8 @@ public final class RunScan {
       List<Run> runs,
       KeyRange range,
       Supplier<BlockSource> blocks,
-      ToLongFunction<Run> skippedShares) {
+      ToLongFunction<Run> skippedShares,
+      ReadErrorHandler errorHandler) {
     Comparator<RunCursor> ascending = Comparator.comparing(RunCursor::getPosition, KeyBound.ORDER);
     order = range.isReversed() ? ascending.reversed() : ascending;
     cursors = new PriorityQueue<>(order);
@@ -38,7 +39,7 @@ public final class RunScan {
       boolean isSkipped = Long.bitCount(skippedMask) >= run.getLayout().valueShares().size();
       KeyRange narrowed = isSkipped ? null : run.getLayout().narrowRange(range);
       if (narrowed != null) {
-        cursors.add(new RunCursor(run, narrowed, blocks.get(), skippedMask));
+        cursors.add(new RunCursor(run, narrowed, blocks.get(), skippedMask, errorHandler));
       }
     }
   }

@@ -289,7 +289,13 @@ class RunFormatTest {
           return blocks.readContent(block);
         };
 
-    var scan = new RunScan(List.of(finishRun(writer)), KeyRange.ALL, () -> recorder, run -> 1);
+    var scan =
+        new RunScan(
+            List.of(finishRun(writer)),
+            KeyRange.ALL,
+            () -> recorder,
+            run -> 1,
+            ReadErrorHandler.RETHROW);
 
     for (int i = 15_000; i < 15_003; i++) {
       assertThat(scan.nextEntry().getKey()).isEqualTo(Key.of("{tag}" + i));

@@ -205,15 +205,39 @@ final class EntryFetcher {
       return CompletableFuture.completedFuture(null);
     }
     List<KeyEntry> remaining = new ArrayList<>(entries);
+    var unreadable = new UnreadableBlocks();
     return Futures.repeatUntilDone(
-        context.loop(),
-        () ->
-            fetchBatch(target, selectBatch(remaining, target.source().getBatchBytes()))
-                .thenApply(
-                    fetchedCount -> {
-                      remaining.subList(0, fetchedCount).clear();
-                      return remaining.isEmpty();
-                    }));
+            context.loop(),
+            () ->
+                fetchReadable(
+                        target, selectBatch(remaining, target.source().getBatchBytes()), unreadable)
+                    .thenApply(
+                        fetchedCount -> {
+                          remaining.subList(0, fetchedCount).clear();
+                          return remaining.isEmpty();
+                        }))
+        .thenRun(unreadable::checkComplete);
+  }
+
+  /** As {@link #fetchBatch}, but bisects the batch to omit only the keys of unreadable values. */
+  private CompletableFuture<Integer> fetchReadable(
+      Target target, List<KeyEntry> batch, UnreadableBlocks unreadable) {
+    return fetchBatch(target, batch)
+        .exceptionallyCompose(
+            failure -> {
+              if (!unreadable.tryDefer(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              if (batch.size() == 1) {
+                return CompletableFuture.completedFuture(1);
+              }
+              return Futures.forEachItem(
+                      context.loop(),
+                      Futures.splitList(batch, (batch.size() + 1) / 2),
+                      1,
+                      half -> unreadable.deferFailure(fetchEntries(target, half)))
+                  .thenApply(fetched -> batch.size());
+            });
   }
 
   private static List<KeyEntry> selectBatch(List<KeyEntry> entries, long maxBytes) {

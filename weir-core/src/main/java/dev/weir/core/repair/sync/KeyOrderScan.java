@@ -6,6 +6,7 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +48,11 @@ record KeyOrderScan(
                     ? CompletableFuture.completedFuture(page)
                     : advancePosition(position, new Key(page.nextCursor()))
                         .thenApply(
-                            next -> new ScanPage(page.entries(), Position.CODEC.toBytes(next))));
+                            next ->
+                                new ScanPage(
+                                    page.entries(),
+                                    Position.CODEC.toBytes(next),
+                                    page.readError())));
   }
 
   private static Position decodePosition(byte[] cursor) {
@@ -85,6 +90,11 @@ record KeyOrderScan(
             page ->
                 new Position(
                     lastKey,
-                    page.entries().isEmpty() ? page.lastKey() : page.entries().get(0).key()));
+                    page.entries().isEmpty() ? page.lastKey() : page.entries().get(0).key()))
+        .exceptionallyCompose(
+            failure ->
+                StoreException.isUnreadableBlock(failure)
+                    ? CompletableFuture.completedFuture(new Position(lastKey, null))
+                    : CompletableFuture.failedFuture(failure));
   }
 }

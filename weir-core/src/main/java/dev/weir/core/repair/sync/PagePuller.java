@@ -34,6 +34,7 @@ final class PagePuller {
   private final EntryFetcher.Target target;
   private final EntryFetcher fetcher;
   private final BiConsumer<KeyEntry, KeyState> observer;
+  private final UnreadableBlocks unreadable = new UnreadableBlocks();
   private long valuesBeforeMs;
   private @Nullable StoreException refusal;
 
@@ -78,23 +79,26 @@ final class PagePuller {
   }
 
   private CompletableFuture<Void> deferRefusal(CompletableFuture<Void> storage) {
-    return storage.exceptionallyCompose(
-        failure -> {
-          if (OperationException.unwrap(failure) instanceof StoreException cause
-              && (refusal != null || fetcher.refusedListings.isDue(target))) {
-            refusal = cause;
-            return CompletableFuture.completedFuture(null);
-          }
-          return CompletableFuture.failedFuture(failure);
-        });
+    return unreadable
+        .deferFailure(storage)
+        .exceptionallyCompose(
+            failure -> {
+              if (OperationException.unwrap(failure) instanceof StoreException cause
+                  && (refusal != null || fetcher.refusedListings.isDue(target))) {
+                refusal = cause;
+                return CompletableFuture.completedFuture(null);
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
   }
 
-  /** Throws if the store has refused a part of any page. */
+  /** Throws if the store has refused a part of any page, or a value was unreadable. */
   void finishPull() {
     if (refusal != null) {
       fetcher.refusedListings.recordListing(target, session.startNanos);
       throw refusal;
     }
+    unreadable.checkComplete();
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.weir.core.repair.sync;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.AddressRule;
+import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.StampRule;
@@ -210,8 +211,15 @@ final class SyncProtocol {
               (page, output) -> {
                 ENTRIES.encode(page.entries(), output);
                 writeCursor(page.nextCursor(), output);
+                if (page.readError() != null) { // Only from protocol version 7.
+                  Wire.writeString(output, page.readError());
+                }
               },
-              input -> new ScanPage(ENTRIES.decode(input), readCursor(input))));
+              input ->
+                  new ScanPage(
+                      ENTRIES.decode(input),
+                      readCursor(input),
+                      FrameTrailer.hasSuffix(input) ? Wire.readString(input) : null)));
 
   static final RpcMethod<FinishRequest, FinishResponse> FINISH =
       createMethod(

@@ -255,15 +255,17 @@ final class SyncSession {
   private CompletableFuture<Void> scanRanges(
       List<ScanRange> ranges, PageReader reader, PageHandler handler) {
     expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
+    var unreadable = new UnreadableBlocks();
     return Futures.forEachItem(
-        context.loop(),
-        ranges,
-        ScanRange.PARALLEL_RANGE_COUNT,
-        range -> scanRange(range, reader, handler));
+            context.loop(),
+            ranges,
+            ScanRange.PARALLEL_RANGE_COUNT,
+            range -> unreadable.deferFailure(scanRange(range, reader, handler, unreadable)))
+        .thenRun(unreadable::checkComplete);
   }
 
   private CompletableFuture<Void> scanRange(
-      ScanRange range, PageReader reader, PageHandler handler) {
+      ScanRange range, PageReader reader, PageHandler handler, UnreadableBlocks unreadable) {
     var position =
         new Object() {
           byte @Nullable [] cursor;
@@ -279,6 +281,7 @@ final class SyncSession {
                             page -> {
                               checkLocalState();
                               position.cursor = page.nextCursor();
+                              unreadable.recordError(page.readError());
                               return handler
                                   .apply(page.entries())
                                   .thenRun(() -> recordProgress(page.entries().size()));

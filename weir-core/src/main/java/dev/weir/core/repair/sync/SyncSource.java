@@ -24,6 +24,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.RunPage;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
@@ -162,6 +163,8 @@ public final class SyncSource {
                     .range()
                     .scanPage(
                         store, request.partitionIndex(), request.cursor(), request.skippedRunIds()))
+        .thenApply(
+            page -> context.node().protocol7Features().isOpen() ? page : page.requireComplete())
         .thenCompose(page -> loadValues(request, page));
   }
 
@@ -200,8 +203,13 @@ public final class SyncSource {
                 context.counters().bytesSent += states.get(i).getValueBytes();
               }
               entries.addAll(selected.subList(states.size(), selected.size()));
-              return new ScanPage(entries, page.nextCursor());
-            });
+              return new ScanPage(entries, page.nextCursor(), page.readError());
+            })
+        .exceptionallyCompose(
+            failure ->
+                StoreException.isUnreadableBlock(failure)
+                    ? CompletableFuture.completedFuture(page)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Bypasses the scheduler, because a queue would let the overwrite log overflow. */
