@@ -1,15 +1,19 @@
 # ME-54: One full disk stops collection on every node
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
 **How it showed.** With one full disk, the collection of expired keys stopped in every partition, without a time limit.
 
-**Cause.** By reading: a full disk answers the leader's poll as working, so its node is never overdue, however far it lags.
+**Cause.** The writes that the node refused waited as hints, which stop the watermark. A full disk answered the leader's poll as working, so its node was never overdue, however far it lagged.
 
-**Fix.** None yet. `MemberPoller.isTooSlow` could also select a node with a full or low disk that lags, as for [ME-46](ME-46.md). Its readmission would need a check of its free space, or it fills again.
+**Fix.** A node whose disk is full, and that lags a reachable peer by over 10 s, reports itself as degraded, as a slow one does in [ME-46](ME-46.md). After the absence timeout, hints no longer wait for it and its copies are restored elsewhere.
+If the other disks lack the space, nothing moves, and the [purge](../purge.md) applies.
 
-**Tests.** `full_disk_stops_collection_on_all_nodes.py` is the expected failure.
+The restoration empties the disk. `FullDiskCheck` therefore keeps the node absent until its used and free space together have grown by a quarter, or it would fill again.
+Comparing the free space with the size of its former share was rejected: a small volume is full below 80% of its size.
 
-**Cost.** None.
+**Tests.** `FullDiskAbsenceTest.laggingNodeIsRestoredAndStaysAbsentUntilItsDiskGrows` fails without the fix. `full_disk_stops_collection_on_all_nodes.py` passes (1 run).
+
+**Cost.** A node that stays full for the absence timeout loses its partitions. If a passing burst had filled it, it returns only after a restart. A restart on a disk that is still too small repeats the cycle.

@@ -45,6 +45,7 @@ public final class MemberPoller implements MemberPoll {
   private final HolderReporter holderReporter;
   private final PartitionSizeMeter sizeMeter;
   private final PeerHealth health;
+  private final FullDiskCheck fullDisk;
   private final Supplier<Map<NodeId, Long>> getSyncLagsMs;
   private FanOut.@Nullable Result<MemberReport> lastTreeResult;
 
@@ -62,6 +63,7 @@ public final class MemberPoller implements MemberPoll {
       Supplier<Map<NodeId, Long>> getSyncLagsMs) {
     this.sizeMeter = sizeMeter;
     this.health = health;
+    this.fullDisk = new FullDiskCheck(context.selfId());
     this.getSyncLagsMs = getSyncLagsMs;
     this.holderReporter = holderReporter;
     this.holds = holds;
@@ -130,17 +132,17 @@ public final class MemberPoller implements MemberPoll {
    * after its readmission.
    */
   private boolean isTooSlow(ClusterView view) {
-    boolean isLagging =
-        health.isLocalDiskSlow()
-            && getSyncLagsMs.get().entrySet().stream()
-                .anyMatch(
-                    lag ->
-                        health.isReachable(lag.getKey()) && CopyStatus.isLagging(lag.getValue()));
+    boolean isLagging = health.isLocalDiskSlow() && lagsReachablePeer();
     if (!view.getMemberList().hasState(context.selfId(), MemberState.ABSENT)) {
       isAbsentForLag =
           isLagging && view.getControl().absence().findAbsence(context.selfId()).isPresent();
     }
     return isLagging || (isAbsentForLag && health.isLocalDiskSlow());
+  }
+
+  private boolean lagsReachablePeer() {
+    return getSyncLagsMs.get().entrySet().stream()
+        .anyMatch(lag -> health.isReachable(lag.getKey()) && CopyStatus.isLagging(lag.getValue()));
   }
 
   private MemberReport createReport() {
@@ -149,7 +151,9 @@ public final class MemberPoller implements MemberPoll {
     StoreStatus store = DiskCondition.readStatus(context);
     return new MemberReport(
         isWorking(),
-        !DiskCondition.of(store).holdsCopies() || (view != null && isTooSlow(view)),
+        !DiskCondition.of(store).holdsCopies()
+            || (view != null
+                && (fullDisk.isTooFull(view, store, this::lagsReachablePeer) || isTooSlow(view))),
         store.diskBytes(),
         store.freeDiskBytes(),
         store.diskLow(),
