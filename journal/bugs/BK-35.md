@@ -1,6 +1,6 @@
 # BK-35: A backup keeps deletes that a crash undoes
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed
 
 **Found by.** The independent backup tester (a model).
 
@@ -13,8 +13,20 @@ The second replica now says which of the first one's entries it has, and each re
 
 **Tried.** Failing a page whose write-back fails broke `FullReplicaReadTest`: two full disks would prevent the backup of a last copy. Such a page is now exported if all three replicas have answered.
 
-**What remains.** By reading, two cases still export a write from one disk: those full disks, and the replacement records of a key over 2 MiB that changes between its parts. Both matter only if that disk is then lost.
+**What remained.** By reading, two cases still export a write from one disk: those full disks, and the replacement records of a key over 2 MiB that changes between its parts. Both matter only if that disk is then lost.
 
 **Tests.** `BackupFaultTest.exportWaitsUntilTheWriteIsSynced` and `writeOnOneReplicaIsWrittenBackBeforeItsExport` fail without the fix. `backup_keeps_delete_that_a_crash_undoes.py` passes.
 
 **Cost.** A page waits for a running sync on each replica, and for a write of each key that differs. Protocol 7 has two new messages. Until its gate opens, both replicas send their values. Throughput was not measured.
+
+## Writes from one disk
+
+A backup cannot omit a write that two full replicas refuse. The same disks result from an `OK` write whose second disk was rolled back, and that write must be in the backup.
+The backup is right when it is taken, and only a later increment could be wrong.
+
+**Fix.** After a partition's export, the cursor is confirmed. If no two replicas can store writes then, it records a [sole copy](FE-19.md#the-loss-of-the-only-disk), and an increment is refused after the loss of that disk. An increment confirms its cursor after the parts of a large key.
+
+**Tests.** `BackupFaultTest.incrementFailsOnlyAfterTheLossOfAnExportedSoleCopy` replaces the expected failure, which demanded the omission and so contradicted `lastCopyIsExportedBesideFullAndDeadReplica`. `CompletenessTest.fullBackupSavesCursorThatCoversItsExport` covers the command.
+
+**Cost.** One more request for each partition. The confirmation goes by the disks' state, not by the exported writes. After a backup beside two full disks, the loss or removal of the third therefore always needs a new full backup, and that of any replica if all three were full.
+By reading, it misses disks that get space during the export if the third is lost before repair has copied its writes.

@@ -29,3 +29,28 @@ That rewind goes to the log's first block, because the stamps do not show where 
 
 **Cost.** One more block for each jump of the clock. A cursor that needs a rolled-back node's log repeats all of it. A cursor can expire if two nodes are each rolled back, and crash within a second of their first contact with a peer.
 With snapshots of running nodes, the position's process is still in the log, so the further restart can hide the rollback. All new writes are then delivered, but a consumer keeps those that the rollback undid.
+
+## A cursor proves its history
+
+Both fixes above infer a rollback from the stamp clock, so they missed snapshots that are newer than the resolved stamp, and lost their evidence with the disks.
+
+**Fix.** A cursor has a *witness* for each owner: the durable position of its commit log after the page's reads and write-backs. A node tells from its recorded starts whether its directory has that position.
+If it does not, but a peer remembers the position, the cluster has seen the loss, and reports a `DATA_LOSS` if a second replica was lost with it. If two replicas of a partition have positions that nobody remembers, `HistoryCheck` expires the cursor.
+
+- A node and its peers exchange the last positions of its 16 latest processes, so disks that are replaced one at a time forget none.
+- A node's answer is final only once it counts, because it has heard from its sources by then.
+- One unknown position is ordinary: a disk can be lost before its next report. The witnesses of silent replicas are then flagged, so that their answers can come in a later poll. Until then the cursor is not caught up.
+- A full backup advances its cursor's witnesses after each partition's export.
+
+**Tried.** On paper: a history id for the cluster, which a snapshot restores too. Expiring at any two missing positions, which breaks a cursor across replaced disks.
+The overlaps that `LateRollbackDetector` records, which are lost with the disks. Keeping an unknown witness until all replicas have answered, which expires a cursor after two unrelated losses beside a dead node.
+
+**Tests.** In `ChangeFeedTest`, `consumerDropsAWriteThatARollbackToRecentSnapshotsUndoes`, `expiresACursorAfterARollbackAndTheLossOfEveryDisk` and `expiresACursorAfterARollbackBesideAStoppedNode` fail without the fix.
+`resumesAfterAPowerLossAndTwoReplacementsOfEveryDisk` covers the same history. The script is `short_rollback_keeps_undone_writes.py`.
+
+**Cost.** A page with keys takes one more round trip to their replicas, without a disk read. A cursor has about 16 more bytes for each node, and a format that needs protocol 7. HTTP headers may therefore have 112 KiB, not 80.
+A cursor of 0.4.0 gets its witnesses with its first page, and until then only the clocks show a rollback.
+
+**What remains.** A rollback is missed if no two of the cursor's nodes are replicas of one partition in the restored ring. `expiresACursorAfterARollbackToOtherReplicas` is expected to fail.
+On paper, a witness of a node that the ring has never had would show it, but a coordinator with a stale view sees the same after a node is added.
+By reading, it is also missed if a peer's snapshot remembers one position but not the other, or if the second replica is silent and under a complete exclusion.

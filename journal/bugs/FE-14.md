@@ -1,6 +1,6 @@
 # FE-14: A consumer keeps values that have expired or were lost
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed
 
 An audit of the documented limits (a model) found it. A live map showed an expired vehicle for ever. On real processes of 0.4.0, a consumer had `caught_up` and 100 keys after a `DATA_LOSS`, and `KV.GET` returned none.
 
@@ -20,3 +20,9 @@ An audit of the documented limits (a model) found it. A live map showed an expir
 **Cost.** A page with a write that one replica has waits for a sync of a second one. That caused [FE-19](FE-19.md). A key above 2 MiB waits for repair instead.
 After a loss, an increment fails and a link copies all keys again. The loss stamp and message 127 need protocol 7.
 A write below the watermark that only a hint or a replica in catch-up has is delivered without a write-back, because its replacement may be collected.
+
+## Old writes on one disk
+
+**Fix.** The feed now omits a copy that does not count if it has such a write, as a quorum read does. Each replica that accepts the write lists it then. `ChangeFeedTest.consumerAgreesWithReadsAfterTheLossOfAnOldHint` was an expected failure, and passes.
+
+**Cost.** The other writes of that key on that copy also wait for a replica that counts.

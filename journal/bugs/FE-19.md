@@ -1,6 +1,6 @@
 # FE-19: One refused write stops the feed and increments while two replicas are full
 
-Status: fixed for keys up to 2 MiB
+Status: fixed
 
 An independent feed tester (a model) found it on real processes. The fix of FE-14 caused it. After one refused `KV.PUT`, `START` stayed at 206 of 900 keys, and `weir backup --since` failed after 120 s.
 
@@ -14,3 +14,16 @@ An independent feed tester (a model) found it on real processes. The fix of FE-1
 
 **Cost.** If the only disk is lost before a second replica can store the write, a consumer keeps that unacknowledged write, as in 0.4.0. A reply does not name its cause, so a full queue counts as a refusal too.
 A key above 2 MiB has no write-back, and still stops the feed until a second replica has space. `consumerDropsARefusedWriteWhoseOnlyDiskIsLost` and `passesAnOversizedKeyThatFullReplicasCannotStore` are expected to fail.
+
+## The loss of the only disk
+
+**Fix.** The node's [witness](BK-36.md#a-cursor-proves-its-history) records that it has the sole copy of a delivered write, until the resolved stamp passes that time. If the node lacks its position before then, or is removed or overdue and owns none of the slots, the cursor expires.
+A state leaves from one disk only if each replica that lacks it reports a full or failing disk. That rule needs no write-back, so it also passes a key above 2 MiB.
+
+**Tried.** Recording a sole copy after every refusal. Seed 900010280 was first read as a refusal during a ring change, which led to the rule above, but its outage had filled three disks. The rule stayed, because a full queue must not put a cursor at risk.
+On paper, keeping the keys in the cursor to deliver them again. A full disk under load has too many, and an empty state corrects no backup.
+
+**Tests.** Both expected failures pass, and the first now expects `CURSOREXPIRED`. `resumesAfterTheLossOfASoleCopyThatWasRepaired` covers the end of the record.
+The simulator's consumer restarts after an expiry only if its cursor has such a record, that node's disk is gone, and some disk has refused writes. 2 of the first 300 seeds reached that.
+
+**Cost.** A consumer that is paused from that page until the loss gets `CURSOREXPIRED`, although repair may have copied the write in between. A link then copies all keys again, and its standby keeps the write.

@@ -193,7 +193,10 @@ public final class Node {
     intactCopies.start();
     new RangeReplica(context, createCopyGuard()).start();
     new ChangeSource(
-            context, createCopyGuard(), repair.getCatchUp().getLossRecords()::listLossPeriods)
+            context,
+            createCopyGuard(),
+            repair.getCatchUp().getLossRecords()::listLossPeriods,
+            repair.getCatchUp()::checkPosition)
         .start(repair.getCatchUp()::isCaughtUp);
     new ExpiryClock(context).start();
   }

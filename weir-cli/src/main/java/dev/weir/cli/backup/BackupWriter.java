@@ -172,11 +172,19 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     if (previous != null) {
       return new IncrementSource(cluster, file, previous.getFile(partitionIndex).readCursor());
     }
-    if (cluster.hasChangeFeed()) {
-      SlotRange slots = SlotRange.ofPartition(partitionIndex, cluster.getPartitionCount());
-      file.writeCursor(cluster.readChanges(slots, PageClient.NOW_CURSOR, 0).cursor());
+    var source = new PartitionSource(cluster, partitionIndex);
+    if (!cluster.hasChangeFeed()) {
+      return source;
     }
-    return new PartitionSource(cluster, partitionIndex);
+    SlotRange slots = SlotRange.ofPartition(partitionIndex, cluster.getPartitionCount());
+    String cursor = cluster.readChanges(slots, PageClient.NOW_CURSOR, 0).cursor();
+    return afterKey -> {
+      BackupPage page = source.readPage(afterKey);
+      if (page.lastKey() == null) {
+        file.writeCursor(cluster.confirmExport(slots, cursor));
+      }
+      return page;
+    };
   }
 
   private boolean isIntact(PartitionFile file) {

@@ -27,6 +27,7 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
   private final Queue<LargeKeySource> largeKeys = new ArrayDeque<>();
   private String cursor;
   private boolean hasRead;
+  private boolean hasLargeKey;
   private long progressNanos = System.nanoTime();
 
   IncrementSource(PageClient cluster, PartitionFile file, String cursor) {
@@ -41,8 +42,9 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
     if (!largeKeys.isEmpty()) {
       return largeKeys.element().readPart();
     }
+    SlotRange slots = SlotRange.ofPartition(file.partitionIndex(), cluster.getPartitionCount());
     if (hasRead && CursorFlags.isCaughtUp(cursor)) {
-      file.writeCursor(cursor);
+      file.writeCursor(hasLargeKey ? cluster.confirmExport(slots, cursor) : cursor);
       return new BackupPage(List.of(), null);
     }
     if (System.nanoTime() - progressNanos > cluster.getTimeout().toNanos()) {
@@ -50,13 +52,13 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
           "no two caught-up replicas of partition %d have listed all its changes"
               .formatted(file.partitionIndex()));
     }
-    SlotRange slots = SlotRange.ofPartition(file.partitionIndex(), cluster.getPartitionCount());
     ChangedStates changes = cluster.readChanges(slots, cursor, hasRead ? BLOCK_MS : 0);
     hasRead = true;
     cursor = changes.cursor();
     if (CursorFlags.hasBacklog(cursor)) {
       progressNanos = System.nanoTime();
     }
+    hasLargeKey = !changes.largeKeys().isEmpty();
     changes.largeKeys().forEach(key -> largeKeys.add(new LargeKeySource(cluster, key)));
     return new BackupPage(changes.page().entries(), CONTINUATION);
   }

@@ -20,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * while they are idle, and nothing of the source's hints.
  *
  * <p>Invariant: a reported time was reached before a check that found the same target cluster, with
- * a quorum for each partition and no data loss since the streams began their copies.
+ * a quorum for each partition and no data loss since the streams began their copies. A target of
+ * release 0.4.0 shows only its cluster id, which suffices for the lag and for no wait request.
  *
  * <p>Thread ownership: one thread runs {@link #watchTarget}, and another {@link #serveRequests}.
  */
 final class LinkMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Stands for the probe of a target that cannot report a loss, and so may have had one. */
+  private static final String UNCHECKED_CURSOR = "unchecked";
 
   /** The source had no undelivered hint of {@code requestIds} at {@code nanos}. */
   private record Delivery(Set<String> requestIds, long nanos) {}
@@ -99,7 +103,7 @@ final class LinkMonitor {
       try {
         checkTarget(streams);
       } catch (CursorExpiredException e) {
-        recordLoss(e);
+        recordLoss(String.valueOf(e.getMessage()));
       } catch (CommandException e) {
         reportTargetError("cannot check the standby: " + e.getMessage());
         Polling.sleep(RETRY_DELAY);
@@ -127,12 +131,18 @@ final class LinkMonitor {
               .orElseThrow();
     }
     boolean isConfirmed;
-    if (!cursor.isEmpty() || target.checkCompletenessSupport()) {
+    boolean isUnchecked = cursor.equals(UNCHECKED_CURSOR);
+    if (isUnchecked && target.checkCompletenessSupport()) {
+      recordLoss("release 0.4.0 did not report losses");
+      return;
+    }
+    if (!isUnchecked && (!cursor.isEmpty() || target.checkCompletenessSupport())) {
       cursor = target.skipChanges(slots, cursor.isEmpty() ? PageClient.NOW_CURSOR : cursor);
       isConfirmed = CursorFlags.isCaughtUp(cursor);
     } else {
       // The feed of release 0.4.0 reports no loss. Reading the layout has checked the cluster id.
       target.requireRestoreSupport();
+      cursor = UNCHECKED_CURSOR;
       isConfirmed = true;
     }
     synchronized (this) {
@@ -145,12 +155,12 @@ final class LinkMonitor {
       hasPosition = true;
       notifyAll();
     }
-    if (cursor.isEmpty() || !CursorFlags.hasBacklog(cursor)) {
+    if (cursor.equals(UNCHECKED_CURSOR) || !CursorFlags.hasBacklog(cursor)) {
       Polling.sleep(CHECK_INTERVAL);
     }
   }
 
-  private synchronized void recordLoss(CursorExpiredException cause) {
+  private synchronized void recordLoss(String cause) {
     targetCursor = "";
     hasPosition = false;
     lossCount++;
@@ -158,8 +168,7 @@ final class LinkMonitor {
     answeredRequests = List.of();
     targetError = "";
     reportTargetError(
-        "the standby may have lost data (%s); copying all keys again"
-            .formatted(cause.getMessage()));
+        "the standby may have lost data (%s); copying all keys again".formatted(cause));
   }
 
   private synchronized void reportTargetError(String error) {
@@ -199,7 +208,14 @@ final class LinkMonitor {
     }
   }
 
-  private static @Nullable String findGap(HintDelivery hints) {
+  private @Nullable String findGap(HintDelivery hints) {
+    try {
+      if (!target.checkCompletenessSupport()) {
+        return "the standby cannot show that it has lost nothing until all its members run 0.4.1";
+      }
+    } catch (CommandException e) {
+      return "cannot check the standby: " + e.getMessage();
+    }
     try {
       return hints.findGap();
     } catch (CommandException e) {

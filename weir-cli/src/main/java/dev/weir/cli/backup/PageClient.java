@@ -190,6 +190,13 @@ public class PageClient {
     return readChanges(slots, cursor, Map.of("probe", true)).cursor();
   }
 
+  /** Returns {@code cursor} so that it also expires if a state that was exported since is lost. */
+  String confirmExport(SlotRange slots, String cursor) {
+    return hasCompletenessChecks
+        ? readChanges(slots, cursor, Map.of("confirm", true)).cursor()
+        : cursor;
+  }
+
   String getClusterId() {
     return clusterId;
   }

@@ -29,7 +29,8 @@ public record ReplicationState(
   /**
    * What the link knows of the target as a whole.
    *
-   * @param targetCursor of the target's change feed, which expires it after a data loss; or empty
+   * @param targetCursor of the target's change feed, which expires it after a data loss; empty
+   *     before the first check, or a placeholder while the target runs release 0.4.0
    * @param lossCount how often it has expired
    * @param answeredRequests the {@link WaitRequests} for which the target has every write that got
    *     {@code OK} or {@code HINTED} before the request

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,38 @@ class CompletenessTest {
 
     assertComplete();
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);
+  }
+
+  @Test
+  void waitFailsUntilStandbyOfRelease040IsUpgradedAndCopiedAgain() {
+    target.hasCompletenessChecks = false;
+    var link = new Replication(source.createSeeds(), target.createSeeds(), directory, log);
+    linkThread.execute(() -> link.runStreams(ALL_SLOTS, 1));
+    assertThat(
+            Polling.waitUntil(
+                SUCCESS_TIMEOUT,
+                () ->
+                    ReplicationState.exists(directory)
+                        && ReplicationState.readFrom(directory).findCaughtUpAtMs() > 0))
+        .isTrue();
+    assertIncomplete("until all its members run 0.4.1");
+
+    target.hasCompletenessChecks = true;
+
+    assertComplete();
+    assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);
+  }
+
+  @Test
+  void fullBackupSavesCursorThatCoversItsExport() throws IOException {
+    new BackupWriter(new PageClient(source.createClient()), pass)
+        .writeBackup(directory, ALL_SLOTS, false, null);
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertThat(paths.filter(it -> it.toString().endsWith(".cursor")).toList())
+          .singleElement()
+          .satisfies(path -> assertThat(path).content().endsWith("confirmed"));
+    }
   }
 
   @Test

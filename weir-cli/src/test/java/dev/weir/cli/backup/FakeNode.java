@@ -27,6 +27,7 @@ final class FakeNode implements AutoCloseable {
   final List<RestorePage> restoredPages = new CopyOnWriteArrayList<>();
   volatile String clusterId;
   volatile boolean isUpgraded = true;
+  volatile boolean hasCompletenessChecks = true;
   volatile boolean hasGap;
   volatile List<KeyEntry> entries = List.of();
   volatile Duration restoreDelay = Duration.ZERO;
@@ -68,6 +69,9 @@ final class FakeNode implements AutoCloseable {
         Base64.getEncoder().encodeToString(("operator:" + password).getBytes(UTF_8));
     String cursor = CursorFlags.encodePrefix(false, true) + "loss" + lossCount;
     requestedPaths.add(path);
+    if (query.contains("confirm=true")) {
+      cursor += "confirmed";
+    }
     if (!("Basic " + credentials).equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
       sendJson(exchange, 401, "{}");
     } else if (path.equals("/v1/backup/layout")) {
@@ -77,7 +81,9 @@ final class FakeNode implements AutoCloseable {
           "{'cluster_id': '%s', 'replicas': [[]]%s}"
               .formatted(
                   clusterId,
-                  isUpgraded ? ", 'change_feed': true, 'completeness_checks': true" : ""));
+                  isUpgraded
+                      ? ", 'change_feed': true, 'completeness_checks': " + hasCompletenessChecks
+                      : ""));
     } else if (path.equals("/v1/status")) {
       sendJson(
           exchange,
@@ -99,7 +105,7 @@ final class FakeNode implements AutoCloseable {
       }
       Polling.sleep(restoreDelay);
       sendJson(exchange, 200, "{}");
-    } else if (query.contains("cursor=NOW") || query.contains("cursor=" + cursor)) {
+    } else if (query.contains("cursor=NOW") || query.contains("loss" + lossCount)) {
       sendReply(
           exchange,
           200,

@@ -19,6 +19,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.PositionStatus;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -224,6 +225,16 @@ public final class CatchUp {
 
   public RecoveredPositions getRecoveredPositions() {
     return diskCheck.getPositions();
+  }
+
+  /**
+   * Returns what this node knows of an earlier durable {@code position} in its name. A copy counts
+   * only after its sources have told what they remember.
+   *
+   * @param hasDiverged whether this process has resumed a memory snapshot, and so repeats offsets
+   */
+  public PositionStatus checkPosition(LogPosition position, boolean hasDiverged) {
+    return diskCheck.checkPosition(position, hasDiverged);
   }
 
   /** Returns the position that {@code peer} last reported to this node, if any. */

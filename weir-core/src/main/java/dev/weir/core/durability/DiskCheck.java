@@ -9,6 +9,7 @@ import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.PositionStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,6 +59,7 @@ final class DiskCheck {
   private final Map<NodeId, Long> leaseStartTimesNanos = new HashMap<>();
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private RecoveredPositions positions;
+  private PositionSet predecessors;
   private long maxFirstReplyViewEpoch;
   private boolean isRolledBack;
   private boolean isChecked;
@@ -91,6 +93,9 @@ final class DiskCheck {
             .withStart(
                 new RecoveredPositions.Start(
                     recovered, context.store().getDurablePosition().incarnation()));
+    this.predecessors =
+        PositionSet.EMPTY.withPositions(
+            positions.starts().stream().map(RecoveredPositions.Start::recovered).toList());
   }
 
   void start() {
@@ -198,6 +203,19 @@ final class DiskCheck {
     return positions;
   }
 
+  /** See {@link CatchUp#checkPosition}. */
+  PositionStatus checkPosition(LogPosition position, boolean hasDiverged) {
+    LogPosition durable = context.store().getDurablePosition();
+    boolean isPresent =
+        position.incarnation() == durable.incarnation()
+            ? position.offset() <= durable.offset() && !hasDiverged
+            : positions.includesPosition(position);
+    if (isPresent) {
+      return PositionStatus.PRESENT;
+    }
+    return predecessors.coversPosition(position) ? PositionStatus.REPORTED : PositionStatus.UNKNOWN;
+  }
+
   void addRollbackListener(Runnable listener) {
     rollbackListeners.add(listener);
   }
@@ -225,7 +243,13 @@ final class DiskCheck {
       return;
     }
     long sentNanos = context.loop().getNanos();
-    var report = new Report(lineage.id(), context.store().getDurablePosition());
+    Reply last = replies.get(peer);
+    PositionSet known = last == null ? PositionSet.EMPTY : new PositionSet(last.predecessors());
+    var report =
+        new Report(
+            lineage.id(),
+            context.store().getDurablePosition(),
+            predecessors.positions().stream().filter(it -> !known.coversPosition(it)).toList());
     Futures.detachFuture(
         context.loop(),
         context
@@ -258,6 +282,11 @@ final class DiskCheck {
         previous != null
             && !reply.lineagePosition().equals(previous.lineagePosition())
             && reply.lineagePosition().compareTo(context.store().getDurablePosition()) > 0;
+    predecessors =
+        predecessors
+            .withPositions(reply.predecessors())
+            .withPositions(history)
+            .withPositions(isProcessRolledBack ? List.of(reply.lineagePosition()) : List.of());
     if (isProcessRolledBack || !lostPositions.isEmpty()) {
       if (isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
         newRollbackListener.run();

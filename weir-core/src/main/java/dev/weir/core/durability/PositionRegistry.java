@@ -26,7 +26,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 final class PositionRegistry {
-  record Report(long lineageId, LogPosition durablePosition) {}
+  /**
+   * @param predecessors positions of earlier processes that the last {@link Reply} lacked
+   */
+  record Report(
+      long lineageId,
+      LogPosition durablePosition,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> predecessors) {}
 
   /**
    * @param position the last one reported by another process, or null if none did
@@ -36,6 +42,8 @@ final class PositionRegistry {
    * @param rollbacks those of the responder's own directory
    * @param exclusiveNanos for how long no other process has reported in the sender's name; 0 from
    *     release 0.3.0
+   * @param predecessors the union of the name's {@link Report#predecessors}; empty from release
+   *     0.4.0
    */
   record Reply(
       @Nullable LogPosition position,
@@ -45,7 +53,8 @@ final class PositionRegistry {
       SuspensionDetector.PeerTime time,
       long viewEpoch,
       LateRollbackDetector.Status rollbacks,
-      long exclusiveNanos) {}
+      long exclusiveNanos,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> predecessors) {}
 
   /** The process that last reported in a name. No other has since {@code exclusiveSinceNanos}. */
   private record Reporter(
@@ -82,7 +91,9 @@ final class PositionRegistry {
     }
   }
 
-  record Saved(Map<String, History> histories) {}
+  record Saved(
+      Map<String, History> histories,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, PositionSet> predecessors) {}
 
   /** A new incarnation is saved at once. Offsets change constantly, and are saved this often. */
   private static final long SAVE_INTERVAL_MS = 5_000;
@@ -91,6 +102,7 @@ final class PositionRegistry {
   private final Topology topology;
   private final Supplier<LateRollbackDetector.Status> rollbacks;
   private final Map<String, History> histories = new TreeMap<>();
+  private final Map<String, PositionSet> predecessors = new TreeMap<>();
   private final BlobWriter<Saved> blob;
   private final LineageClaims claims;
   private final Map<NodeId, Report> highestReports = new TreeMap<>();
@@ -106,10 +118,15 @@ final class PositionRegistry {
     this.startNanos = context.loop().getNanos();
     this.claims = new LineageClaims(context.blobs());
     this.blob =
-        new BlobWriter<>(context, "repair-peer-positions", Saved.class, () -> new Saved(histories));
+        new BlobWriter<>(
+            context,
+            "repair-peer-positions",
+            Saved.class,
+            () -> new Saved(histories, predecessors));
     Saved saved = blob.readBlob();
     if (saved != null) {
       histories.putAll(saved.histories());
+      predecessors.putAll(saved.predecessors());
     }
   }
 
@@ -136,6 +153,7 @@ final class PositionRegistry {
     History history = recordPosition(sender, report.durablePosition());
     Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);
     long exclusiveNanos = recordReporter(sender, report);
+    PositionSet known = recordPredecessors(sender, report.predecessors());
     var time =
         new SuspensionDetector.PeerTime(
             context.store().getDurablePosition().incarnation(), context.loop().getNanos());
@@ -152,7 +170,18 @@ final class PositionRegistry {
                     time,
                     view == null ? 0 : view.getEpoch(),
                     rollbacks.get(),
-                    exclusiveNanos));
+                    exclusiveNanos,
+                    known.positions()));
+  }
+
+  private PositionSet recordPredecessors(NodeId sender, List<LogPosition> positions) {
+    PositionSet old = predecessors.getOrDefault(sender.name(), PositionSet.EMPTY);
+    PositionSet merged = old.withPositions(positions);
+    if (!merged.equals(old)) {
+      predecessors.put(sender.name(), merged);
+      blob.requestWrite();
+    }
+    return merged;
   }
 
   /** Returns {@link Reply#exclusiveNanos}. */

@@ -118,8 +118,13 @@ public record RecoveredPositions(
     if (reported.incarnation() == getCurrentIncarnation() || hasRecordedLoss(reported)) {
       return false;
     }
-    return reported.compareTo(getLatest()) > 0
-        || starts.stream().anyMatch(it -> it.skipsPosition(reported));
+    return !includesPosition(reported);
+  }
+
+  /** Returns whether the directory has all commits up to {@code position} of an earlier process. */
+  boolean includesPosition(LogPosition position) {
+    return position.compareTo(getLatest()) <= 0
+        && starts.stream().noneMatch(it -> it.skipsPosition(position));
   }
 
   boolean hasRecordedLoss(LogPosition position) {

@@ -31,17 +31,12 @@ final class BatchRead {
   /**
    * The merge of {@code copies}. A value is missing if no node sent it.
    *
-   * @param requiredState the part of {@code state} that must be durable before its delivery
    * @param countedCopies those of the quorum
    */
   record Merged(
-      KeyState state,
-      long watermarkMs,
-      List<ReplicaCopy> copies,
-      KeyState requiredState,
-      List<ReplicaCopy> countedCopies) {
+      KeyState state, long watermarkMs, List<ReplicaCopy> copies, List<ReplicaCopy> countedCopies) {
     Merged withState(KeyState loadedState) {
-      return new Merged(loadedState, watermarkMs, copies, requiredState, countedCopies);
+      return new Merged(loadedState, watermarkMs, copies, countedCopies);
     }
 
     boolean includesNode(NodeId node) {
@@ -225,29 +220,30 @@ final class BatchRead {
         }
       }
       if (hasQuorum(partition.placement, replies, i + 1)) {
-        KeyState state = mergeCopies(copies, copies);
-        KeyState requiredState =
-            counted.size() == copies.size() ? state : selectRequiredState(state, copies, counted);
-        results.put(
-            partition.keys.get(i),
-            new Merged(state, maxWatermarkMs, copies, requiredState, counted));
+        KeyState state =
+            mergeCopies(
+                counted.size() == copies.size() ? copies : selectCopies(copies, counted), copies);
+        results.put(partition.keys.get(i), new Merged(state, maxWatermarkMs, copies, counted));
       }
     }
   }
 
   /**
    * Only repair may decide about an uncounted copy's write below the watermark, whose replacement
-   * the quorum may have collected.
+   * the quorum may have collected. Each replica that accepts it will list it.
    */
-  private KeyState selectRequiredState(
-      KeyState state, List<ReplicaCopy> copies, List<ReplicaCopy> counted) {
+  private List<ReplicaCopy> selectCopies(List<ReplicaCopy> copies, List<ReplicaCopy> counted) {
     KeyState countedState = mergeCopies(counted, copies);
     long watermarkMs = ReplicaCopy.getWatermarkMs(counted);
-    boolean hasOldWrite =
-        copies.stream()
-            .flatMap(copy -> copy.state().versions().stream())
-            .anyMatch(it -> it.horizonMs() < watermarkMs && !countedState.vector().covers(it));
-    return hasOldWrite ? countedState : state;
+    return copies.stream()
+        .filter(
+            copy ->
+                counted.contains(copy)
+                    || copy.state().versions().stream()
+                        .noneMatch(
+                            it ->
+                                it.horizonMs() < watermarkMs && !countedState.vector().covers(it)))
+        .toList();
   }
 
   private KeyState mergeCopies(List<ReplicaCopy> copies, List<ReplicaCopy> valueSources) {

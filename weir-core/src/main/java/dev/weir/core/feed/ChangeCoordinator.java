@@ -159,7 +159,10 @@ public final class ChangeCoordinator {
                       : CompletableFuture.failedFuture(failure))
           .thenCompose(
               page ->
-                  !hasEntries(page) && hasBacklog(page) && isEarly(startNanos)
+                  !query.isConfirmation()
+                          && !hasEntries(page)
+                          && hasBacklog(page)
+                          && isEarly(startNanos)
                       ? fillPage(page.cursor(), startNanos)
                       : CompletableFuture.completedFuture(page));
     }
@@ -203,6 +206,10 @@ public final class ChangeCoordinator {
               context, isUsable, deadlineNanos, context.stamps().getSuspensionCount());
       var dependencies = new PageReads.Dependencies(scope, coordinator, view, query.isBackup());
       ChangeQuery page = query.withCursor(cursor, 0).limitKeyCount(pageKeyLimit);
+      if (cursor != null && query.isConfirmation()) {
+        return new HistoryCheck(dependencies, page.filter(), new CursorRule(view, page.filter()))
+            .confirmExport(cursor);
+      }
       if (cursor == null || cursor.scan() == null) {
         return new ChangePoll(dependencies, page).readPage();
       }

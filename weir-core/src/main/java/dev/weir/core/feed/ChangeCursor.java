@@ -11,6 +11,8 @@ import dev.weir.core.version.Key;
 import dev.weir.protocol.CursorFlags;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lossStampMs the latest data loss that preceded the first cursor, or 0
  * @param components by {@link #hashNode}
+ * @param witnesses by {@link #hashNode}; empty before protocol 7
  * @param scan the position of the scan that precedes the changes of {@code START}, or null
  * @param hasBacklog whether the next page can have entries at once
  * @param isCaughtUp as {@link CursorFlags#isCaughtUp}
@@ -34,16 +37,20 @@ public record ChangeCursor(
     long resolvedMs,
     long lossStampMs,
     SortedMap<Long, Component> components,
+    SortedMap<Long, Witness> witnesses,
     @Nullable ScanCursor scan,
     boolean hasBacklog,
     boolean isCaughtUp) {
   private static final byte FORMAT = 2;
 
+  /** Has the witnesses after the components. Release 0.4.0 cannot read it. */
+  private static final byte WITNESS_FORMAT = 3;
+
   /** Stands for {@code lossStampMs} among the components. Release 0.4.0 ignores it. */
   private static final long LOSS_HASH = 0;
 
   /** Enough for 2,000 nodes. */
-  private static final int MAX_TOKEN_BYTES = 96 << 10;
+  private static final int MAX_TOKEN_BYTES = 128 << 10;
 
   private static final String DAMAGED_MESSAGE =
       "it is damaged or does not come from the change feed; the first cursor is NOW or START";
@@ -55,7 +62,12 @@ public record ChangeCursor(
    */
   public record Component(ChangePosition position, long gapStampMs) {}
 
-  static long hashNode(NodeId node) {
+  /** A cursor is not caught up while a silent node may still show that it has expired. */
+  public ChangeCursor {
+    isCaughtUp = isCaughtUp && witnesses.values().stream().noneMatch(Witness::isPeerLost);
+  }
+
+  public static long hashNode(NodeId node) {
     return Key.HASHER.hashCharsToLong(node.name());
   }
 
@@ -75,9 +87,23 @@ public record ChangeCursor(
         resolvedMs,
         lossStampMs,
         components,
+        witnesses,
         nextScan,
         /* hasBacklog= */ true,
         /* isCaughtUp= */ false);
+  }
+
+  ChangeCursor withWitnesses(SortedMap<Long, Witness> nextWitnesses) {
+    return new ChangeCursor(
+        clusterId,
+        filter,
+        resolvedMs,
+        lossStampMs,
+        components,
+        nextWitnesses,
+        scan,
+        hasBacklog,
+        isCaughtUp);
   }
 
   public String encodeToken() {
@@ -95,6 +121,9 @@ public record ChangeCursor(
           ChangePosition.CODEC.encode(component.position, content.writeLong(nodeHash));
           Wire.writeVarLong(content, Math.max(0, component.gapStampMs - resolvedMs + 1));
         });
+    if (!witnesses.isEmpty()) {
+      writeWitnesses(List.copyOf(components.keySet()), content);
+    }
     if (scan != null) {
       content.writeShort(scan.slot());
       Key lastKey = scan.lastKey();
@@ -103,15 +132,40 @@ public record ChangeCursor(
       }
     }
     return prefix
-        + new CursorToken(clusterId, CursorToken.hashFilter(filter), content).encodeText(FORMAT);
+        + new CursorToken(clusterId, CursorToken.hashFilter(filter), content)
+            .encodeText(witnesses.isEmpty() ? FORMAT : WITNESS_FORMAT);
+  }
+
+  /** A node is its index in the sorted {@code nodeHashes} plus 1, or else 0 and its hash. */
+  private void writeWitnesses(List<Long> nodeHashes, ByteBuf output) {
+    Wire.writeVarLong(output, witnesses.size());
+    witnesses.forEach(
+        (nodeHash, witness) -> {
+          int index = Collections.binarySearch(nodeHashes, nodeHash);
+          Wire.writeVarLong(output, Math.max(0, index + 1));
+          Witness.CODEC.encode(witness, index < 0 ? output.writeLong(nodeHash) : output);
+        });
+  }
+
+  private static SortedMap<Long, Witness> readWitnesses(List<Long> nodeHashes, ByteBuf input) {
+    SortedMap<Long, Witness> witnesses = new TreeMap<>();
+    for (int count = Wire.readCount(input); count > 0; count--) {
+      int index = Wire.readVarInt(input) - 1;
+      witnesses.put(
+          index < 0 ? input.readLong() : nodeHashes.get(index), Witness.CODEC.decode(input));
+    }
+    return witnesses;
   }
 
   /** Throws {@link IllegalArgumentException} unless a feed with {@code filter} gave the token. */
   public static ChangeCursor parseToken(byte[] text, ScanFilter filter) {
-    CursorToken token =
-        text.length == 0 || text.length > MAX_TOKEN_BYTES
-            ? null
-            : CursorToken.parseText(Arrays.copyOfRange(text, 1, text.length), FORMAT);
+    if (text.length == 0 || text.length > MAX_TOKEN_BYTES) {
+      throw new IllegalArgumentException(DAMAGED_MESSAGE);
+    }
+    byte[] body = Arrays.copyOfRange(text, 1, text.length);
+    CursorToken token = CursorToken.parseText(body, WITNESS_FORMAT);
+    boolean hasWitnesses = token != null;
+    token = hasWitnesses ? token : CursorToken.parseText(body, FORMAT);
     if (token == null || !token.content().isReadable() || token.content().readByte() != text[0]) {
       throw new IllegalArgumentException(DAMAGED_MESSAGE);
     }
@@ -120,13 +174,14 @@ public record ChangeCursor(
           "it comes from a feed with other options; repeat that feed's SLOTS and MATCH");
     }
     try {
-      return decodeContent(token, filter, Character.toString((char) text[0]));
+      return decodeContent(token, filter, Character.toString((char) text[0]), hasWitnesses);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException(DAMAGED_MESSAGE, e);
     }
   }
 
-  private static ChangeCursor decodeContent(CursorToken token, ScanFilter filter, String prefix) {
+  private static ChangeCursor decodeContent(
+      CursorToken token, ScanFilter filter, String prefix, boolean hasWitnesses) {
     ByteBuf input = token.content();
     long resolvedMs = Wire.readVarLong(input);
     SortedMap<Long, Component> components = new TreeMap<>();
@@ -140,6 +195,8 @@ public record ChangeCursor(
     }
     Component loss = components.remove(LOSS_HASH);
     long lossStampMs = loss == null ? 0 : loss.position.runId();
+    SortedMap<Long, Witness> witnesses =
+        hasWitnesses ? readWitnesses(List.copyOf(components.keySet()), input) : new TreeMap<>();
     ScanCursor scan = null;
     if (input.isReadable()) {
       int slot = Math.min(input.readUnsignedShort(), filter.lastSlot());
@@ -152,6 +209,7 @@ public record ChangeCursor(
         resolvedMs,
         lossStampMs,
         components,
+        witnesses,
         scan,
         CursorFlags.hasBacklog(prefix),
         CursorFlags.isCaughtUp(prefix));

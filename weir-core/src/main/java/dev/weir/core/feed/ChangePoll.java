@@ -37,12 +37,14 @@ final class ChangePoll {
   private final PageReads.Dependencies dependencies;
   private final ChangeQuery query;
   private final CursorRule rule;
+  private final HistoryCheck history;
   private Map<NodeId, Listing> listings = Map.of();
 
   ChangePoll(PageReads.Dependencies dependencies, ChangeQuery query) {
     this.dependencies = dependencies;
     this.query = query;
     rule = new CursorRule(dependencies.view(), query.filter());
+    history = new HistoryCheck(dependencies, query.filter(), rule);
   }
 
   CompletableFuture<ChangeResult> readPage() {
@@ -80,17 +82,19 @@ final class ChangePoll {
         component == null ? null : component.position(),
         cursor == null ? 0 : cursor.resolvedMs(),
         component == null ? ChangeLog.NO_STAMP : component.gapStampMs(),
-        Math.max(MIN_LISTED_COUNT, (int) (share * query.maxKeyCount())));
+        Math.max(MIN_LISTED_COUNT, (int) (share * query.maxKeyCount())),
+        history.findWitnessPosition(cursor, node));
   }
 
   private CompletableFuture<ChangeResult> readListedKeys() {
     ChangeCursor cursor = query.cursor();
     if (cursor == null) {
       return CompletableFuture.completedFuture(
-          new ChangeResult(rule.createCursor(listings), List.of()));
+          new ChangeResult(
+              history.advanceWitnesses(rule.createCursor(listings), listings), List.of()));
     }
     CursorRule.checkLosses(cursor, listings);
-    return readSelectedKeys(cursor, listings);
+    return readSelectedKeys(history.advanceWitnesses(cursor, listings), listings);
   }
 
   /**
@@ -103,6 +107,7 @@ final class ChangePoll {
     var reads =
         new PageReads(
             dependencies,
+            history,
             selected,
             rule.selectRequiredNodes(cursor, listings.keySet()),
             key -> createCursorAfter(cursor, key));
@@ -126,7 +131,7 @@ final class ChangePoll {
                 }
               }
               keys.retainAll(deliveredKeys);
-              return CompletableFuture.completedFuture(createPage(next, keys, reads));
+              return history.confirmPage(cursor, createPage(next, keys, reads), keys, reads);
             });
   }
 

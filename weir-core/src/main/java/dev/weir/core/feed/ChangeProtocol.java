@@ -1,10 +1,14 @@
 package dev.weir.core.feed;
 
 import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.ChangePosition;
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.PositionStatus;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -15,13 +19,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests to a {@link ChangeSource}. They are sent only while the feature gate is open. */
 final class ChangeProtocol {
-  /** A null {@code position} asks for the end of the log. */
+  /**
+   * @param position null asks for the end of the log
+   * @param witnessPosition asks for a {@link History}, and needs protocol 7. It is {@link
+   *     LogPosition#EMPTY} if the cursor has no witness of the node.
+   */
   record ListRequest(
       ScanFilter filter,
       @Nullable ChangePosition position,
       long resolvedMs,
       long gapStampMs,
-      int maxKeyCount) {}
+      int maxKeyCount,
+      @Nullable LogPosition witnessPosition) {}
+
+  /**
+   * @param status that of {@link ListRequest#witnessPosition}
+   * @param refusesWrites whether the disk is full or failing. It is false unless {@link
+   *     ListRequest#position} is null.
+   */
+  record History(PositionStatus status, LogPosition durablePosition, boolean refusesWrites) {}
 
   /** A changed key, with a position after its entry that precedes every entry of a later key. */
   record Change(Key key, long stampMs, int valueBytes, ChangePosition position) {}
@@ -40,9 +56,11 @@ final class ChangeProtocol {
       long watermarkMs,
       boolean countsForQuorums,
       @Nullable ChangePosition rewindPosition,
-      long lossStampMs) {
+      long lossStampMs,
+      @Nullable History history) {
     SourceStatus withRewindPosition(@Nullable ChangePosition position) {
-      return new SourceStatus(viewEpoch, watermarkMs, countsForQuorums, position, lossStampMs);
+      return new SourceStatus(
+          viewEpoch, watermarkMs, countsForQuorums, position, lossStampMs, history);
     }
   }
 
@@ -75,6 +93,20 @@ final class ChangeProtocol {
 
   private static final int COUNTS_FLAG = 1;
   private static final int LOSS_FLAG = 2;
+  private static final int HISTORY_FLAG = 4;
+
+  private static final Codec<History> HISTORY_CODEC =
+      Codec.of(
+          (history, output) -> {
+            output.writeByte(history.status().ordinal());
+            Witness.POSITION_CODEC.encode(history.durablePosition(), output);
+            output.writeBoolean(history.refusesWrites());
+          },
+          input ->
+              new History(
+                  Wire.readEnum(input, PositionStatus.values()),
+                  Witness.POSITION_CODEC.decode(input),
+                  input.readBoolean()));
 
   private static final Codec<List<Key>> KEYS_CODEC = Codec.listOf(Key.CODEC);
   private static final Codec<List<KeyState>> STATES_CODEC =
@@ -105,6 +137,10 @@ final class ChangeProtocol {
                 writePosition(request.position(), output);
                 output.writeLong(request.resolvedMs()).writeLong(request.gapStampMs());
                 output.writeInt(request.maxKeyCount());
+                if (request.witnessPosition() != null) {
+                  Witness.POSITION_CODEC.encode(
+                      request.witnessPosition(), output.writeBoolean(true));
+                }
               },
               input ->
                   new ListRequest(
@@ -112,7 +148,10 @@ final class ChangeProtocol {
                       readPosition(input),
                       input.readLong(),
                       input.readLong(),
-                      input.readInt())),
+                      input.readInt(),
+                      FrameTrailer.hasSuffix(input) && input.readBoolean()
+                          ? Witness.POSITION_CODEC.decode(input)
+                          : null)),
           Codec.of(ChangeProtocol::writeListing, ChangeProtocol::readListing));
 
   static final RpcMethod<List<PartitionRequest>, List<PartitionReply>> READ =
@@ -167,10 +206,16 @@ final class ChangeProtocol {
     SourceStatus status = listing.status();
     output.writeLong(status.viewEpoch()).writeLong(status.watermarkMs());
     boolean hasLoss = status.lossStampMs() != 0;
-    output.writeByte((status.countsForQuorums() ? COUNTS_FLAG : 0) | (hasLoss ? LOSS_FLAG : 0));
+    output.writeByte(
+        (status.countsForQuorums() ? COUNTS_FLAG : 0)
+            | (hasLoss ? LOSS_FLAG : 0)
+            | (status.history() != null ? HISTORY_FLAG : 0));
     writePosition(status.rewindPosition(), output);
     if (hasLoss) {
       output.writeLong(status.lossStampMs());
+    }
+    if (status.history() != null) {
+      HISTORY_CODEC.encode(status.history(), output);
     }
   }
 
@@ -192,7 +237,8 @@ final class ChangeProtocol {
         watermarkMs,
         (flags & COUNTS_FLAG) != 0,
         readPosition(input),
-        (flags & LOSS_FLAG) == 0 ? 0 : input.readLong());
+        (flags & LOSS_FLAG) == 0 ? 0 : input.readLong(),
+        (flags & HISTORY_FLAG) == 0 ? null : HISTORY_CODEC.decode(input));
   }
 
   private static void writePosition(@Nullable ChangePosition position, ByteBuf output) {

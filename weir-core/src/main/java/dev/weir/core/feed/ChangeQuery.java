@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cursor null for the first page
  * @param startsWithScan whether a first page is followed by all existing keys
+ * @param maxKeyCount 0 for {@link #toConfirmationQuery}
  * @param blockMs how long to wait for an entry, or 0
  * @param isBackup whether the page has whole states in place of entries
  */
@@ -35,6 +36,24 @@ public record ChangeQuery(
   public ChangeQuery toBackupQuery() {
     return new ChangeQuery(
         filter, cursor, /* startsWithScan= */ false, maxKeyCount, blockMs, /* isBackup= */ true);
+  }
+
+  /**
+   * Asks for {@code cursor} at the same log positions, so that it also expires if a state that was
+   * exported since its creation is lost.
+   */
+  public ChangeQuery toConfirmationQuery() {
+    return new ChangeQuery(
+        filter,
+        cursor,
+        /* startsWithScan= */ false,
+        /* maxKeyCount= */ 0,
+        /* blockMs= */ 0,
+        /* isBackup= */ true);
+  }
+
+  boolean isConfirmation() {
+    return maxKeyCount == 0;
   }
 
   public ChangeQuery withCursor(@Nullable ChangeCursor nextCursor, long nextBlockMs) {

@@ -1,6 +1,7 @@
 package dev.weir.core.feed;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.feed.ChangeProtocol.History;
 import dev.weir.core.feed.ChangeProtocol.ListRequest;
 import dev.weir.core.feed.ChangeProtocol.Listing;
 import dev.weir.core.feed.ChangeProtocol.PartitionReply;
@@ -17,6 +18,9 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.ChangeLog;
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.PositionStatus;
+import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LossPeriod;
@@ -31,6 +35,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the change feed from the local store, also for copies that count for no quorum.
@@ -38,6 +43,11 @@ import java.util.stream.Stream;
  * <p>Thread ownership: the event loop.
  */
 public final class ChangeSource {
+  /** As {@code CatchUp.checkPosition}. */
+  public interface PositionCheck {
+    PositionStatus checkPosition(LogPosition position, boolean hasDiverged);
+  }
+
   /** Bounds the memory of the replies, and the work that can queue ahead of a write. */
   private static final int MAX_RUNNING_COUNT = 4;
 
@@ -51,10 +61,15 @@ public final class ChangeSource {
   private final Topology topology;
   private final Replica replica;
   private final IntFunction<List<LossPeriod>> lossPeriods;
+  private final PositionCheck positionCheck;
   private final ChangeLog log;
 
   public ChangeSource(
-      NodeContext context, CopyGuard guard, IntFunction<List<LossPeriod>> lossPeriods) {
+      NodeContext context,
+      CopyGuard guard,
+      IntFunction<List<LossPeriod>> lossPeriods,
+      PositionCheck positionCheck) {
+    this.positionCheck = positionCheck;
     this.lossPeriods = lossPeriods;
     this.context = context;
     this.guard = guard;
@@ -92,11 +107,14 @@ public final class ChangeSource {
 
   private CompletableFuture<Listing> listChanges(NodeId sender, ListRequest request) {
     return new LogListing(
-            log, requireView(sender), request, () -> getStatus(requireView(sender), request))
+            log,
+            requireView(sender),
+            request,
+            hasDiverged -> getStatus(requireView(sender), request, hasDiverged))
         .listChanges();
   }
 
-  private SourceStatus getStatus(ClusterView view, ListRequest request) {
+  private SourceStatus getStatus(ClusterView view, ListRequest request, boolean hasDiverged) {
     int firstIndex = view.getPartitionIndex(request.filter().firstSlot());
     int lastIndex = view.getPartitionIndex(request.filter().lastSlot());
     long watermarkMs = Long.MAX_VALUE;
@@ -117,7 +135,20 @@ public final class ChangeSource {
         watermarkMs,
         countsForQuorums,
         log.findPositionBefore(request.resolvedMs()),
-        context.protocol7Features().isOpen() ? lossStampMs : 0);
+        context.protocol7Features().isOpen() ? lossStampMs : 0,
+        describeHistory(request, hasDiverged));
+  }
+
+  private @Nullable History describeHistory(ListRequest request, boolean hasDiverged) {
+    LogPosition position = request.witnessPosition();
+    if (position == null) {
+      return null;
+    }
+    StoreStatus disk = request.position() == null ? context.store().getStatus() : null;
+    return new History(
+        positionCheck.checkPosition(position, hasDiverged),
+        context.store().getDurablePosition(),
+        disk != null && (disk.error() != null || disk.diskLow()));
   }
 
   private CompletableFuture<List<PartitionReply>> readStates(

@@ -53,7 +53,16 @@ final class CursorRule {
     return owners;
   }
 
+  List<Placement> getPlacements() {
+    return placements;
+  }
+
   @Nullable Placement findPartitionWithoutQuorum(Set<NodeId> nodes) {
+    return findPartitionWithoutQuorum(placements, nodes);
+  }
+
+  static @Nullable Placement findPartitionWithoutQuorum(
+      List<Placement> placements, Set<NodeId> nodes) {
     for (Placement placement : placements) {
       int ownerMask = 0;
       for (NodeId node : placement.listQuorumMembers()) {
@@ -110,6 +119,7 @@ final class CursorRule {
         resolvedMs,
         listings.values().stream().mapToLong(it -> it.status().lossStampMs()).max().orElse(0),
         components,
+        /* witnesses= */ new TreeMap<>(),
         /* scan= */ null,
         /* hasBacklog= */ false,
         /* isCaughtUp= */ true);
@@ -182,6 +192,7 @@ final class CursorRule {
         Math.max(cursor.resolvedMs(), computeResolvedMs(finishedListings, gapNodes)),
         cursor.lossStampMs(),
         hashedComponents,
+        cursor.witnesses(),
         /* scan= */ null,
         hasBacklog || !rewound.isEmpty(),
         isCaughtUp(finishedListings, gapNodes));

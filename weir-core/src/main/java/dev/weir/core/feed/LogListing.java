@@ -15,10 +15,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Answers one {@link ListRequest} from the local log. Thread ownership: the event loop. */
 final class LogListing {
+  interface StatusSource {
+    /** {@code hasDiverged} is the result of {@link ChangeLog#hasDivergedInMemory}. */
+    SourceStatus getStatus(boolean hasDiverged);
+  }
+
   /** With the next two, this keeps a listing near a millisecond for any filter. */
   private static final int MAX_BLOCK_COUNT = 64;
 
@@ -27,7 +31,7 @@ final class LogListing {
 
   private final ChangeLog log;
   private final ListRequest request;
-  private final Supplier<SourceStatus> status;
+  private final StatusSource statusSource;
   private final int firstPartitionIndex;
   private final int lastPartitionIndex;
   private final List<Change> changes = new ArrayList<>();
@@ -35,11 +39,12 @@ final class LogListing {
   private int blockCount;
   private int examinedCount;
   private int matchedBytes;
+  private boolean hasDiverged;
 
-  LogListing(ChangeLog log, ClusterView view, ListRequest request, Supplier<SourceStatus> status) {
+  LogListing(ChangeLog log, ClusterView view, ListRequest request, StatusSource statusSource) {
     this.log = log;
     this.request = request;
-    this.status = status;
+    this.statusSource = statusSource;
     firstPartitionIndex = view.getPartitionIndex(request.filter().firstSlot());
     lastPartitionIndex = view.getPartitionIndex(request.filter().lastSlot());
   }
@@ -47,11 +52,12 @@ final class LogListing {
   CompletableFuture<Listing> listChanges() {
     ChangePosition position = request.position();
     if (position == null) {
-      return CompletableFuture.completedFuture(skipToEnd(status.get()));
+      return CompletableFuture.completedFuture(skipToEnd(getStatus()));
     }
     return log.readEntries(position)
         .thenCompose(
             block -> {
+              hasDiverged = block.isEmpty() && log.hasDivergedInMemory(position);
               boolean isOther =
                   log.hasOtherHistory(position, block.isPresent(), request.resolvedMs());
               if (!isOther && block.isPresent()) {
@@ -60,8 +66,12 @@ final class LogListing {
               ChangePosition rewindPosition =
                   isOther ? null : log.findRewindPosition(position, request.resolvedMs());
               return CompletableFuture.completedFuture(
-                  skipToEnd(status.get().withRewindPosition(rewindPosition)));
+                  skipToEnd(getStatus().withRewindPosition(rewindPosition)));
             });
+  }
+
+  private SourceStatus getStatus() {
+    return statusSource.getStatus(hasDiverged);
   }
 
   /** The skipped entries are a gap, whatever their stamps are. */
@@ -73,7 +83,7 @@ final class LogListing {
 
   private CompletableFuture<Listing> addBlock(Optional<ChangeEntries> block) {
     if (block.isEmpty()) {
-      return CompletableFuture.completedFuture(skipToEnd(status.get()));
+      return CompletableFuture.completedFuture(skipToEnd(getStatus()));
     }
     ChangeEntries entries = block.get();
     blockCount++;
@@ -84,7 +94,7 @@ final class LogListing {
     return !isFull() && log.isSealed(position)
         ? log.readBlockEntries(position.blockNumber() + 1).thenCompose(this::addBlock)
         : CompletableFuture.completedFuture(
-            new Listing(changes, position, isFull(), request.gapStampMs(), status.get()));
+            new Listing(changes, position, isFull(), request.gapStampMs(), getStatus()));
   }
 
   private boolean isFull() {

@@ -8,6 +8,7 @@ import dev.weir.core.feed.ChangeProtocol.Listing;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeException;
+import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.WriteBack;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -20,9 +21,11 @@ import dev.weir.core.version.StateParts;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,9 +39,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the keys of one page, whether change logs or the scan of {@code START} have listed them.
  *
- * <p>Invariant: {@link #findRead} returns a state only if it has its values, and its {@link
- * Merged#requiredState} is durable on two nodes, or the other replicas of the read have refused it:
- * full disks must not stop the feed. Thread ownership: the event loop.
+ * <p>Invariant: {@link #findRead} returns a state only if it has its values, and it is durable on
+ * two nodes. Full disks must not stop the feed, so a state that the other replicas' disks refuse is
+ * returned too, with its {@link #listSoleHolders}. Thread ownership: the event loop.
  */
 final class PageReads {
   /** A backup needs no {@code result}. */
@@ -52,20 +55,26 @@ final class PageReads {
     }
   }
 
+  /** A read whose state no quorum has, according to the copies of {@code merged}. */
+  private record UnstoredRead(KeyRead read, Merged merged) {}
+
   /** What all pages of one poll share. */
   record Dependencies(
       NodeCalls.Scope scope, Coordinator coordinator, ClusterView view, boolean isBackup) {}
 
   private final Dependencies dependencies;
   private final NodeContext context;
+  private final HistoryCheck history;
   private final Map<NodeId, Listing> listings;
   private final Set<NodeId> requiredNodes;
   private final Function<Key, ChangeCursor> skipCursors;
   private final int suspensionCount;
   private final Map<Key, KeyRead> reads = new HashMap<>();
   private final Map<Key, Supplier<RangeException>> failures = new HashMap<>();
+  private final Map<Key, List<NodeId>> soleHolders = new HashMap<>();
   private final Set<NodeId> missingNodes = new HashSet<>();
   private final List<CompletableFuture<?>> writeBacks = new ArrayList<>();
+  private final List<UnstoredRead> unstoredReads = new ArrayList<>();
   private @Nullable KeyRead oversizedRead;
 
   /**
@@ -75,11 +84,13 @@ final class PageReads {
    */
   PageReads(
       Dependencies dependencies,
+      HistoryCheck history,
       Map<NodeId, Listing> listings,
       Set<NodeId> requiredNodes,
       Function<Key, ChangeCursor> skipCursors) {
     this.dependencies = dependencies;
     this.context = dependencies.scope().context();
+    this.history = history;
     this.listings = listings;
     this.requiredNodes = requiredNodes;
     this.skipCursors = skipCursors;
@@ -91,11 +102,19 @@ final class PageReads {
         .thenCompose(unloadedKeys -> readBatch(unloadedKeys, /* needsAllValues= */ true))
         .thenCompose(unloadedKeys -> readOversizedKey())
         .thenCompose(unused -> Futures.awaitAll(writeBacks))
+        .thenCompose(unused -> addReadsThatDisksRefuse())
         .thenRun(this::checkSuspension);
   }
 
   @Nullable KeyRead findRead(Key key) {
     return reads.get(key);
+  }
+
+  /** Returns the nodes that may have the only copy of a write in the reads of {@code keys}. */
+  Set<NodeId> listSoleHolders(Collection<Key> keys) {
+    Set<NodeId> nodes = new LinkedHashSet<>();
+    keys.forEach(key -> nodes.addAll(soleHolders.getOrDefault(key, List.of())));
+    return nodes;
   }
 
   /** Returns the nodes that were asked, and have not answered in time. */
@@ -176,18 +195,17 @@ final class PageReads {
   private void addRead(KeyRead read, List<Key> unloadedKeys) {
     Merged merged = read.merged();
     boolean isOnQuorum =
-        WriteBack.isOnQuorum(
-            getPlacement(read.key()), merged.requiredState(), merged.countedCopies());
+        WriteBack.isOnQuorum(getPlacement(read.key()), merged.state(), merged.countedCopies());
     if (read.isLoaded() && isOnQuorum) {
       reads.put(read.key(), read);
     } else if (!isOversized(merged)) {
-      if (read.isLoaded() && merged.requiredState().isLoaded()) {
+      if (read.isLoaded() && merged.state().isLoaded()) {
         writeBacks.add(writeBack(read));
       } else {
         unloadedKeys.add(read.key());
       }
     } else if (dependencies.isBackup()) {
-      writeBacks.add(addIfDurable(read, merged.requiredState()));
+      writeBacks.add(addIfDurable(read, merged.state()));
     } else if (oversizedRead == null) {
       oversizedRead = read;
     }
@@ -205,22 +223,67 @@ final class PageReads {
     return new WriteBack(context, Math.max(0, TimeUnit.NANOSECONDS.toMillis(remainingNanos / 2)))
         .storeState(
             getPlacement(read.key()),
-            new KeyEntry(read.key(), read.merged().requiredState()),
+            new KeyEntry(read.key(), read.merged().state()),
             read.merged().countedCopies())
         .thenAccept(
             outcome -> {
-              if (outcome != WriteBack.Outcome.UNANSWERED || isOnTwoDisks(read.merged())) {
+              if (outcome == WriteBack.Outcome.STORED || isOnTwoDisks(read.merged())) {
                 reads.put(read.key(), read);
-              } else {
-                recordFailure(read.key(), "no second replica has stored its latest write");
+                return;
+              }
+              recordFailure(read.key(), "no second replica has stored its latest write");
+              if (outcome == WriteBack.Outcome.REFUSED) {
+                unstoredReads.add(new UnstoredRead(read, read.merged()));
               }
             });
+  }
+
+  /** Any other refusal is temporary. Before protocol 7, no replica reports the cause of one. */
+  private CompletableFuture<Void> addReadsThatDisksRefuse() {
+    if (unstoredReads.isEmpty() || !context.protocol7Features().isOpen()) {
+      unstoredReads.stream()
+          .filter(it -> !isOversized(it.merged))
+          .forEach(it -> addRefusedRead(it.read, it.merged));
+      return CompletableFuture.completedFuture(null);
+    }
+    List<Placement> placements =
+        unstoredReads.stream().map(it -> getPlacement(it.read.key())).distinct().toList();
+    return history
+        .listOwners(/* cursor= */ null, placements, Set.of())
+        .thenAccept(
+            replies -> {
+              for (UnstoredRead unstored : unstoredReads) {
+                Merged merged = unstored.merged;
+                KeyState required = merged.state().collect(merged.watermarkMs());
+                if (merged.countedCopies().stream()
+                    .filter(copy -> copy.state().lacksWritesOf(required))
+                    .allMatch(copy -> HistoryCheck.refusesWrites(replies.get(copy.node())))) {
+                  addRefusedRead(unstored.read, merged);
+                }
+              }
+            });
+  }
+
+  /** A copy of {@code merged} is a sole holder unless another one has all of its writes. */
+  private void addRefusedRead(KeyRead read, Merged merged) {
+    List<NodeId> holders = new ArrayList<>();
+    for (ReplicaCopy copy : merged.copies()) {
+      KeyState state = copy.state().collect(merged.watermarkMs());
+      if (merged.copies().stream()
+          .allMatch(
+              other -> other.node().equals(copy.node()) || other.state().lacksWritesOf(state))) {
+        holders.add(copy.node());
+      }
+    }
+    failures.remove(read.key());
+    soleHolders.put(read.key(), holders);
+    reads.put(read.key(), read);
   }
 
   /** Replicas with full disks store nothing, and a hinted write must not stop the feed. */
   private static boolean isOnTwoDisks(Merged merged) {
     return merged.copies().stream()
-            .filter(copy -> !copy.state().lacksWritesOf(merged.requiredState()))
+            .filter(copy -> !copy.state().lacksWritesOf(merged.state()))
             .count()
         >= Placement.QUORUM_SIZE;
   }
@@ -260,7 +323,7 @@ final class PageReads {
     Merged merged = read.merged();
     KeyRead unchanged = attachValues(read, merged.state(), values);
     if (unchanged.isLoaded()) {
-      return addIfDurable(unchanged, merged.requiredState());
+      return addIfDurable(unchanged, merged.state());
     }
     KeyRead later = attachValues(read, laterState, values);
     if (later.isLoaded()
@@ -287,8 +350,12 @@ final class PageReads {
                   && WriteBack.isOnQuorum(
                       getPlacement(key), requiredState, later.countedCopies())) {
                 reads.put(key, read);
-              } else {
-                recordFailure(key, "only one replica has its latest write so far");
+                return;
+              }
+              recordFailure(key, "only one replica has its latest write so far");
+              if (later != null
+                  && !later.state().lacksWritesOf(requiredState.collect(later.watermarkMs()))) {
+                unstoredReads.add(new UnstoredRead(read, later.withState(requiredState)));
               }
             });
   }

@@ -31,6 +31,7 @@ public final class ProbeCursors {
             Math.max(probe.resolvedMs(), stampMs - MAX_STAMP_REGRESSION_MS),
             probe.lossStampMs(),
             probe.components(),
+            probe.witnesses(),
             probe.scan(),
             probe.hasBacklog(),
             probe.isCaughtUp());

@@ -23,6 +23,7 @@ final class ScanPoll {
   private final ChangeCursor cursor;
   private final KeyListing.Result listing;
   private final int maxKeyCount;
+  private final HistoryCheck history;
   private final PageReads reads;
 
   ScanPoll(
@@ -34,11 +35,15 @@ final class ScanPoll {
     this.cursor = cursor;
     this.listing = listing;
     this.maxKeyCount = maxKeyCount;
-    reads = new PageReads(dependencies, Map.of(), Set.of(), this::createCursorAfter);
+    history =
+        new HistoryCheck(dependencies, cursor.filter(), new CursorRule(view, cursor.filter()));
+    reads = new PageReads(dependencies, history, Map.of(), Set.of(), this::createCursorAfter);
   }
 
   CompletableFuture<ChangeResult> readPage() {
-    return reads.readKeys(listing.keys()).thenApply(unused -> createPage());
+    return reads
+        .readKeys(listing.keys())
+        .thenCompose(unused -> history.confirmPage(cursor, createPage(), listing.keys(), reads));
   }
 
   private ChangeResult createPage() {

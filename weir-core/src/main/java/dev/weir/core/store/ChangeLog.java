@@ -256,6 +256,14 @@ public final class ChangeLog {
         || (!isKnown && durationMs == 0 && block.startStampMs() > 0 && !isTrimmed(position));
   }
 
+  /**
+   * Returns whether this process gave out {@code position} before it resumed a memory snapshot.
+   * {@link #readEntries} has not found the position.
+   */
+  public boolean hasDivergedInMemory(ChangePosition position) {
+    return position.runId() == runId && !isTrimmed(position);
+  }
+
   private boolean isTrimmed(ChangePosition position) {
     return position.blockNumber() < getFirstBlockNumber()
         && (position.runId() == runId || endNumbersByRun.containsKey(position.runId()));

@@ -90,7 +90,7 @@ final class BackupRoutes {
     router.addBulkRoute(
         "GET",
         "/v1/backup/changes",
-        Set.of("cluster_id", "slots", "cursor", "block", "probe"),
+        Set.of("cluster_id", "slots", "cursor", "block", "probe", "confirm"),
         0,
         this::readChanges);
     router.addBulkRoute(
@@ -173,7 +173,10 @@ final class BackupRoutes {
       throw HttpError.createBadRequest("the first cursor must be NOW");
     }
     var callback = new FutureCallback<ChangeResult>();
-    changes.readChanges(query.toBackupQuery(), call.deadlineStartNanos(), callback);
+    changes.readChanges(
+        call.getFlag("confirm") ? query.toConfirmationQuery() : query.toBackupQuery(),
+        call.deadlineStartNanos(),
+        callback);
     return callback.future.handle(
         (result, failure) -> {
           if (failure instanceof RangeException error) {

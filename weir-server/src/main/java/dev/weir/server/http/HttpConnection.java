@@ -67,7 +67,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int URI_COPY_COUNT = 3;
 
   /** Fits the change feed's cursor for 2,000 nodes in {@code Last-Event-ID}. */
-  private static final int MAX_HEADER_BYTES = ConnectionSlots.MAX_SMALL_HEAD_BYTES;
+  private static final int MAX_HEADER_BYTES = 112 * 1024;
 
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
 

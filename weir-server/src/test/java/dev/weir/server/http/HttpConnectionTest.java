@@ -141,7 +141,7 @@ class HttpConnectionTest {
 
   @Test
   void acceptsTheCursorOf2000NodesAsLastEventId() {
-    assertThat(requestEvents(createEventRoute("data: 1\n\n", 0), "x".repeat(2_000 * 38)).get(0))
+    assertThat(requestEvents(createEventRoute("data: 1\n\n", 0), "x".repeat(2_000 * 54)).get(0))
         .startsWith("HTTP/1.1 200 OK");
   }
 

@@ -67,6 +67,7 @@ public final class SimulatedDisk {
   Space space = Space.AMPLE;
   long usedBytes;
   long freeBytes = 1L << 40;
+  private boolean hasRefusedWrites;
   private Condition condition = Condition.HEALTHY;
   private long syncLatencyNanos = HEALTHY_SYNC_LATENCY.toNanos();
 
@@ -105,8 +106,14 @@ public final class SimulatedDisk {
     return condition;
   }
 
+  /** Returns whether the disk has ever been full or failing. */
+  public boolean hasRefusedWrites() {
+    return hasRefusedWrites;
+  }
+
   public void setCondition(Condition newCondition) {
     condition = newCondition;
+    hasRefusedWrites |= condition == Condition.FULL || condition == Condition.FAILING;
     List<Runnable> resumedOperations = List.copyOf(stalledOperations);
     stalledOperations.clear();
     resumedOperations.forEach(Runnable::run);

@@ -27,6 +27,7 @@ final class FeedConsumer {
       new ScanFilter(0, Slots.SLOT_COUNT - 1, new Glob(new byte[] {'*'}), false);
   private static final long RETRY_DELAY_MS = 2_500;
 
+  private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final SplittableRandom random;
   private final RequestSender sender;
@@ -48,6 +49,7 @@ final class FeedConsumer {
       Counters counters,
       List<Workload> workloads,
       long maxPauseMs) {
+    this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom().split();
     this.sender = sender;
@@ -111,12 +113,29 @@ final class FeedConsumer {
   private void handleResponse(Request request, long startNanos, Response<ChangeResult> response) {
     if (response.isSuccess()) {
       applyPage(request, startNanos, response.getResult());
+    } else if (response.getErrorCode() == ErrorCode.CURSOREXPIRED && hasLostSoleCopy()) {
+      counters.increment("feed restart after the loss of a sole copy");
+      cursor = null;
+      siblingsByKey.clear();
     } else if (response.getErrorCode() == ErrorCode.CURSOREXPIRED
         || response.getErrorCode() == ErrorCode.ERR) {
       simulator.fail("a cursor within the retention got " + response.getErrorMessage(), null);
     }
     boolean pauses = !isDraining && random.nextInt(30) == 0;
     scheduleRead(random.nextLong(100) + (pauses ? random.nextLong(maxPauseMs + 1) : 0));
+  }
+
+  /** Returns whether refusing disks have left a delivered write on a disk that is now lost. */
+  private boolean hasLostSoleCopy() {
+    ChangeCursor expired = cursor;
+    if (expired == null
+        || cluster.getHosts().stream().noneMatch(host -> host.getDisk().hasRefusedWrites())) {
+      return false;
+    }
+    return cluster.getHosts().stream()
+        .filter(host -> !host.hasOriginalDisk() || cluster.getView().isBanned(host.getId()))
+        .map(host -> expired.witnesses().get(ChangeCursor.hashNode(host.getId())))
+        .anyMatch(witness -> witness != null && witness.soleCopyStampMs() != 0);
   }
 
   private void applyPage(Request request, long startNanos, ChangeResult page) {

@@ -7,15 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.feed.ChangeQuery;
+import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,21 +70,39 @@ class BackupFaultTest {
     assertThat(countDurableCopies(source)).isEqualTo(2);
   }
 
-  @Test
-  @ExpectedToFail("BK-35: a write whose write-back two full disks refuse is exported")
-  void writeThatTwoFullReplicasRefuseIsNotExportedFromOneDisk() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void incrementFailsOnlyAfterTheLossOfAnExportedSoleCopy(boolean hasFullDisks) {
     var source = new RepairFixture(configureThreeNodes());
-    source.disableExchange();
-    source.second.getDisk().setCondition(SimulatedDisk.Condition.FULL);
-    source.third.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    List<SimulatedHost> peers = List.of(source.second, source.third);
+    ChangeQuery query = new ChangeQuery(ChangeFeedTest.ALL_KEYS, null, false, 1, 0).toBackupQuery();
+    query = query.withCursor(readChanges(source, query).getResult().cursor(), 0);
+    if (hasFullDisks) {
+      peers.forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.FULL));
+    }
     source.storeState(KEY, createWrite("writer", 1, source.getNowMs()), source.first);
     source.runSeconds(0.01);
+    assertThat(exportValues(source, /* readsPart= */ true)).containsExactly("writer:1");
+    query =
+        query.withCursor(readChanges(source, query.toConfirmationQuery()).getResult().cursor(), 0);
 
-    List<String> values = exportValues(source, /* readsPart= */ true);
+    source.first.cutPower();
+    source.first.replaceDisk(new DiskImage());
+    peers.forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY));
+    source.first.start();
+    source.cluster.waitUntilConverged();
 
-    assertThat(values.isEmpty() || countDurableCopies(source) >= 2)
-        .as("exported values %s are durable on 2 replicas", values)
-        .isTrue();
+    assertThat(source.cluster.readValues(source.second, KEY).isEmpty()).isEqualTo(hasFullDisks);
+    Response<ChangeResult> increment = readChanges(source, query);
+    if (hasFullDisks) {
+      assertThat(increment.getErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+    } else {
+      assertThat(increment.getResult().states()).hasSize(1);
+    }
+  }
+
+  private static Response<ChangeResult> readChanges(RepairFixture source, ChangeQuery query) {
+    return source.cluster.waitForResponse(ChangeFeedTest.submitQuery(source.second, query));
   }
 
   @ParameterizedTest

@@ -33,8 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
-  private static final ScanFilter ALL_KEYS =
-      new ScanFilter(0, 16_383, new Glob(new byte[] {'*'}), false);
+  static final ScanFilter ALL_KEYS = new ScanFilter(0, 16_383, new Glob(new byte[] {'*'}), false);
 
   private static final int LIST_MESSAGE_ID = 120;
   private static final int READ_MESSAGE_ID = 121;
@@ -55,9 +54,12 @@ class ChangeFeedTest {
   }
 
   private Response<ChangeResult> submitRead(long blockMs) {
+    return submitQuery(
+        coordinator, new ChangeQuery(filter, cursor, startsWithScan, maxKeyCount, blockMs));
+  }
+
+  static Response<ChangeResult> submitQuery(SimulatedHost host, ChangeQuery query) {
     var response = new Response<ChangeResult>();
-    var query = new ChangeQuery(filter, cursor, startsWithScan, maxKeyCount, blockMs);
-    SimulatedHost host = coordinator;
     host.getLoop()
         .execute(
             () ->
@@ -204,6 +206,34 @@ class ChangeFeedTest {
   void resumesAfterEveryReplicaWasTransferred() {
     startCluster(RepairFixture.configureThreeNodes());
     cluster.writeValue(coordinator, "unread", "1");
+    replaceAllNodes();
+
+    assertThat(readEntries()).containsOnly("unread=[1]");
+  }
+
+  @Test
+  @ExpectedToFail("BK-36: a cursor has witnesses only of the nodes that own its slots")
+  void expiresACursorAfterARollbackToOtherReplicas() {
+    startCluster(RepairFixture.configureThreeNodes());
+    List<DiskImage> snapshots =
+        cluster.getHosts().stream().map(host -> host.getDisk().getImage().copy()).toList();
+    replaceAllNodes();
+    cluster.writeValue(coordinator, "undone", "1");
+    assertThat(readEntries()).containsOnly("undone=[1]");
+
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    for (int index = 0; index < snapshots.size(); index++) {
+      cluster.getHost(index).replaceDisk(snapshots.get(index));
+    }
+    cluster.forgetLostViews();
+    cluster.getHosts().subList(0, snapshots.size()).forEach(SimulatedHost::start);
+    coordinator = fixture.first;
+    fixture.runSeconds(20);
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  private void replaceAllNodes() {
     for (SimulatedHost old : List.copyOf(cluster.getHosts())) {
       coordinator = cluster.addHost();
       fixture.runSeconds(3);
@@ -213,8 +243,6 @@ class ChangeFeedTest {
       old.crash();
       cluster.waitUntilConverged();
     }
-
-    assertThat(readEntries()).containsOnly("unread=[1]");
   }
 
   @Test
@@ -366,25 +394,42 @@ class ChangeFeedTest {
     fixture.third.getDisk().setCondition(SimulatedDisk.Condition.FULL);
   }
 
-  @Test
-  @ExpectedToFail("FE-19: no entry reports the loss of a write that was delivered from one disk")
-  void consumerDropsARefusedWriteWhoseOnlyDiskIsLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerDropsARefusedWriteWhoseOnlyDiskIsLost(boolean usesScan) {
     startCluster(RepairFixture.configureThreeNodes());
     fillTwoDisks();
     fixture.storeKeys("k", 1, fixture.first);
-    List<String> entries = readEntries();
+    startsWithScan = usesScan;
+    cursor = usesScan ? null : cursor;
+    assertThat(readEntries()).containsOnly("k0=[writer:1]");
     fixture.first.cutPower();
     fixture.second.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
     fixture.third.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
     replaceDisk(fixture.first, new DiskImage());
-    entries.addAll(readEntries());
 
-    assertThat(entries.stream().reduce("k0=[]", (previous, next) -> next))
-        .isEqualTo("k0=" + cluster.readValues(coordinator, "k0"));
+    assertThat(cluster.readValues(coordinator, "k0")).isEmpty();
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
   }
 
   @Test
-  @ExpectedToFail("FE-19: a key above 2 MiB has no write-back that a replica could refuse")
+  void resumesAfterTheLossOfASoleCopyThatWasRepaired() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fillTwoDisks();
+    fixture.storeKeys("k", 1, fixture.first);
+    assertThat(readEntries()).containsOnly("k0=[writer:1]");
+    fixture.second.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    fixture.third.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    fixture.waitUntilWatermarkPasses("k0", fixture.getNowMs() + 2_000);
+    readEntries();
+
+    replaceDisk(fixture.first, new DiskImage());
+
+    assertThat(readEntries()).isSubsetOf("k0=[writer:1]");
+    assertThat(cursor.isCaughtUp()).isTrue();
+  }
+
+  @Test
   void passesAnOversizedKeyThatFullReplicasCannotStore() {
     startCluster(RepairFixture.configureThreeNodes());
     for (int i = 0; i < 3; i++) {
@@ -602,7 +647,6 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail("BK-36: a rollback to snapshots above the cursor's watermark is not detected")
   void consumerDropsAWriteThatARollbackToRecentSnapshotsUndoes() {
     writeAndRollBackToRecentSnapshots();
 
@@ -612,12 +656,68 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail("BK-38: a probe's resolved stamp trails the stamp clock by 10 s")
   void expiresAProbeAfterARollbackToRecentSnapshots() {
     long stampMs = writeAndRollBackToRecentSnapshots();
     cursor = ProbeCursors.advanceResolvedStamp(cursor, stampMs);
 
     assertThat(readErrorCode()).as("error of the probe").isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void expiresACursorAfterARollbackAndTheLossOfEveryDisk() {
+    writeAfterRollbackOfAllDisks(/* restarts= */ true);
+    List.copyOf(cluster.getHosts()).forEach(host -> replaceDisk(host, new DiskImage()));
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  /** The intact third disk has missed the write, and so has no record of the later positions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresACursorAfterARollbackBesideAStoppedNode(boolean listsInTurn) {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.third.cutPower();
+    List<SimulatedHost> hosts = List.of(fixture.first, fixture.second);
+    List<DiskImage> snapshots = hosts.stream().map(it -> it.getDisk().getImage().copy()).toList();
+    cluster.writeValue(coordinator, "undone", "1");
+    assertThat(readEntries()).containsOnly("undone=[1]");
+    hosts.forEach(SimulatedHost::cutPower);
+    for (int index = 0; index < hosts.size(); index++) {
+      hosts.get(index).replaceDisk(snapshots.get(index));
+    }
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    if (listsInTurn) {
+      cluster
+          .getNetwork()
+          .setFrameFilter(
+              (sender, receiver, id) ->
+                  id != LIST_MESSAGE_ID || !receiver.equals(fixture.second.getId()));
+      readEntries();
+      assertThat(cursor.isCaughtUp()).isFalse();
+      cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+      fixture.runSeconds(3);
+    }
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  /** Each process stops before it has reported the position of the cursor to a peer. */
+  @Test
+  void resumesAfterAPowerLossAndTwoReplacementsOfEveryDisk() {
+    startCluster(RepairFixture.configureThreeNodes());
+    cluster.writeValue(coordinator, "read", "1");
+    assertThat(readEntries()).containsOnly("read=[1]");
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    cluster.writeValue(coordinator, "unread", "2");
+
+    for (int index = 0; index < 6; index++) {
+      replaceDisk(cluster.getHost(index % 3), new DiskImage());
+    }
+
+    assertThat(readEntries()).contains("unread=[2]");
   }
 
   /** Undoes a delivered write, and returns the coordinator's stamp at its delivery. */
@@ -643,7 +743,6 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail("FE-14: a hint below the watermark is delivered without a write-back")
   void consumerAgreesWithReadsAfterTheLossOfAnOldHint() {
     startCluster(SimulatedCluster.builder().nodeCount(5).partitionCount(8));
     SimulatedHost fallback = cluster.getFallbacks("k").get(0);

@@ -1,0 +1,44 @@
+package dev.weir.core.feed;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import dev.weir.core.store.LogPosition;
+
+/**
+ * A cursor's record of the history that it has read from one node. See {@link HistoryCheck}.
+ *
+ * @param position was durable after the node's last read for the cursor
+ * @param soleCopyStampMs when a write was delivered that only this node had, or 0
+ * @param isPeerLost whether another replica of one of its partitions has had an unknown position
+ *     since this node last answered
+ */
+public record Witness(LogPosition position, long soleCopyStampMs, boolean isPeerLost) {
+  static final Codec<LogPosition> POSITION_CODEC =
+      Codec.of(
+          (position, output) -> {
+            Wire.writeVarLong(output, position.incarnation());
+            Wire.writeVarLong(output, position.offset());
+          },
+          input -> new LogPosition(Wire.readVarLong(input), Wire.readVarLong(input)));
+
+  /** Part of the cursor format. */
+  static final Codec<Witness> CODEC =
+      Codec.of(
+          (witness, output) -> {
+            POSITION_CODEC.encode(witness.position, output);
+            Wire.writeVarLong(output, witness.soleCopyStampMs << 1 | (witness.isPeerLost ? 1 : 0));
+          },
+          input -> {
+            LogPosition position = POSITION_CODEC.decode(input);
+            long stampAndFlag = Wire.readVarLong(input);
+            return new Witness(position, stampAndFlag >>> 1, (stampAndFlag & 1) != 0);
+          });
+
+  Witness withSoleCopy(long stampMs) {
+    return new Witness(position, Math.max(soleCopyStampMs, stampMs), isPeerLost);
+  }
+
+  Witness withLostPeer() {
+    return new Witness(position, soleCopyStampMs, /* isPeerLost= */ true);
+  }
+}
