@@ -1,6 +1,5 @@
 package dev.weir.core.feed;
 
-import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.feed.ChangeProtocol.Change;
 import dev.weir.core.feed.ChangeProtocol.ListRequest;
 import dev.weir.core.feed.ChangeProtocol.Listing;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /**
  * Fills one page: it lists the next keys of every owner's change log, and reads their states.
@@ -32,7 +30,6 @@ final class ChangePoll {
   private static final double LISTING_FACTOR = 1.5;
 
   private static final int MIN_LISTED_COUNT = 16;
-  private static final long MAX_METADATA_BYTES = 1 << 20;
 
   private final PageReads.Dependencies dependencies;
   private final ChangeQuery query;
@@ -116,11 +113,12 @@ final class ChangePoll {
         .thenCompose(
             unused -> {
               Set<Key> deliveredKeys = new HashSet<>();
-              ChangeCursor next =
-                  deliverKeys(cursor, reads, selectWithinMetadataLimit(keys, reads), deliveredKeys);
+              var budget = new MetadataBudget(reads);
+              keys.forEach(budget::admitKey);
+              ChangeCursor next = deliverKeys(cursor, reads, budget, deliveredKeys);
               if (deliveredKeys.isEmpty()) {
                 // The keys within the limit may all follow an unread key in their logs.
-                next = deliverKeys(cursor, reads, key -> true, deliveredKeys);
+                next = deliverKeys(cursor, reads, new MetadataBudget(reads), deliveredKeys);
               }
               if (deliveredKeys.isEmpty()) {
                 keys.forEach(reads::throwFailure);
@@ -135,31 +133,12 @@ final class ChangePoll {
             });
   }
 
-  /**
-   * A listing has only the sizes of values, so contexts and writers are counted only after the
-   * reads.
-   */
-  private static Predicate<Key> selectWithinMetadataLimit(Set<Key> keys, PageReads reads) {
-    Set<Key> excessKeys = new HashSet<>();
-    long metadataBytes = 0;
-    for (Key key : keys) {
-      KeyRead read = reads.findRead(key);
-      ReadResult result = read == null ? null : read.result();
-      if (metadataBytes >= MAX_METADATA_BYTES) {
-        excessKeys.add(key);
-      } else if (result != null) {
-        metadataBytes += result.getContentBytes() - result.getValueBytes();
-      }
-    }
-    return key -> !excessKeys.contains(key);
-  }
-
   private ChangeCursor deliverKeys(
-      ChangeCursor cursor, PageReads reads, Predicate<Key> isIncluded, Set<Key> deliveredKeys) {
+      ChangeCursor cursor, PageReads reads, MetadataBudget budget, Set<Key> deliveredKeys) {
     return rule.advanceCursor(
         cursor,
         listings,
-        (node, listing) -> deliverPrefix(node, listing, reads, isIncluded, deliveredKeys));
+        (node, listing) -> deliverPrefix(node, listing, reads, budget, deliveredKeys));
   }
 
   private ChangeCursor createCursorAfter(ChangeCursor cursor, Key key) {
@@ -189,12 +168,12 @@ final class ChangePoll {
       NodeId node,
       Listing listing,
       PageReads reads,
-      Predicate<Key> isIncluded,
+      MetadataBudget budget,
       Set<Key> deliveredKeys) {
     int count = 0;
     for (Change change : listing.changes()) {
       KeyRead read = reads.findRead(change.key());
-      if (read == null || !isIncluded.test(change.key()) || !read.merged().includesNode(node)) {
+      if (read == null || !read.merged().includesNode(node) || !budget.admitKey(change.key())) {
         break;
       }
       deliveredKeys.add(change.key());

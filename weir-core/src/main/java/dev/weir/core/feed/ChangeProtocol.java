@@ -39,7 +39,7 @@ final class ChangeProtocol {
    */
   record History(PositionStatus status, LogPosition durablePosition, boolean refusesWrites) {}
 
-  /** A changed key, with a position after its entry that precedes every entry of a later key. */
+  /** A changed key, with a position after its entry that precedes an entry of every later key. */
   record Change(Key key, long stampMs, int valueBytes, ChangePosition position) {}
 
   /**

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link ListRequest} from the local log. Thread ownership: the event loop. */
 final class LogListing {
@@ -29,6 +30,9 @@ final class LogListing {
   private static final int MAX_EXAMINED_COUNT = 32_768;
   private static final int MAX_MATCHED_BYTES = 256 << 10;
 
+  /** A page has room for few keys of this size, whose small writes can have many entries. */
+  private static final int MIN_LARGE_KEY_BYTES = 32 << 10;
+
   private final ChangeLog log;
   private final ListRequest request;
   private final StatusSource statusSource;
@@ -36,6 +40,7 @@ final class LogListing {
   private final int lastPartitionIndex;
   private final List<Change> changes = new ArrayList<>();
   private final Set<Key> listedKeys = new HashSet<>();
+  private @Nullable Key firstLargeKey;
   private int blockCount;
   private int examinedCount;
   private int matchedBytes;
@@ -115,14 +120,40 @@ final class LogListing {
     }
     var key = new Key(entry.copyKey());
     matchedBytes += key.getBytes().length;
-    if (listedKeys.contains(key)) {
-      Change last = changes.get(changes.size() - 1);
-      changes.set(
-          changes.size() - 1,
-          new Change(last.key(), last.stampMs(), last.valueBytes(), entry.getPosition()));
-    } else if (request.filter().selectsKey(key, List.of())) {
+    boolean isListed = listedKeys.contains(key);
+    if (!isListed && !request.filter().selectsKey(key, List.of())) {
+      return;
+    }
+    boolean isLarge = entry.getValueBytes() >= MIN_LARGE_KEY_BYTES;
+    if (isLarge && firstLargeKey == null) {
+      firstLargeKey = key;
+    }
+    if (isListed && !(isLarge && !key.equals(firstLargeKey) && tryRemoveChange(key))) {
+      setPosition(changes.size() - 1, entry.getPosition());
+    } else {
       listedKeys.add(key);
       changes.add(new Change(key, entry.getStampMs(), entry.getValueBytes(), entry.getPosition()));
     }
+  }
+
+  /**
+   * Lets a large key move to its last entry, so that a page without room for it passes the earlier
+   * ones. The first large key never moves, so each is delivered in its turn. No crash removes that
+   * entry, because a position advances only after a durable read.
+   */
+  private boolean tryRemoveChange(Key key) {
+    for (int index = changes.size() - 1; index > 0; index--) {
+      examinedCount++;
+      if (changes.get(index).key().equals(key)) {
+        setPosition(index - 1, changes.remove(index).position());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void setPosition(int index, ChangePosition position) {
+    Change change = changes.get(index);
+    changes.set(index, new Change(change.key(), change.stampMs(), change.valueBytes(), position));
   }
 }

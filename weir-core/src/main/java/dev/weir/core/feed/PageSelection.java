@@ -70,7 +70,7 @@ final class PageSelection {
       if (!keys.contains(change.key())) {
         long keyBytes = (long) change.key().getBytes().length + change.valueBytes();
         if (pageBytes + keyBytes - Math.max(largestKeyBytes, keyBytes) >= maxBytes) {
-          return;
+          continue; // Another listing may go on with smaller keys.
         }
         keys.add(change.key());
         pageBytes += keyBytes;

@@ -106,7 +106,8 @@ public interface Store {
 
   /**
    * As {@link #readStates}, with the priority of {@link #readRange}. The keys can be in any
-   * partitions, and the states are durable when the future completes.
+   * partitions. The states, and all changes that the change log had at the call, are durable when
+   * the future completes.
    *
    * @param partitionIndexes the partition of each key
    */

@@ -3,16 +3,22 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.backup.ChangedStates;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.feed.ChangeCursor;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.feed.ProbeCursors;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.Glob;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.ScanFilter;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
@@ -24,6 +30,7 @@ import dev.weir.sim.random.RandomSimulation;
 import dev.weir.sim.random.SeedRunner;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -443,7 +450,85 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail("FE-20: a page has only one key above 1 MiB, so it passes one entry")
+  void backupPageOfWideKeysStaysWithinTheLimitOfItsReader() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.third.cutPower();
+    fixture.disableExchange();
+    KeyState state = createDeletes(0, 9_000);
+    for (int i = 0; i < 15; i++) {
+      fixture.storeState("k" + i, state, fixture.first, fixture.second);
+    }
+    fixture.runSeconds(0.1);
+
+    Set<Key> keys = new HashSet<>();
+    do {
+      ChangeQuery query = new ChangeQuery(filter, cursor, false, 1_000, 0).toBackupQuery();
+      ChangeResult page = cluster.waitForResponse(submitQuery(coordinator, query)).getResult();
+      byte[] body = ChangedStates.of("", new BackupSource(1, 0, false), page.states()).toBytes();
+      ChangedStates.fromBytes(body).page().entries().forEach(entry -> keys.add(entry.key()));
+      cursor = page.cursor();
+    } while (cursor.hasBacklog());
+
+    assertThat(keys).hasSize(15);
+  }
+
+  private KeyState createDeletes(int firstWriterIndex, int writerCount) {
+    int half = writerCount / 2;
+    if (half > 0) {
+      return createDeletes(firstWriterIndex, half)
+          .merge(createDeletes(firstWriterIndex + half, writerCount - half));
+    }
+    var dot = new Dot(new Actor(true, ("writer" + firstWriterIndex).getBytes(UTF_8)), 1, 0);
+    return KeyState.ofWrite(Version.ofTombstone(dot, fixture.getNowMs()), VersionVector.EMPTY);
+  }
+
+  @Test
+  void passesSmallKeysBetweenTheEntriesOfSeveralLargeKeys() {
+    startCluster(RepairFixture.configureThreeNodes());
+    for (int i = 0; i < 10; i++) {
+      for (String key : List.of("a", "b", "c")) {
+        cluster.writeValue(coordinator, key, "x".repeat(1 << 20));
+      }
+      cluster.writeValue(coordinator, "small" + i, "v");
+    }
+    fixture.runSeconds(0.1);
+    maxKeyCount = 1_000;
+
+    assertThat(readEntries().stream().map(entry -> entry.split("=", 2)[0]).toList())
+        .contains("a", "b", "c", "small0", "small9")
+        .hasSizeLessThanOrEqualTo(10 + 2 * 3);
+  }
+
+  /** The second write of {@code b} is listed before it is durable, and a power loss undoes it. */
+  @Test
+  void skipsNoEntryOfALargeKeyWhoseNextWriteACrashUndoes() {
+    startCluster(RepairFixture.configureThreeNodes());
+    cluster.writeValue(coordinator, "a", "x".repeat(1 << 20));
+    cluster.writeValue(coordinator, "b", "x".repeat(1 << 20));
+    fixture.runSeconds(0.1);
+    cluster.getHosts().forEach(host -> host.getStore().getChangeLog().sealBlock());
+    cluster.getHosts().forEach(host -> host.getDisk().setSyncLatency(Duration.ofSeconds(30)));
+    cluster.submitWrite(
+        coordinator, new WriteRequest(Key.of("b"), new byte[1], "w".getBytes(UTF_8), 1, null, 0));
+    fixture.runSeconds(0.05);
+    cluster
+        .getHosts()
+        .forEach(host -> host.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY));
+    Response<ChangeResult> first = submitRead(0);
+    fixture.runSeconds(3);
+    cursor = first.isSuccess() ? first.getResult().cursor() : cursor;
+    for (SimulatedHost host : cluster.getHosts()) {
+      DiskImage synced = host.getDisk().getImage().copy();
+      host.cutPower();
+      host.getDisk().setImage(synced);
+    }
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+
+    assertThat(readEntries().stream().anyMatch(entry -> entry.startsWith("b="))).isTrue();
+  }
+
+  @Test
   void passesTheAlternatingEntriesOfTwoLargeKeys() {
     startCluster(RepairFixture.configureThreeNodes());
     for (int i = 0; i < 5; i++) {
