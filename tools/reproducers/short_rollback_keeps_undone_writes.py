@@ -8,6 +8,7 @@ received those keys, and has them again when `replication wait` succeeds. --cont
 import shutil
 import signal
 import sys
+import time
 
 from lib.backup_support import Link, compare_values, read_values, write_until_acknowledged
 from lib.cluster import Cluster, delete_evidence
@@ -22,10 +23,14 @@ def write_keys(cluster):
 
 
 def take_snapshots(cluster, nodes):
-    cluster.stop_nodes(nodes)
+    """Copy the directories of the running nodes, which are paused meanwhile."""
+    for node in nodes:
+        cluster.pause_node(node)
+    time.sleep(0.2)
     for node in nodes:
         shutil.copytree(cluster.get_data_directory(node), cluster.directory / f"{node}-snapshot")
-    cluster.start_nodes(nodes)
+    for node in nodes:
+        cluster.resume_node(node)
 
 
 def restore_snapshots(cluster, nodes):

@@ -751,6 +751,7 @@ class ChangeFeedTest {
   @Test
   void expiresACursorAfterARollbackAndTheLossOfEveryDisk() {
     writeAfterRollbackOfAllDisks(/* restarts= */ true);
+    fixture.runSeconds(40);
     List.copyOf(cluster.getHosts()).forEach(host -> replaceDisk(host, new DiskImage()));
 
     assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
