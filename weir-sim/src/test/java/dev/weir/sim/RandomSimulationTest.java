@@ -3,6 +3,7 @@ package dev.weir.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.sim.random.Fault;
+import dev.weir.sim.random.FaultProfile;
 import dev.weir.sim.random.RandomSimulation;
 import dev.weir.sim.random.SeedRunner;
 import java.util.ArrayList;
@@ -41,11 +42,20 @@ class RandomSimulationTest {
             "restoration_finished",
             "restoration_suspended",
             "node_readmitted",
-            "node_fenced",
             "accepted abort transfer",
             "accepted force transfer")) {
       assertThat(summary.counters().get(outcome)).as(outcome).isPositive();
     }
+  }
+
+  /** Only about one in several hundred other seeds lasts until a fence. */
+  @Test
+  void keepsPromisesAcrossFences() {
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(0, 20, FaultProfile.FENCES, Throwable::printStackTrace);
+
+    assertThat(summary.failures()).extracting(Throwable::getMessage).isEmpty();
+    assertThat(summary.counters().get("node_fenced")).isGreaterThan(2);
   }
 
   @Test

@@ -57,6 +57,7 @@ final class FaultInjector {
   private boolean isActive;
   private boolean hasRemovedNode;
   private int absenceCount;
+  private int maxAbsenceCount = 2;
   private long outageEndNanos;
 
   FaultInjector(
@@ -366,9 +367,14 @@ final class FaultInjector {
     return true;
   }
 
+  /** A second absence in a round would mostly suspend the restoration, or prevent the fence. */
+  void limitToOneAbsence() {
+    maxAbsenceCount = 1;
+  }
+
   /** More than two absences would leave the metadata log without a quorum in most rounds. */
   private boolean tryStartAbsence(SimulatedHost host) {
-    if (absenceCount++ >= 2) {
+    if (absenceCount++ >= maxAbsenceCount) {
       return false;
     }
     List<SimulatedHost> hosts = drawHosts(host, 0.08);

@@ -55,7 +55,9 @@ public enum FaultProfile {
       Fault.STALE_VIEW,
       Fault.ISOLATED_PAIR_LOSS,
       Fault.ADD_NODE),
-  LARGE_VALUES(true, Fault.LARGE_VALUE, Fault.DELAYED_COLLECTION);
+  LARGE_VALUES(true, Fault.LARGE_VALUE, Fault.DELAYED_COLLECTION),
+  /** Has rounds that outlast a restoration and its fence. It runs only on request. */
+  FENCES(true, Fault.LONG_ABSENCE);
 
   /** Whether rounds and faults must outlast the short grace period several times. */
   final boolean needsLongRounds;

@@ -27,6 +27,9 @@ final class HealthHistory {
   /** How long after a fault the nodes may take to notice its end. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** How long after the last fault a node may still be withdrawn: an election and a poll. */
+  private static final long READMISSION_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private static final long UNHEALTHY = Long.MAX_VALUE;
 
   /** No watermark advances while a replica catches up after a corruption. */
@@ -43,6 +46,10 @@ final class HealthHistory {
   private List<SimulatedHost> hosts = List.of();
 
   private long clusterHealthySinceNanos;
+
+  /** Unlike {@link #clusterHealthySinceNanos}, no view change resets it. */
+  private long faultFreeSinceNanos;
+
   private long corruptionNanos;
 
   HealthHistory(SimulatedCluster cluster, NetworkFaults networkFaults) {
@@ -72,6 +79,7 @@ final class HealthHistory {
       }
     }
     clusterHealthySinceNanos = updateSince(clusterHealthySinceNanos, isClusterHealthy());
+    faultFreeSinceNanos = updateSince(faultFreeSinceNanos, isFaultFree());
   }
 
   void recordCorruption() {
@@ -80,6 +88,7 @@ final class HealthHistory {
 
   void recordViewChange() {
     clusterHealthySinceNanos = updateSince(UNHEALTHY, isClusterHealthy());
+    faultFreeSinceNanos = updateSince(faultFreeSinceNanos, isFaultFree());
   }
 
   /** Returns since when the view is unchanged and all members are healthy, or a future time. */
@@ -90,6 +99,10 @@ final class HealthHistory {
   }
 
   private boolean isClusterHealthy() {
+    return isFaultFree() && cluster.getView().getTransferringPlacements().isEmpty();
+  }
+
+  private boolean isFaultFree() {
     int[] indexes =
         IntStream.range(0, hosts.size())
             .filter(i -> cluster.getView().getMember(hosts.get(i).getId()) != null)
@@ -102,8 +115,7 @@ final class HealthHistory {
         return false;
       }
     }
-    return !networkFaults.dropsMessages()
-        && cluster.getView().getTransferringPlacements().isEmpty();
+    return !networkFaults.dropsMessages();
   }
 
   /** Returns the members that have been connected to {@code host} for the recovery time. */
@@ -157,11 +169,12 @@ final class HealthHistory {
    * Applies docs/membership.md#holders to an active member without calling {@code Holders}, which
    * is under test. During a rolling upgrade, every member is a holder.
    */
-  private static boolean isHolder(NodeId node, int partitionIndex, ClusterView view) {
+  private boolean isHolder(NodeId node, int partitionIndex, ClusterView view) {
     Placement placement = view.getPlacement(partitionIndex);
     // During an upgrade from release 0.4.0, a withdrawn node is no copy.
     boolean isWithdrawn =
         !view.getControl().protocol().isCurrent()
+            && cluster.getSimulator().getNanos() - READMISSION_NANOS < faultFreeSinceNanos
             && view.getControl().absence().findAbsence(node).filter(Absence::withdrawn).isPresent();
     boolean isExcluded =
         placement.inSync().isExcluded(node) && placement.inSync().isExclusionComplete();

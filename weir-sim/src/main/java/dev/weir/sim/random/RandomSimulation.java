@@ -8,6 +8,7 @@ import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -53,13 +54,15 @@ public final class RandomSimulation {
     FaultProfile profile =
         onlyProfile != null
             ? onlyProfile
-            : RandomChoices.pickRandom(random, List.of(FaultProfile.values()));
+            : RandomChoices.pickRandom(
+                random, List.copyOf(EnumSet.complementOf(EnumSet.of(FaultProfile.FENCES))));
     var faults =
         new EnabledFaults(
             onlyProfile != null ? profile.faults : selectFaults(profile), random.split(), counters);
     hasLongRounds = profile.needsLongRounds || random.nextInt(10) == 0;
     // An exclusion and the catch-up after it take over 20 s.
-    minLongRoundSeconds = profile == FaultProfile.EXCLUSIONS ? 35 : 15;
+    minLongRoundSeconds =
+        profile == FaultProfile.EXCLUSIONS || profile == FaultProfile.FENCES ? 35 : 15;
     hasShortGracePeriod = hasLongRounds || random.nextInt(4) > 0;
     Duration gracePeriod =
         hasShortGracePeriod
@@ -101,10 +104,13 @@ public final class RandomSimulation {
                         countsDowntime,
                         faults.faults(),
                         cluster.getView().getPlacements()));
-    if (seed % 7 > 1) {
+    if (seed % 7 > 1 && profile != FaultProfile.FENCES) {
       cluster.makeDiskSpaceScarce();
     }
     injector = new FaultInjector(cluster, faults, hasLongRounds, countsDowntime);
+    if (profile == FaultProfile.FENCES) {
+      injector.limitToOneAbsence();
+    }
     var sender = new RequestSender(cluster, counters, injector.health, injector.clocks);
     workload = new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "key");
     healingWorkload =
@@ -141,7 +147,7 @@ public final class RandomSimulation {
 
   /** Two of eight hosts are the most whose copies are restored. */
   private int drawNodeCount(FaultProfile profile) {
-    if (profile == FaultProfile.BOUNDED_HOLDERS) {
+    if (profile == FaultProfile.BOUNDED_HOLDERS || profile == FaultProfile.FENCES) {
       return random.nextInt(9, FaultInjector.MAX_HOST_COUNT);
     }
     return profile.faults.contains(Fault.LONG_ABSENCE)
