@@ -20,7 +20,8 @@ so a cluster on one or two machines behaves as it will once they are recorded. C
 
 **Cost.** A reboot looks like a move, unless `--host-id` is set. Until the ring has recorded it, a direct request that needs this node's vote falls back to a coordinator. This was not timed on a large cluster.
 
-**Not covered.** Clock samples, the choice of the peer that confirms dots, and `/readyz` still use the recorded hosts.
+**The remainder.** Clock samples and `/readyz` still used the recorded hosts, so two nodes on one new machine outvoted a correct clock. Both now use the present hosts, as the confirmation of dots already did.
+`twoNodesOnOneNewMachineAreOneClockSampleBeforeThatIsRecorded` and `ReadinessMonitorTest` show it. Such a pair no longer confirms its own clock, so the test of direct writes now runs a third host without a metadata quorum.
 
 **Tests.** `HostIdentityTest.twoNodesOnOneNewMachineAreOneCopyBeforeThatIsRecorded` was the expected failure. `twoNodesOnOneNewMachineAcknowledgeNoDirectWrite` covers votes and receipts,
 and `twoRebootedHostsAcknowledgeWritesWithoutAMetadataQuorum` is the control.

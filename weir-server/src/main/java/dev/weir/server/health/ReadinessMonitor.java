@@ -131,13 +131,14 @@ public final class ReadinessMonitor implements HealthSource {
                     .anyMatch(placement -> canAcknowledgeWrite(view, placement, ids)));
   }
 
-  private static boolean canAcknowledgeWrite(
-      ClusterView view, Placement placement, List<NodeId> ids) {
+  private boolean canAcknowledgeWrite(ClusterView view, Placement placement, List<NodeId> ids) {
     List<NodeId> holders =
         ids.stream()
             .filter(id -> view.getHolders().countsCopy(placement.partitionIndex(), id))
             .toList();
-    return holders.stream().skip(1).anyMatch(id -> !view.sharesHost(holders.get(0), id));
+    return holders.stream()
+        .skip(1)
+        .anyMatch(id -> !node.getTopology().sharesHost(view, holders.get(0), id));
   }
 
   private static boolean storesWrites(ClusterView view, NodeId id) {

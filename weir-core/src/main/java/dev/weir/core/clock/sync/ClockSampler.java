@@ -292,8 +292,14 @@ public final class ClockSampler {
     }
     if (!view.spansThreeHosts()) {
       hostsBySource.put(node, node.name());
-    } else if (!view.sharesHost(node, context.selfId())) {
-      hostsBySource.put(node, view.getHostId(member));
+    } else if (!topology.sharesHost(view, node, context.selfId())) {
+      hostsBySource.put(
+          node,
+          hostsBySource.keySet().stream()
+              .filter(source -> topology.sharesHost(view, node, source))
+              .findFirst()
+              .map(hostsBySource::get)
+              .orElseGet(() -> view.getHostId(member)));
     }
   }
 
