@@ -1,6 +1,6 @@
 # ME-51: A Kubernetes pod cannot rejoin after a scale-down
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -8,13 +8,14 @@ Status: open
 
 **Cause.** The manifest names the nodes after the pod, and a removal bans a name for good.
 
-**Fix.** None yet.
+**Fix.** Under `host run`, a node that has never joined and learns that its name is banned records the next name of a fixed sequence in its directory, and restarts (`NameSequence`).
+An empty volume of a member thus finds that member's name again. A banned voter's name is kept, because the recovery of the metadata log can need it.
 
-| Option | Assessment |
+| Rejected by reasoning | Why |
 |---|---|
-| Name the nodes after the machine | Reasoned. The script would pass, but a pod that loses its machine would no longer rejoin by itself, and a machine that is used again is still banned. |
-| At its first start, a host takes the first name of a fixed sequence that is not banned | Not built. A replaced volume would find its member's name again. The supervisor must learn the bans from the seeds. |
+| Name the nodes after the machine | A pod that loses its machine would no longer rejoin by itself, and a machine that is used again is still banned. |
+| Lift the ban for an empty directory | The release of holders and the metadata log rely on a ban being permanent. |
 
-**Tests.** `kubernetes_pod_cannot_rejoin_after_scale_down.py` is the expected failure.
+**Tests.** `HostIdentityTest.onlyAnEmptyDirectoryGivesUpABannedName`, `NameSequenceTest` and `kubernetes_pod_cannot_rejoin_after_scale_down.py`.
 
-**Cost.** None.
+**Cost.** One restart per banned name. `host add` now waits 12 s instead of 3 s before it reports a host without nodes. The supervisor's log prefix stays the first name.

@@ -31,7 +31,7 @@ public final class ServerOptions {
   final HostPort listen;
   final List<HostPort> seeds;
   final boolean isSynthetic;
-  private final boolean isSupervised;
+  final boolean isSupervised;
   private final String name;
   private final String advertisedHost;
   private final String zone;

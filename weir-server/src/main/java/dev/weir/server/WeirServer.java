@@ -63,6 +63,7 @@ public final class WeirServer implements AutoCloseable {
   private final Deque<AutoCloseable> resources;
   private final NettyEventLoop loop;
   private final NodeServices services;
+  private final DataDirectory directory;
 
   private WeirServer(ServerOptions options, Deque<AutoCloseable> resources) throws IOException {
     this.resources = resources;
@@ -86,8 +87,7 @@ public final class WeirServer implements AutoCloseable {
     Tls httpTls = credentials.createTls(startHandshakeThread(self.id() + "-tls-http"));
     CompletableFuture<Void> preload = ClassPreloader.startLoading();
 
-    DataDirectory directory =
-        addResource(DataDirectory.open(options.dataDirectory, self.id().name()));
+    directory = addResource(DataDirectory.open(options.dataDirectory, self.id().name()));
     loop = addResource(new NettyEventLoop(self.id() + "-loop", settings));
     var diskFaults = new DiskFaults();
     FileBlobStore blobs =
@@ -200,8 +200,25 @@ public final class WeirServer implements AutoCloseable {
     if (aotCache != null && !Files.exists(Path.of(aotCache))) {
       LOG.warn("{} is missing, so faults cause latency peaks; run `weir train`", aotCache);
     }
+    if (options.isSupervised) {
+      server
+          .queryNode(node -> node.getTopology().awaitUnusableName())
+          .thenRun(() -> new Thread(() -> server.exitForNextName(options), "rename").start());
+    }
     startListener.accept(server);
     return ServerProcess.runUntilFailure(server.loop, server::close);
+  }
+
+  /** The supervisor starts the node again, under the name in its directory. */
+  private void exitForNextName(ServerOptions options) {
+    String nextName = NameSequence.getNextName(options.getDescriptor().id().name());
+    try {
+      directory.renameNode(nextName);
+      LOG.warn("the directory has never joined, so this node restarts as {}", nextName);
+      Runtime.getRuntime().exit(0);
+    } catch (IOException e) {
+      loop.fail(e);
+    }
   }
 
   /** Runs {@code query} on the event loop and waits for its result. */

@@ -13,6 +13,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -100,18 +101,18 @@ public final class DataDirectory implements AutoCloseable {
 
   private void checkIdentity(String nodeName) throws IOException {
     Path file = path.resolve(IDENTITY_FILE);
-    var identity = new Properties();
     if (!Files.exists(file)) {
       if (Files.exists(getStoreDirectory()) || Files.exists(getBlobDirectory())) {
         throw new WrongDirectoryException(
             "data directory %s has a store or blobs entry but no %s file: restore the file or use an empty directory"
                 .formatted(path, IDENTITY_FILE));
       }
-      identity.setProperty("node_name", nodeName);
-      writeIdentity(file, identity);
+      var created = new Properties();
+      created.setProperty("node_name", nodeName);
+      writeIdentity(file, created);
       return;
     }
-    identity.load(new StringReader(new String(Files.readAllBytes(file), UTF_8)));
+    Properties identity = readIdentity(file);
     String formatVersion = identity.getProperty("format_version", "");
     if (!READABLE_FORMAT_VERSIONS.contains(formatVersion)) {
       throw new WrongDirectoryException(
@@ -132,6 +133,27 @@ public final class DataDirectory implements AutoCloseable {
                 return true;
               });
     }
+  }
+
+  /** Returns the name of the node that has opened {@code path} before, if any. */
+  public static Optional<String> readNodeName(Path path) throws IOException {
+    return belongsToNode(path)
+        ? Optional.ofNullable(readIdentity(path.resolve(IDENTITY_FILE)).getProperty("node_name"))
+        : Optional.empty();
+  }
+
+  /** Takes effect at the next start. The directory must never have joined a cluster. */
+  public void renameNode(String nodeName) throws IOException {
+    Path file = path.resolve(IDENTITY_FILE);
+    Properties identity = readIdentity(file);
+    identity.setProperty("node_name", nodeName);
+    writeIdentity(file, identity);
+  }
+
+  private static Properties readIdentity(Path file) throws IOException {
+    var identity = new Properties();
+    identity.load(new StringReader(new String(Files.readAllBytes(file), UTF_8)));
+    return identity;
   }
 
   private static void writeIdentity(Path file, Properties identity) throws IOException {

@@ -5,9 +5,11 @@ import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.Launcher;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.scheduler.Scheduler;
+import dev.weir.server.NameSequence;
 import dev.weir.server.config.DerivedOptions;
 import dev.weir.server.config.HostPort;
 import dev.weir.storage.StorageSettings;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +38,8 @@ public record NodeTemplate(
         .toString();
   }
 
-  public ProcessBuilder createProcessBuilder(HostNode node, int nodeCount) {
+  public ProcessBuilder createProcessBuilder(HostNode node, int nodeCount) throws IOException {
+    String nodeName = NameSequence.resolveName(node.dataDirectory(), node.name());
     boolean isSmall = "small".equals(System.getenv("WEIR_FOOTPRINT"));
     Settings settings = settingsLoader.get();
     Map<String, String> overrides =
@@ -48,7 +51,7 @@ public record NodeTemplate(
             node.diskNodeCount());
 
     List<String> command = new ArrayList<>(List.of(Launcher.getPath(), "server"));
-    command.addAll(List.of("--data-dir", node.dataDirectory().toString(), "--name", node.name()));
+    command.addAll(List.of("--data-dir", node.dataDirectory().toString(), "--name", nodeName));
     command.addAll(List.of("--listen", getListenAddress(node)));
     command.addAll(sharedArguments);
     overrides.forEach((name, value) -> command.add("--set=" + name + "=" + value));

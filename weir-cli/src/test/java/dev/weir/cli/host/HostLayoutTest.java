@@ -41,6 +41,14 @@ class HostLayoutTest {
         .doesNotContainKey("storage.value_cache_mib");
   }
 
+  /** With "strict", systemd mounts everything but the state directory read-only. */
+  @Test
+  void serviceUnitLeavesFurtherDisksWritable() throws IOException {
+    assertThat(Files.readAllLines(Path.of("../deploy/weir-host.service")))
+        .filteredOn(line -> line.startsWith("ProtectSystem="))
+        .containsExactly("ProtectSystem=full");
+  }
+
   @Test
   void nodesKeepTheirDirectoriesWithOtherCoresAndDiskOrder() {
     List<HostNode> nodes = openLayout(null, 4, "a", "b");

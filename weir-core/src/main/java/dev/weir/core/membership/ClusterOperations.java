@@ -43,6 +43,10 @@ public final class ClusterOperations implements TransferLog {
   private static final long QUERY_TIMEOUT_MS = 1_500;
   private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long HOST_DISCOVERY_INTERVAL_MS = 3_000;
+
+  /** Covers the restart of nodes that have just found their names banned. */
+  private static final int MAX_EMPTY_HOST_ROUND_COUNT = 4;
+
   private static final long DISCOVERY_POLL_INTERVAL_MS = 100;
   private static final long UNUSED_TRANSFER_ID = 0;
 
@@ -92,12 +96,13 @@ public final class ClusterOperations implements TransferLog {
 
   /** Joins the running nodes of a host in one update. */
   public CompletableFuture<OperationResult> addHost(String hostId, boolean dryRun) {
-    return resolveHost(hostId, -1)
+    return resolveHost(hostId, -1, MAX_EMPTY_HOST_ROUND_COUNT)
         .thenCompose(nodes -> client.sendCommand(new Command.AddNodes(nodes, dryRun)));
   }
 
   /** The nodes of a host start together, so their list is taken once it has stopped growing. */
-  private CompletableFuture<List<NodeDescriptor>> resolveHost(String hostId, int previousCount) {
+  private CompletableFuture<List<NodeDescriptor>> resolveHost(
+      String hostId, int previousCount, int remainingRoundCount) {
     return collectDiscoveredNodes(membership.listVoters())
         .thenCompose(
             known -> {
@@ -107,18 +112,19 @@ public final class ClusterOperations implements TransferLog {
                 known.keySet().removeIf(view::isBanned);
               }
               List<NodeDescriptor> nodes = Hosts.selectNodes(known.values(), hostId);
-              if (nodes.size() > previousCount) {
+              if (nodes.size() > previousCount || (nodes.isEmpty() && remainingRoundCount > 0)) {
                 return context
                     .loop()
                     .delayMillis(HOST_DISCOVERY_INTERVAL_MS)
-                    .thenCompose(unused -> resolveHost(hostId, nodes.size()));
+                    .thenCompose(
+                        unused -> resolveHost(hostId, nodes.size(), remainingRoundCount - 1));
               }
               if (nodes.isEmpty()) {
                 throw new ClusterOperationException(
                     INVALID,
                     "no node that can join runs on host '"
                         + hostId
-                        + "'; start `weir host run` there with --seeds, empty directories and a --name that was never removed");
+                        + "'; start `weir host run` there with --seeds and empty directories");
               }
               return CompletableFuture.completedFuture(nodes);
             });

@@ -101,6 +101,9 @@ final class Discovery {
   private List<NodeId> clusterVoters = List.of();
   private @Nullable String problem;
 
+  /** See {@link Membership#awaitUnusableName}. */
+  final CompletableFuture<Void> unusableName = new CompletableFuture<>();
+
   Discovery(NodeContext context, ViewStore views, ViewGossip gossip) {
     this.context = context;
     this.views = views;
@@ -280,8 +283,12 @@ final class Discovery {
         ? JoinStatus.MEMBER
         : reply.joinStatus()) {
       case MEMBER -> gossip.onEpochAnnounced(responder, reply.epoch());
-      case BANNED ->
-          reportProblem("was removed from the cluster for good; start it under a new name");
+      case BANNED -> {
+        reportProblem("was removed from the cluster for good; start it under a new name");
+        if (!clusterVoters.contains(context.selfId())) {
+          unusableName.complete(null);
+        }
+      }
       case ADDRESS_CONFLICT ->
           reportProblem(
               "is a member at another address, and this data directory is empty; if this process"

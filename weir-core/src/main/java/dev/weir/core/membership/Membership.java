@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,6 +107,14 @@ public final class Membership implements Topology {
             ? describeForeignCluster()
             : view == null ? discovery.getProblem() : addressGuard.getProblem();
     return new Status(state, problem, views.getEpoch(), views.getDurableEpoch());
+  }
+
+  /**
+   * Completes if this directory has never joined and its name is banned. A banned voter's name
+   * stays usable, since the recovery of the metadata log can need it.
+   */
+  public CompletableFuture<Void> awaitUnusableName() {
+    return discovery.unusableName;
   }
 
   /** Returns whether no earlier process was a member under this node's name. */

@@ -14,6 +14,7 @@ import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Five nodes have distinct addresses, and the first two run on one machine. */
 class HostIdentityTest {
+  private static final int RAFT_MESSAGE_ID = 25;
   private static final Duration SETTLE_TIME = Duration.ofSeconds(40);
   private static final HostIdentity KERNEL = new HostIdentity("", "boot");
 
@@ -87,9 +89,26 @@ class HostIdentityTest {
   }
 
   @Test
+  void twoNodesOnOneNewMachineAreOneClockSampleBeforeThatIsRecorded() {
+    cluster.getHosts().subList(3, 5).forEach(SimulatedHost::crash);
+    getPair().forEach(SimulatedHost::cutPower);
+    getPair().forEach(host -> host.setClockSkewMs(3_600_000));
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != RAFT_MESSAGE_ID);
+
+    getPair().forEach(host -> restartNode(host, KERNEL));
+
+    assertThat(cluster.getView().countHosts()).isEqualTo(5);
+    assertThat(cluster.getHost(2).getNode().getContext().clock().isSkewed()).isFalse();
+  }
+
+  @Test
   void twoNodesOnOneNewMachineAcknowledgeNoDirectWrite() {
     cluster.getHosts().forEach(SimulatedHost::cutPower);
+    // A node serves direct writes only once another host has confirmed its clock.
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != RAFT_MESSAGE_ID);
+    cluster.getHost(2).start();
     getPair().forEach(host -> restartNode(host, KERNEL));
+    assertThat(cluster.getView().countHosts()).isEqualTo(5);
     var client = new DirectClient(cluster.getSimulator(), () -> 200_000);
 
     for (int index = 0; index < 20; index++) {
@@ -137,6 +156,22 @@ class HostIdentityTest {
 
     assertThat(movedHosts)
         .noneMatch(host -> cluster.getView().hasAddressConflict(host.getDescriptor()));
+  }
+
+  @Test
+  void onlyAnEmptyDirectoryGivesUpABannedName() {
+    SimulatedHost removed = cluster.getHost(4);
+    cluster.callNode(
+        cluster.getHost(0),
+        node -> node.getOperations().removeNode(removed.getId(), true, true, false));
+    cluster.runFor(SETTLE_TIME);
+    assertThat(removed.getNode().getTopology().awaitUnusableName()).isNotDone();
+
+    removed.replaceDisk(new DiskImage());
+    removed.start();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(removed.getNode().getTopology().awaitUnusableName()).isDone();
   }
 
   @Test
