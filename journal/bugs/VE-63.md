@@ -1,6 +1,6 @@
 # VE-63: A retry during a partition brought back a value that its writer had deleted
 
-Status: partly fixed
+Status: fixed, except where two histories are indistinguishable
 
 **Found by** the independent versions tester (a model). It came with the fix of [VE-55](VE-55.md).
 
@@ -8,15 +8,35 @@ Status: partly fixed
 
 **Cause.** `LateMarkers` took marker 5 for late, because the ended sequence 6 had replaced it, and preserved the retry. That rule is meant for a marker that no quorum read could see.
 
-**Fix.** The rule applies only to a marker that a fallback delivers. A restart that got `OK` does not need it, because the watermark has then passed the marker.
+**The first fix** applied the rule only to a marker that a fallback delivered. The source's role was a wrong guess in both directions:
 
-**What remains.** The right condition is whether two replicas hold the marker, and the source's role only approximates it.
+- A fallback can deliver a write that got `OK` or `HINTED`. The retry was then still preserved.
+- A marker that only one replica held removed a `HINTED` restart that a read had shown.
 
-- A fallback can deliver a write that also got `OK`, before repair does. The retry is then still preserved.
-- A marker that only one replica holds now removes a restart that got `HINTED`, although a quorum read of the two others may have shown it. That includes a hint which reaches a replica without the restart first.
+**Fix.** Invariant: the rule applies only to a write that was never acknowledged. Before a replica preserves a version by it, `HolderCheck` asks all other holders of the key.
+Each must answer, none may have a state that removes the version, and the replicas without the marker must be a caught-up quorum. Otherwise the higher sequence wins, as it would without the ended one.
 
-A complete fix asks the other replicas before it preserves. Deleting the rule would reopen [VE-9](VE-9.md) for every hint.
+| Option (reasoned) | Why not |
+|---|---|
+| Delete the rule | That reopens [VE-9](VE-9.md) for every hint. |
+| Preserve only if the marker was stamped after the ended sequence | An unacknowledged earlier write would remove a shown restart, and a retry of a delete can have a later stamp. |
+| Defer the batch until all holders answer | One dead fallback would stop handoff and repair for the other keys. |
 
-**Tests.** `CopyMergerTest.retryAfterAnEndedSequenceStaysReplacedByTheMarkerOfAnotherReplica` failed without the fix. The script is `retry_in_partition_revives_deleted_value.py`. `CopyMergerTest` has an expected failure for each remaining case.
+## Why the rest has no fix
 
-**Cost.** The second remaining case is new. It was accepted because the write that wins has the higher sequence, and the other one never got `OK`.
+Replica A holds sequence 6, which has ended, and a later request with sequence 4. Node C brings sequence 5, a delete. A third holder B is down.
+
+| History | B holds | Sequence 4 is | Right result |
+|---|---|---|---|
+| 1 | Sequence 5, which was acknowledged | A retry of the deleted value | It is removed. |
+| 2 | Sequence 4, which a read has shown | A restart | It stays. |
+
+A and C have the same states in both, and B's disk may never return. A quorum read of A and C must choose in the same way, also while B is up.
+Promise 2 decides for removal: promise 1 allows a higher sequence to replace a lower one that was acknowledged during a fault. The alternative is to show no such restart, which was [VE-55](VE-55.md).
+
+If B is a fallback that answers with an empty disk, history 1 equals one in which sequence 5 was never acknowledged, and the retry stays.
+
+**Tests.** `EndedSequenceTest`: four of its tests failed with the first fix. It and `CopyMergerTest` each have an expected failure for history 2. The script is `retry_in_partition_revives_deleted_value.py`.
+
+**Cost.** Two round trips for each key with such a conflict, 16 at a time, and at most one timeout of 1 s per batch. No message changes.
+A shown restart no longer survives the hint of a higher sequence that got `HINTED`, or one that arrives while a holder is down.

@@ -12,10 +12,9 @@ import java.util.List;
  * <ul>
  *   <li>The copy is complete beyond the marker's stamp. Only a disk that was out of service, or a
  *       fenced node, can bring such a marker.
- *   <li>The marker arrives as a hint, and the copy has a higher sequence that replaces the marker's
- *       write, and whose period ended before the version was written. A replica's marker is not
- *       late for this reason, because its write may have got {@code OK}, and the version may be a
- *       retry.
+ *   <li>Only one node has the marker, and the copy has a higher sequence that replaces the marker's
+ *       write, and whose period ended before the version was written. The write of a marker on two
+ *       nodes may have been acknowledged, and the version may be a retry of its predecessor.
  * </ul>
  *
  * <p>Invariant: late markers remove no version. The merge is unchanged: whoever merges them writes
@@ -29,10 +28,11 @@ import java.util.List;
 public final class LateMarkers {
   private static final ClusterOrigin BRANCH = ClusterOrigin.LOCAL.withBranch(1);
 
-  /** The role of the node that supplies the markers. */
+  /** What is known about the node that supplies the markers. */
   public enum Source {
-    REPLICA,
-    FALLBACK
+    ANY_HOLDER,
+    /** All other holders of the key lack them, so their writes were never acknowledged. */
+    ONLY_HOLDER
   }
 
   private LateMarkers() {}
@@ -60,7 +60,7 @@ public final class LateMarkers {
    */
   public static KeyState preserveValues(
       KeyState copy, long completeMs, long nowMs, KeyState other, boolean keepsWriter) {
-    return preserveValues(copy, completeMs, nowMs, other, Source.REPLICA, keepsWriter);
+    return preserveValues(copy, completeMs, nowMs, other, Source.ANY_HOLDER, keepsWriter);
   }
 
   /** As the other overload, with {@code other} from {@code source}. */
@@ -86,7 +86,7 @@ public final class LateMarkers {
 
   /** Returns whether {@link #preserveValues} has a write to return. */
   public static boolean coversValue(KeyState copy, long completeMs, long nowMs, KeyState other) {
-    return coversValue(copy, completeMs, nowMs, other, Source.REPLICA);
+    return coversValue(copy, completeMs, nowMs, other, Source.ANY_HOLDER);
   }
 
   /** As the other overload, with {@code other} from {@code source}. */
@@ -106,6 +106,15 @@ public final class LateMarkers {
       KeyState copy, long completeMs, long nowMs, KeyState other, Source source) {
     return copy.retainVersions(
         version -> isCoveredOnlyByLateMarkers(copy, version, completeMs, nowMs, other, source));
+  }
+
+  /**
+   * Returns whether {@code other} would remove {@code version} from {@code copy}, and has not
+   * preserved it.
+   */
+  public static boolean removesVersion(KeyState copy, Version version, KeyState other) {
+    return other.vector().findMarker(moveDot(version.dot())) == null
+        && !copy.merge(other).hasVersion(version.dot());
   }
 
   private static boolean isCoveredOnlyByLateMarkers(
@@ -143,7 +152,7 @@ public final class LateMarkers {
 
   private static boolean isReplacedInEndedPeriod(
       Marker marker, Source source, KeyState copy, Version version) {
-    return source == Source.FALLBACK
+    return source == Source.ONLY_HOLDER
         && marker.timestampMs() < version.horizonMs()
         && hasEndedSuccessor(copy, marker, getStartMs(copy, version));
   }
@@ -207,14 +216,14 @@ public final class LateMarkers {
     return Math.max(marker.timestampMs(), version == null ? 0 : version.timestampMs());
   }
 
-  /**
-   * The digest changes, because the version's own marker can stay in branch 0. The new marker's
-   * stamp separates the late markers from the successors.
-   */
+  /** The digest changes, because the version's own marker can stay in branch 0. */
+  static Dot moveDot(Dot dot) {
+    return new Dot(dot.actor().withOrigin(BRANCH), dot.epoch(), dot.sequence(), ~dot.digest());
+  }
+
+  /** The new marker's stamp separates the late markers from the successors. */
   private static KeyState moveToBranch(KeyState copy, Version version) {
-    Dot dot = version.dot();
-    var movedDot =
-        new Dot(dot.actor().withOrigin(BRANCH), dot.epoch(), dot.sequence(), ~dot.digest());
+    Dot movedDot = moveDot(version.dot());
     long boundMs = copy.getBoundMs(version);
     boolean hasTtl = version.expiresAtMs() != Version.NEVER_EXPIRES;
     var marker =

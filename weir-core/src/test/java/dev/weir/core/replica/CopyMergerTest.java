@@ -119,18 +119,6 @@ class CopyMergerTest {
   }
 
   @Test
-  @ExpectedToFail("VE-63: a hint does not show whether its write also got OK from two replicas")
-  void retryAfterAnEndedSequenceStaysReplacedByTheHintOfAnAcknowledgedWrite() {
-    KeyState acknowledged = createWrite(0, 5, 100_000, Version.NEVER_EXPIRES);
-    KeyState retried = createRetryAfterEndedSequence();
-    KeyState preserved =
-        LateMarkers.preserveValues(
-            retried, 0, NOW_MS, acknowledged, LateMarkers.Source.FALLBACK, /* keepsWriter= */ true);
-
-    assertThat(listSequences(retried.merge(acknowledged).merge(preserved))).doesNotContain(4L);
-  }
-
-  @Test
   @ExpectedToFail("VE-63: one replica's copy does not show that the two others lack its marker")
   void restartOnTwoReplicasSurvivesAnUnacknowledgedMarkerOfTheThird() {
     var restarted = new ReplicaCopy(NODE, createRetryAfterEndedSequence(), 0);

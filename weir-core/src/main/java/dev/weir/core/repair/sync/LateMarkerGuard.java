@@ -5,9 +5,14 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.LateMarkers.Source;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LateMarkerGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(LateMarkerGuard.class);
+  private static final int CHECK_CONCURRENCY = 16;
 
   private final RepairContext context;
 
@@ -50,11 +56,7 @@ final class LateMarkerGuard {
       return CompletableFuture.completedFuture(deltas);
     }
     long nowMs = context.node().stamps().getMillis();
-    LateMarkers.Source source =
-        context.getPlacement(partitionIndex).isReplica(sourceId)
-            ? LateMarkers.Source.REPLICA
-            : LateMarkers.Source.FALLBACK;
-    List<Integer> coveringIndexes = new ArrayList<>();
+    Map<Integer, KeyState> coveredCopies = new TreeMap<>();
     List<KeyEntry> extended = new ArrayList<>(deltas);
     return context
         .store()
@@ -69,34 +71,94 @@ final class LateMarkerGuard {
               if (!flags.isEmpty()) {
                 extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(flags)));
               }
-              if (LateMarkers.coversValue(local, completeMs, nowMs, remote, source)) {
-                coveringIndexes.add(index);
+              if (LateMarkers.coversValue(local, completeMs, nowMs, remote, Source.ONLY_HOLDER)) {
+                coveredCopies.put(index, local);
               }
             })
         .thenCompose(
             visited ->
-                Futures.forEachItem(
-                    context.loop(),
-                    coveringIndexes,
-                    1,
-                    index ->
-                        extendDelta(partitionIndex, completeMs, nowMs, extended.get(index), source)
-                            .thenAccept(delta -> extended.set(index, delta))))
+                coveredCopies.isEmpty()
+                    ? CompletableFuture.completedFuture(extended)
+                    : classifySources(
+                            new HolderCheck(context, partitionIndex, sourceId),
+                            completeMs,
+                            nowMs,
+                            deltas,
+                            coveredCopies)
+                        .thenCompose(
+                            sources ->
+                                extendDeltas(
+                                    partitionIndex, completeMs, nowMs, extended, sources)));
+  }
+
+  /** Returns the indexes of {@code coveredCopies} with a version to preserve, and their sources. */
+  private CompletableFuture<Map<Integer, Source>> classifySources(
+      HolderCheck check,
+      long completeMs,
+      long nowMs,
+      List<KeyEntry> deltas,
+      Map<Integer, KeyState> coveredCopies) {
+    Map<Integer, Source> sources = new TreeMap<>();
+    return Futures.forEachItem(
+            context.loop(),
+            List.copyOf(coveredCopies.entrySet()),
+            CHECK_CONCURRENCY,
+            entry -> {
+              KeyEntry delta = deltas.get(entry.getKey());
+              KeyState local = entry.getValue();
+              Function<Source, List<Version>> listCovered =
+                  source ->
+                      LateMarkers.selectCoveredValues(
+                              local, completeMs, nowMs, delta.state(), source)
+                          .versions();
+              List<Version> undecided = new ArrayList<>(listCovered.apply(Source.ONLY_HOLDER));
+              undecided.removeAll(listCovered.apply(Source.ANY_HOLDER));
+              return (undecided.isEmpty()
+                      ? CompletableFuture.completedFuture(Source.ANY_HOLDER)
+                      : check.classifySource(delta.key(), local, undecided))
+                  .thenAccept(
+                      source -> {
+                        if (!listCovered.apply(source).isEmpty()) {
+                          sources.put(entry.getKey(), source);
+                        }
+                      });
+            })
+        .thenApply(classified -> sources);
+  }
+
+  private CompletableFuture<List<KeyEntry>> extendDeltas(
+      int partitionIndex,
+      long completeMs,
+      long nowMs,
+      List<KeyEntry> deltas,
+      Map<Integer, Source> sources) {
+    return Futures.forEachItem(
+            context.loop(),
+            List.copyOf(sources.entrySet()),
+            1,
+            entry ->
+                extendDelta(
+                        partitionIndex,
+                        completeMs,
+                        nowMs,
+                        deltas.get(entry.getKey()),
+                        entry.getValue())
+                    .thenAccept(delta -> deltas.set(entry.getKey(), delta)))
         .thenApply(
             loaded -> {
-              if (!coveringIndexes.isEmpty()) {
+              if (!sources.isEmpty()) {
                 LOGGER.warn(
                     "a returning node has brought higher sequences for keyCount={} in partitionIndex={};"
                         + " the later values stay as siblings, and their writers need a higher EPOCH",
-                    coveringIndexes.size(),
+                    sources.size(),
                     partitionIndex);
               }
-              return extended;
+              return deltas;
             });
   }
 
   private CompletableFuture<KeyEntry> extendDelta(
-      int partitionIndex, long completeMs, long nowMs, KeyEntry delta, LateMarkers.Source source) {
+      int partitionIndex, long completeMs, long nowMs, KeyEntry delta, Source source) {
     KeyState remote = delta.state();
     return context
         .store()
