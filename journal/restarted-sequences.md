@@ -43,7 +43,7 @@ A retry that follows its write's period is now a new write during an outage too.
 
 The copy has another digest, because the original's marker can stay in branch 0 and would count as its delete. Deletes are preserved too, or a replica that missed one would bring its predecessor back.
 
-A context that saw only the original does not replace the copy ([VE-64](bugs/VE-64.md)). The value then stays as a sibling until the next write with a context, or a sequence above the late marker.
+A context that saw only the original needs rules of its own to replace the copy ([VE-64](bugs/VE-64.md)).
 
 ## Showing an early restart
 

@@ -6,6 +6,7 @@ import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.ReplacedOriginals;
 import dev.weir.core.version.StateParts;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,12 +32,20 @@ public record CopyMerger(long nowMs, boolean keepsWriter) {
     KeyState merged = joinCopies(copies, /* skippedIndex= */ -1);
     for (int i = 0; i < copies.size(); i++) {
       ReplicaCopy copy = copies.get(i);
+      KeyState others = joinCopies(copies, i);
       KeyState preserved =
-          LateMarkers.preserveValues(
-              copy.state(), copy.watermarkMs(), nowMs, joinCopies(copies, i), keepsWriter);
+          LateMarkers.preserveValues(copy.state(), copy.watermarkMs(), nowMs, others, keepsWriter);
+      if (keepsWriter) {
+        preserved =
+            preserved.merge(
+                ReplacedOriginals.preserveMarkers(copy.state(), copy.watermarkMs(), others));
+      }
       if (!preserved.isEmpty()) {
         merged = StateParts.attachValues(merged.merge(preserved), preserved::findVersion);
       }
+    }
+    for (int i = 0; i < copies.size(); i++) {
+      merged = ReplacedOriginals.removeCopies(merged, copies.get(i).state());
     }
     return merged;
   }

@@ -9,6 +9,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.Marker;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.ReplacedOriginals;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriterBranches;
@@ -49,7 +50,8 @@ public final class WriteRule {
     if (origin == Origin.REPAIR) {
       return acceptDelta(current, delta, mergeUnchecked(current, delta));
     }
-    KeyState write = WriterBranches.routeWrite(current, delta);
+    KeyState write =
+        ReplacedOriginals.extendContext(current, WriterBranches.routeWrite(current, delta));
     return decideClientWrite(current, write, origin, watermarkMs, limits, readTime);
   }
 
@@ -70,7 +72,9 @@ public final class WriteRule {
    * release derives the same one.
    */
   private static KeyState completeMerge(KeyState current, KeyState delta, KeyState joined) {
-    KeyState merged = CrossOriginRule.freeVersions(joined);
+    KeyState merged =
+        CrossOriginRule.freeVersions(
+            ReplacedOriginals.removeCopies(ReplacedOriginals.removeCopies(joined, current), delta));
     Version absorbed = findAbsorbedWrite(delta, current, merged);
     if (absorbed == null) {
       absorbed = findAbsorbedWrite(current, delta, merged);

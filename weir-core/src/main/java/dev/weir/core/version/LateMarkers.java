@@ -2,6 +2,7 @@ package dev.weir.core.version;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps old writes from replacing a sequence that restarted before they arrived.
@@ -219,6 +220,14 @@ public final class LateMarkers {
   /** The digest changes, because the version's own marker can stay in branch 0. */
   static Dot moveDot(Dot dot) {
     return new Dot(dot.actor().withOrigin(BRANCH), dot.epoch(), dot.sequence(), ~dot.digest());
+  }
+
+  /** Inverts {@link #moveDot}. Returns null for a dot of any other branch. */
+  static @Nullable Dot findOriginalDot(Dot dot) {
+    return dot.actor().isWriter() && dot.actor().origin().equals(BRANCH)
+        ? new Dot(
+            dot.actor().withOrigin(ClusterOrigin.LOCAL), dot.epoch(), dot.sequence(), ~dot.digest())
+        : null;
   }
 
   /** The new marker's stamp separates the late markers from the successors. */

@@ -127,7 +127,7 @@ public final class ReadContext {
     Map<Actor, List<Dot>> dotsByActor =
         state.versions().stream()
             .filter(filter)
-            .map(Version::dot)
+            .flatMap(version -> streamCoveringDots(state, version))
             .collect(Collectors.groupingBy(Dot::actor));
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : vector.coverages) {
@@ -138,6 +138,14 @@ public final class ReadContext {
       }
     }
     return new VersionVector(coverages, vector.floors);
+  }
+
+  /** The marker of its original also replaces a copy: see {@link ReplacedOriginals}. */
+  private static Stream<Dot> streamCoveringDots(KeyState state, Version version) {
+    Dot original = LateMarkers.findOriginalDot(version.dot());
+    return original == null || state.hasVersion(original)
+        ? Stream.of(version.dot())
+        : Stream.of(version.dot(), original);
   }
 
   private static @Nullable Coverage removeDots(

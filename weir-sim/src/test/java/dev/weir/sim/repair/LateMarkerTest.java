@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.repair.sync.SyncSource;
 import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
@@ -104,9 +106,6 @@ class LateMarkerTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "VE-54: a context that saw only the original does not replace the preserved value",
-      withExceptions = AssertionError.class)
   void contextThatPrecedesTheOrphanReplacesTheRestart() {
     SimulatedHost restored = fallbacks.get(0);
     DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
@@ -119,6 +118,93 @@ class LateMarkerTest extends SingleKeyScenario {
     writeKey(second, null, 0, "merged", context, 0).getResult();
 
     assertThat(cluster.readValues(second, KEY)).doesNotContain("writer:1");
+  }
+
+  @Test
+  void hintedContextThatPrecedesTheOrphanReplacesTheRestart() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    putSequence(second, 1, 0).getResult();
+    byte[] context = readContext(second);
+    restored.replaceDisk(oldImage);
+    restored.start();
+    cluster.waitUntilConverged();
+    separateFallbacks();
+
+    assertThat(writeKey(restored, null, 0, "merged", context, 0).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("merged", "writer:50");
+  }
+
+  /** {@code receiverIndex} selects the replica that gets the orphan before any repair. */
+  @ParameterizedTest
+  @CsvSource({"0, VALUE", "2, VALUE", "0, DELETE", "2, DELETE"})
+  void orphanRevivesNoRestartWhoseDeleteOneReplicaMissed(int receiverIndex, Orphan orphan) {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, orphan);
+    putSequence(second, 1, 0).getResult();
+    byte[] context = readContext(second);
+    separateHosts(List.of(third, restored));
+    assertThat(writeKey(second, null, 0, null, context, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    if (receiverIndex == 0) {
+      cluster.getNetwork().heal();
+      cluster.isolateHost(third);
+    }
+    restored.replaceDisk(oldImage);
+    restored.start();
+    Dot orphanDot =
+        oldImage.getState(fixture.getPartitionIndex(KEY), Key.of(KEY)).versions().get(0).dot();
+    fixture.waitUntil(() -> getState(replicas.get(receiverIndex)).hasVersion(orphanDot), TIMEOUT);
+    fixture.runSeconds(5);
+
+    cluster.getNetwork().heal();
+
+    for (int i = 0; i < 50; i++) {
+      fixture.runSeconds(0.1);
+      assertThat(cluster.readValues(replicas.get(i % 2), KEY)).doesNotContain("writer:1");
+    }
+    assertReplicasHold(orphan == Orphan.VALUE ? new String[] {"writer:50"} : new String[0]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasAgreeOnTheMarkersOfARestartThatWasDeletedBeforeTheOrphan(boolean isReplica) {
+    SimulatedHost restored = isReplica ? first : fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    putSequence(second, 1, 0).getResult();
+    writeKey(second, null, 0, null, readContext(second), 0).getResult();
+    fixture.runSeconds(30);
+
+    restored.replaceDisk(oldImage);
+    restored.start();
+
+    assertReplicasHold("writer:50");
+    assertThat(replicas)
+        .map(this::getState)
+        .map(KeyState::vector)
+        .containsOnly(getState(second).vector());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-64: a hint with the original's marker may have collected the higher sequence",
+      withExceptions = AssertionError.class)
+  void hintedContextReplacesARestartThatOutlastsTheOrphan() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE, /* ttlSeconds= */ 600);
+    putSequence(second, 1, 0).getResult();
+    byte[] context = readContext(second);
+    restored.replaceDisk(oldImage);
+    restored.start();
+    cluster.waitUntilConverged();
+    separateFallbacks();
+
+    writeKey(restored, null, 0, "merged", context, 0).getResult();
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("merged", "writer:50");
   }
 
   /** The third replica stores the lower sequence, and preserves it when the orphan arrives. */
@@ -197,7 +283,7 @@ class LateMarkerTest extends SingleKeyScenario {
   void orphanReplacesTheSequenceThatPrecededIt(boolean isReplica) {
     SimulatedHost restored = isReplica ? first : fallbacks.get(0);
     putSequence(second, 49, 0).getResult();
-    DiskImage oldImage = unmountOrphan(restored, Orphan.VALUE);
+    DiskImage oldImage = unmountOrphan(restored, Orphan.VALUE, /* ttlSeconds= */ 0);
     waitUntilWatermarkPassesNow();
 
     restored.replaceDisk(oldImage);
@@ -219,18 +305,22 @@ class LateMarkerTest extends SingleKeyScenario {
 
   /** Returns the old disk, once the key has forgotten sequence 100. */
   private DiskImage createOrphan(SimulatedHost host, Orphan orphan) {
-    DiskImage oldImage = unmountOrphan(host, orphan);
+    return createOrphan(host, orphan, /* ttlSeconds= */ 0);
+  }
+
+  private DiskImage createOrphan(SimulatedHost host, Orphan orphan, long ttlSeconds) {
+    DiskImage oldImage = unmountOrphan(host, orphan, ttlSeconds);
     putSequence(second, 100, 1).getResult();
     fixture.runSeconds(1);
     waitUntilCollected(replicas);
     return oldImage;
   }
 
-  private DiskImage unmountOrphan(SimulatedHost host, Orphan orphan) {
+  private DiskImage unmountOrphan(SimulatedHost host, Orphan orphan, long ttlSeconds) {
     waitUntilWatermarkPassesNow();
     cluster.isolateHost(host);
     String value = orphan == Orphan.DELETE ? null : "writer:50";
-    assertThat(writeKey(host, "writer", 50, value, null, 0).getErrorCode())
+    assertThat(writeKey(host, "writer", 50, value, null, ttlSeconds).getErrorCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
     if (orphan == Orphan.MARKER) {
       fixture.storeExpiringDelete(KEY, 60, List.of(host));

@@ -6,6 +6,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.LateMarkers.Source;
+import dev.weir.core.version.ReplacedOriginals;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,9 +68,12 @@ final class LateMarkerGuard {
             (local, i) -> {
               int index = oldIndexes.get(i);
               KeyState remote = deltas.get(index).state();
-              KeyState flags = LateMarkers.flagLateValues(local, purgeTimeMs, remote);
-              if (!flags.isEmpty()) {
-                extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(flags)));
+              KeyState added = LateMarkers.flagLateValues(local, purgeTimeMs, remote);
+              if (context.node().protocol7Features().isOpen()) {
+                added = added.merge(ReplacedOriginals.preserveMarkers(local, completeMs, remote));
+              }
+              if (!added.isEmpty()) {
+                extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(added)));
               }
               if (LateMarkers.coversValue(local, completeMs, nowMs, remote, Source.ONLY_HOLDER)) {
                 coveredCopies.put(index, local);

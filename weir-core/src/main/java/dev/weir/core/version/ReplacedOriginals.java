@@ -1,0 +1,107 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a context that saw a value replace the copy that {@link LateMarkers} writes of it.
+ *
+ * <p>A state <em>has replaced</em> an original if it has its marker, but neither its version nor a
+ * higher sequence. Only a context leaves that, unless the state has collected the higher sequence.
+ * That is impossible if the higher marker outlasts the original's, because it then prunes it.
+ *
+ * <p>Invariant: only a key with a late marker gets an entry in another branch.
+ */
+public final class ReplacedOriginals {
+  private ReplacedOriginals() {}
+
+  /** Returns a client's {@code write}, which also covers the copies of the originals it covers. */
+  public static KeyState extendContext(KeyState current, KeyState write) {
+    if (!current.vector().hasOrigins()) {
+      return write;
+    }
+    List<Version> copies =
+        current.versions().stream().filter(it -> findReplacedMarker(write, it) != null).toList();
+    KeyState extended =
+        write.merge(StateParts.isolateVersions(current, copies).retainVersions(it -> false));
+    // The marker of a copy in current refuses a lower sequence that was routed to its branch.
+    return extended.versions().isEmpty() ? write : extended;
+  }
+
+  /**
+   * Returns {@code merged} without the copies whose originals {@code operand}, which is a part of
+   * it, has replaced.
+   *
+   * @return {@code merged} if there are none
+   */
+  public static KeyState removeCopies(KeyState merged, KeyState operand) {
+    if (!merged.vector().hasSharedActorId()) {
+      return merged;
+    }
+    KeyState result =
+        merged.retainVersions(
+            version -> {
+              Marker marker = findReplacedMarker(operand, version);
+              return marker == null || merged.vector().findMarker(marker.dot()) != null;
+            });
+    return result.versions().size() == merged.versions().size() ? merged : result;
+  }
+
+  /**
+   * Returns, in the branch of the copies, the markers of the originals that {@code copy} has
+   * replaced and that a late marker of {@code other} prunes. A replica that missed the context
+   * would otherwise bring its value back as a copy.
+   */
+  public static KeyState preserveMarkers(KeyState copy, long completeMs, KeyState other) {
+    List<WriterCoverage> moved = new ArrayList<>(0);
+    for (Coverage coverage : copy.vector().coverages) {
+      if (coverage instanceof WriterCoverage writer
+          && writer.actor().origin().isLocal()
+          && other.vector().findCoverage(writer.actor()) instanceof WriterCoverage otherWriter) {
+        for (Marker marker : writer.markers) {
+          // A moved marker must cover no restart that a restore or another late marker has spared.
+          if (isReplaced(copy, marker)
+              && !marker.hasLimitedCoverBound()
+              && copy.vector().listOtherOrigins(writer.actor()).isEmpty()
+              && otherWriter.markers.stream()
+                  .anyMatch(it -> isLatePruner(it, marker, completeMs))) {
+            moved.add(
+                WriterCoverage.of(
+                    new Marker(
+                        LateMarkers.moveDot(marker.dot()),
+                        marker.timestampMs(),
+                        marker.boundMs(),
+                        marker.boundMs(),
+                        marker.expiresAtMs())));
+          }
+        }
+      }
+    }
+    return moved.isEmpty()
+        ? KeyState.EMPTY
+        : new KeyState(VersionVector.of(moved, Floors.NONE), List.of());
+  }
+
+  private static boolean isLatePruner(Marker higher, Marker marker, long completeMs) {
+    return higher.dot().comparePosition(marker.dot()) > 0
+        && higher.timestampMs() < Math.min(completeMs, marker.timestampMs())
+        && !marker.outlasts(higher);
+  }
+
+  /** Returns the marker of the original of {@code copy}, if {@code state} has replaced it. */
+  private static @Nullable Marker findReplacedMarker(KeyState state, Version copy) {
+    Dot original = LateMarkers.findOriginalDot(copy.dot());
+    Marker marker = original == null ? null : state.vector().findMarker(original);
+    return marker != null && marker.coverBoundMs() >= copy.horizonMs() && isReplaced(state, marker)
+        ? marker
+        : null;
+  }
+
+  private static boolean isReplaced(KeyState state, Marker marker) {
+    Dot dot = marker.dot();
+    return !state.hasVersion(dot)
+        && dot.equals(state.vector().findCoveringDot(dot, Bounds.NONE))
+        && state.vector().findMarker(LateMarkers.moveDot(dot)) == null;
+  }
+}
