@@ -60,7 +60,8 @@ public final class Repair {
             scheduler,
             isPeerUsable,
             new PartitionStates(node, topology),
-            new RepairCounters());
+            new RepairCounters(),
+            HolderCheck::new);
     sync = new PartitionSync(context);
     catchUp = new CatchUp(context, sync);
     inSyncReporter = new InSyncReporter(context, sync, catchUp);

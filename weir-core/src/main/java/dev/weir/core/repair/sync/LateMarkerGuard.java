@@ -84,7 +84,9 @@ final class LateMarkerGuard {
                 coveredCopies.isEmpty()
                     ? CompletableFuture.completedFuture(extended)
                     : classifySources(
-                            new HolderCheck(context, partitionIndex, sourceId),
+                            context
+                                .sourceClassifiers()
+                                .createClassifier(context, partitionIndex, sourceId),
                             completeMs,
                             nowMs,
                             deltas,
@@ -97,7 +99,7 @@ final class LateMarkerGuard {
 
   /** Returns the indexes of {@code coveredCopies} with a version to preserve, and their sources. */
   private CompletableFuture<Map<Integer, Source>> classifySources(
-      HolderCheck check,
+      SourceClassifier classifier,
       long completeMs,
       long nowMs,
       List<KeyEntry> deltas,
@@ -119,7 +121,7 @@ final class LateMarkerGuard {
               undecided.removeAll(listCovered.apply(Source.ANY_HOLDER));
               return (undecided.isEmpty()
                       ? CompletableFuture.completedFuture(Source.ANY_HOLDER)
-                      : check.classifySource(delta.key(), local, undecided))
+                      : classifier.classifySource(delta.key(), local, undecided))
                   .thenAccept(
                       source -> {
                         if (!listCovered.apply(source).isEmpty()) {

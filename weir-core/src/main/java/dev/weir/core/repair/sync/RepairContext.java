@@ -24,7 +24,8 @@ public record RepairContext(
     Scheduler scheduler,
     Predicate<NodeId> isPeerUsable,
     PartitionStates partitions,
-    RepairCounters counters) {
+    RepairCounters counters,
+    SourceClassifier.Factory sourceClassifiers) {
 
   public EventLoop loop() {
     return node.loop();

@@ -1,7 +1,9 @@
-package dev.weir.core.repair.sync;
+package dev.weir.core.repair;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
+import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.repair.sync.SourceClassifier;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.SequenceReply;
 import dev.weir.core.ring.ClusterView;
@@ -29,7 +31,7 @@ import java.util.stream.Stream;
  *
  * <p>Thread ownership: the event loop.
  */
-final class HolderCheck {
+final class HolderCheck implements SourceClassifier {
   private static final long TIMEOUT_MS = 1_000;
 
   private final Rpc rpc;
@@ -60,8 +62,8 @@ final class HolderCheck {
     hasMissingReply = !otherHolders.stream().allMatch(context.isPeerUsable());
   }
 
-  /** {@code versions}, which is not empty, are those of {@code copy} that the source removes. */
-  CompletableFuture<Source> classifySource(Key key, KeyState copy, List<Version> versions) {
+  @Override
+  public CompletableFuture<Source> classifySource(Key key, KeyState copy, List<Version> versions) {
     if (hasMissingReply) {
       return CompletableFuture.completedFuture(Source.ANY_HOLDER);
     }
