@@ -175,6 +175,42 @@ class StampClockTest extends SingleKeyScenario {
     checkLaggingValueReplacesPredecessor(/* ttlSeconds= */ 30);
   }
 
+  /**
+   * Sequence 9 follows sequence 8 after an outage, or precedes it by more than its period before a
+   * pause under fast clocks. The replicas receive the same times, and must keep sequence 8.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laggingWriteHasTheTimesOfAnEarlierWriteBeforeAPause(boolean isWrittenBeforePause) {
+    long startStampMs = getStamps(first).getMillis();
+    long startWallMs = fixture.getNowMs();
+    if (isWrittenBeforePause) {
+      fallbacks.forEach(SimulatedHost::cutPower);
+      separateFallbacks();
+      fallbacks.forEach(host -> host.setClockSkewMs(60_000));
+      fallbacks.forEach(SimulatedHost::start);
+      fixture.runSeconds(3);
+      putSequence(fallbacks.get(0), 9, 30).getResult();
+      fallbacks.forEach(host -> host.getLoop().suspend());
+      fixture.runSeconds(57);
+      assertThat(putSequence(first, 8, 0).getResult()).isEqualTo(WriteOutcome.OK);
+      fixture.runSeconds(3);
+      fallbacks.forEach(host -> host.setClockSkewMs(0));
+      fallbacks.forEach(host -> host.getLoop().resume());
+    } else {
+      restartFallbacksInIsolation(60);
+      putSequence(fallbacks.get(0), 9, 30).getResult();
+    }
+    Version write = getState(fallbacks.get(0)).versions().get(0);
+    cluster.getNetwork().heal();
+    fixture.waitUntil(() -> getState(first).hasVersion(write.dot()), TIMEOUT);
+
+    assertThat(write.timestampMs() - startStampMs).isBetween(1_000L, 4_000L);
+    assertThat(write.writtenAtMs() - startWallMs).isBetween(63_000L, 64_000L);
+    assertThat(getStamps(first).getLag().getLagMs(write)).isBetween(59_000L, 62_000L);
+    assertReplicasHold("writer:8", "writer:9");
+  }
+
   private void checkLaggingValueReplacesPredecessor(int ttlSeconds) {
     restartFallbacksInIsolation(60);
     assertThat(putSequence(fallbacks.get(0), 9, ttlSeconds).getResult())
