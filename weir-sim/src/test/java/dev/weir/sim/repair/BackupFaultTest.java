@@ -195,7 +195,8 @@ class BackupFaultTest {
     var source =
         new RepairFixture(configureThreeNodes().setting("scheduler.max_bytes_per_second", "65536"));
     SimulatedCluster cluster = source.cluster;
-    for (int index = 0; index < 100; index++) {
+    // The transfer must outlast the attempts below.
+    for (int index = 0; index < 250; index++) {
       cluster.writeValue(source.first, "{" + KEY + "}" + index, "x".repeat(50_000));
     }
     SimulatedHost target = cluster.addHost();
