@@ -48,7 +48,7 @@ The overlaps that `LateRollbackDetector` records, which are lost with the disks.
 **Tests.** In `ChangeFeedTest`, `consumerDropsAWriteThatARollbackToRecentSnapshotsUndoes`, `expiresACursorAfterARollbackAndTheLossOfEveryDisk` and `expiresACursorAfterARollbackBesideAStoppedNode` fail without the fix.
 `resumesAfterAPowerLossAndTwoReplacementsOfEveryDisk` covers the same history. The script is `short_rollback_keeps_undone_writes.py`.
 
-**Cost.** A page with keys takes one more round trip to their replicas, without a disk read. A cursor has about 16 more bytes for each node, and a format that needs protocol 7. HTTP headers may therefore have 112 KiB, not 80.
+**Cost.** A page takes one more round trip after a write-back, an oversized key or a restart. At first every page with keys did, which left a busy cluster too little of the deadline. A cursor has about 16 more bytes for each node, and a format that needs protocol 7. HTTP headers may therefore have 112 KiB, not 80.
 A cursor of 0.4.0 gets its witnesses with its first page, and until then only the clocks show a rollback.
 
 **What remains.** A rollback is missed if no two of the cursor's nodes are replicas of one partition in the restored ring. `expiresACursorAfterARollbackToOtherReplicas` is expected to fail.

@@ -2,11 +2,13 @@ package dev.weir.core.feed;
 
 import dev.weir.core.feed.ChangeProtocol.PartitionReply;
 import dev.weir.core.feed.ChangeProtocol.PartitionRequest;
+import dev.weir.core.feed.ChangeProtocol.ReadReply;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.CopyMerger;
 import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.store.LogPosition;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.StateParts;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,6 +65,7 @@ final class BatchRead {
   private final Map<Key, Partition> partitionsByKey;
   private final Set<NodeId> requiredNodes;
   private final Set<NodeId> missingNodes = new HashSet<>();
+  private final Map<NodeId, LogPosition> durablePositions = new LinkedHashMap<>();
   private List<String> failures = List.of();
 
   BatchRead(
@@ -126,6 +130,11 @@ final class BatchRead {
               failures = calls.describeFailures();
               missingNodes.addAll(requests.keySet());
               missingNodes.removeAll(replies.keySet());
+              replies.forEach(
+                  (node, reply) ->
+                      durablePositions.put(
+                          node,
+                          Objects.requireNonNullElse(reply.durablePosition(), LogPosition.EMPTY)));
               Map<Key, Merged> merged = new HashMap<>(2 * partitionsByKey.size());
               partitions
                   .values()
@@ -136,6 +145,11 @@ final class BatchRead {
 
   Set<NodeId> getMissingNodes() {
     return missingNodes;
+  }
+
+  /** A node that has sent no position has {@link LogPosition#EMPTY}. */
+  Map<NodeId, LogPosition> getDurablePositions() {
+    return durablePositions;
   }
 
   List<String> describeFailures() {
@@ -161,15 +175,15 @@ final class BatchRead {
 
   /** A reply has an owner bit if it counts, alone or because all replicas have answered. */
   private static List<SourceReply> selectReplies(
-      Partition partition, Map<NodeId, List<PartitionReply>> replies) {
+      Partition partition, Map<NodeId, ReadReply> replies) {
     Placement placement = partition.placement;
     long allReplicasEpoch = ChangeProtocol.encodeAllReplicasEpoch(placement.epoch());
     List<SourceReply> selected = new ArrayList<>(partition.sources.size());
     partition.sources.forEach(
         (node, source) -> {
-          List<PartitionReply> nodeReplies = replies.get(node);
-          if (nodeReplies != null) {
-            PartitionReply reply = nodeReplies.get(source.requestIndex);
+          ReadReply nodeReply = replies.get(node);
+          if (nodeReply != null) {
+            PartitionReply reply = nodeReply.partitions().get(source.requestIndex);
             boolean counts =
                 reply.quorumEpoch() == placement.epoch()
                     || (reply.quorumEpoch() == allReplicasEpoch && placement.isReplica(node));
@@ -193,7 +207,7 @@ final class BatchRead {
         || (!placement.isFenced() && replicaCount == Placement.REPLICA_COUNT);
   }
 
-  private boolean hasAllQuorums(Map<NodeId, List<PartitionReply>> replies) {
+  private boolean hasAllQuorums(Map<NodeId, ReadReply> replies) {
     for (Partition partition : partitions.values()) {
       if (!hasQuorum(partition.placement, selectReplies(partition, replies), 0)) {
         return false;

@@ -88,6 +88,11 @@ final class ChangeProtocol {
    */
   record PartitionReply(long quorumEpoch, long watermarkMs, List<KeyState> states) {}
 
+  /**
+   * @param durablePosition follows the states; null while the gate of protocol 7 is closed
+   */
+  record ReadReply(List<PartitionReply> partitions, @Nullable LogPosition durablePosition) {}
+
   /** The most value bytes in one reply. A larger key needs a read of its own. */
   static final int MAX_VALUE_BYTES = 2 << 20;
 
@@ -127,6 +132,17 @@ final class ChangeProtocol {
                       input.readInt(),
                       ChangePosition.CODEC.decode(input))));
 
+  private static final Codec<List<PartitionReply>> PARTITION_REPLIES_CODEC =
+      Codec.listOf(
+          Codec.of(
+              (reply, output) -> {
+                output.writeLong(reply.quorumEpoch()).writeLong(reply.watermarkMs());
+                STATES_CODEC.encode(reply.states(), output);
+              },
+              input ->
+                  new PartitionReply(
+                      input.readLong(), input.readLong(), STATES_CODEC.decode(input))));
+
   static final RpcMethod<ListRequest, Listing> LIST =
       createMethod(
           120,
@@ -137,10 +153,7 @@ final class ChangeProtocol {
                 writePosition(request.position(), output);
                 output.writeLong(request.resolvedMs()).writeLong(request.gapStampMs());
                 output.writeInt(request.maxKeyCount());
-                if (request.witnessPosition() != null) {
-                  Witness.POSITION_CODEC.encode(
-                      request.witnessPosition(), output.writeBoolean(true));
-                }
+                writeSuffix(request.witnessPosition(), output);
               },
               input ->
                   new ListRequest(
@@ -149,12 +162,10 @@ final class ChangeProtocol {
                       input.readLong(),
                       input.readLong(),
                       input.readInt(),
-                      FrameTrailer.hasSuffix(input) && input.readBoolean()
-                          ? Witness.POSITION_CODEC.decode(input)
-                          : null)),
+                      readSuffix(input))),
           Codec.of(ChangeProtocol::writeListing, ChangeProtocol::readListing));
 
-  static final RpcMethod<List<PartitionRequest>, List<PartitionReply>> READ =
+  static final RpcMethod<List<PartitionRequest>, ReadReply> READ =
       createMethod(
           121,
           "changes.read",
@@ -170,15 +181,12 @@ final class ChangeProtocol {
                           input.readBoolean(),
                           input.readBoolean(),
                           KEYS_CODEC.decode(input)))),
-          Codec.listOf(
-              Codec.of(
-                  (reply, output) -> {
-                    output.writeLong(reply.quorumEpoch()).writeLong(reply.watermarkMs());
-                    STATES_CODEC.encode(reply.states(), output);
-                  },
-                  input ->
-                      new PartitionReply(
-                          input.readLong(), input.readLong(), STATES_CODEC.decode(input)))));
+          Codec.of(
+              (reply, output) -> {
+                PARTITION_REPLIES_CODEC.encode(reply.partitions(), output);
+                writeSuffix(reply.durablePosition(), output);
+              },
+              input -> new ReadReply(PARTITION_REPLIES_CODEC.decode(input), readSuffix(input))));
 
   private ChangeProtocol() {}
 
@@ -239,6 +247,16 @@ final class ChangeProtocol {
         readPosition(input),
         (flags & LOSS_FLAG) == 0 ? 0 : input.readLong(),
         (flags & HISTORY_FLAG) == 0 ? null : HISTORY_CODEC.decode(input));
+  }
+
+  private static void writeSuffix(@Nullable LogPosition position, ByteBuf output) {
+    if (position != null) {
+      Witness.POSITION_CODEC.encode(position, output.writeBoolean(true));
+    }
+  }
+
+  private static @Nullable LogPosition readSuffix(ByteBuf input) {
+    return FrameTrailer.hasSuffix(input) ? Witness.POSITION_CODEC.decode(input.skipBytes(1)) : null;
   }
 
   private static void writePosition(@Nullable ChangePosition position, ByteBuf output) {

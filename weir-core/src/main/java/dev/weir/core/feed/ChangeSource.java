@@ -6,6 +6,7 @@ import dev.weir.core.feed.ChangeProtocol.ListRequest;
 import dev.weir.core.feed.ChangeProtocol.Listing;
 import dev.weir.core.feed.ChangeProtocol.PartitionReply;
 import dev.weir.core.feed.ChangeProtocol.PartitionRequest;
+import dev.weir.core.feed.ChangeProtocol.ReadReply;
 import dev.weir.core.feed.ChangeProtocol.SourceStatus;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.net.NodeId;
@@ -151,8 +152,7 @@ public final class ChangeSource {
         disk != null && (disk.error() != null || disk.diskLow()));
   }
 
-  private CompletableFuture<List<PartitionReply>> readStates(
-      NodeId sender, List<PartitionRequest> requests) {
+  private CompletableFuture<ReadReply> readStates(NodeId sender, List<PartitionRequest> requests) {
     requireView(sender);
     List<Key> keys = new ArrayList<>();
     int[] partitionIndexes = new int[requests.stream().mapToInt(it -> it.keys().size()).sum()];
@@ -174,7 +174,13 @@ public final class ChangeSource {
                     valueIndexes,
                     ChangeProtocol.MAX_VALUE_BYTES,
                     MAX_STEP_COUNT))
-        .thenApply(states -> createReplies(requests, starts, states));
+        .thenApply(
+            states ->
+                new ReadReply(
+                    createReplies(requests, starts, states),
+                    context.protocol7Features().isOpen()
+                        ? context.store().getDurablePosition()
+                        : null));
   }
 
   /**

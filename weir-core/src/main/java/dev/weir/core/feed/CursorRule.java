@@ -186,13 +186,19 @@ final class CursorRule {
     finishedListings.keySet().removeAll(rewound.keySet());
     SortedMap<Long, Component> hashedComponents = new TreeMap<>();
     components.forEach((node, it) -> hashedComponents.put(ChangeCursor.hashNode(node), it));
+    long resolvedMs = Math.max(cursor.resolvedMs(), computeResolvedMs(finishedListings, gapNodes));
+    SortedMap<Long, Witness> witnesses = new TreeMap<>(cursor.witnesses());
+    for (NodeId node : listings.keySet()) {
+      witnesses.computeIfPresent(
+          ChangeCursor.hashNode(node), (hash, it) -> it.resolveSoleCopy(resolvedMs));
+    }
     return new ChangeCursor(
         cursor.clusterId(),
         filter,
-        Math.max(cursor.resolvedMs(), computeResolvedMs(finishedListings, gapNodes)),
+        resolvedMs,
         cursor.lossStampMs(),
         hashedComponents,
-        cursor.witnesses(),
+        witnesses,
         /* scan= */ null,
         hasBacklog || !rewound.isEmpty(),
         isCaughtUp(finishedListings, gapNodes));

@@ -81,6 +81,10 @@ final class HistoryCheck {
     for (NodeId node : rule.getOwners()) {
       long nodeHash = ChangeCursor.hashNode(node);
       Witness previous = cursor.witnesses().get(nodeHash);
+      long soleCopyStampMs = previous == null ? 0 : previous.soleCopyStampMs();
+      if (soleCopyStampMs != 0 && lacksPosition(listings.get(node))) {
+        throw createExpiryError("node " + node + " has lost the only copy of a delivered write");
+      }
       History history = findFinalHistory(listings.get(node));
       if (history == null) {
         if (previous != null) {
@@ -89,23 +93,15 @@ final class HistoryCheck {
         }
         continue;
       }
-      long soleCopyStampMs = previous == null ? 0 : previous.soleCopyStampMs();
-      if (soleCopyStampMs != 0 && history.status() != PositionStatus.PRESENT) {
-        throw createExpiryError("node " + node + " has lost the only copy of a delivered write");
-      }
       if (previous != null && history.status() == PositionStatus.UNKNOWN) {
         if (previous.isPeerLost()) {
           throw createRollbackError(node);
         }
         lostNodes.add(node);
       }
-      // Every replica has the writes below the resolved stamp.
       witnesses.put(
           nodeHash,
-          new Witness(
-              history.durablePosition(),
-              soleCopyStampMs < cursor.resolvedMs() ? 0 : soleCopyStampMs,
-              /* isPeerLost= */ false));
+          new Witness(history.durablePosition(), soleCopyStampMs, /* isPeerLost= */ false));
     }
     cursor
         .witnesses()
@@ -128,6 +124,11 @@ final class HistoryCheck {
         .allMatch(node -> view.isBanned(node) || view.getOverdueNodes().contains(node))) {
       throw createExpiryError("the node with the only copy of a delivered write has left");
     }
+  }
+
+  private static boolean lacksPosition(@Nullable Listing listing) {
+    History history = listing == null ? null : listing.status().history();
+    return history != null && history.status() != PositionStatus.PRESENT;
   }
 
   /** A node that does not count yet may still learn its earlier positions from a peer. */
@@ -169,6 +170,11 @@ final class HistoryCheck {
     if (keys.isEmpty() || !context.protocol7Features().isOpen()) {
       return CompletableFuture.completedFuture(page);
     }
+    ChangeCursor extended = extendWitnesses(page.cursor(), reads.findDurablePositions());
+    if (extended != null) {
+      return CompletableFuture.completedFuture(
+          new ChangeResult(extended, page.entries(), page.states()));
+    }
     Set<NodeId> soleHolders = reads.listSoleHolders(keys);
     List<Placement> placements =
         keys.stream()
@@ -198,6 +204,28 @@ final class HistoryCheck {
               return new ChangeResult(
                   page.cursor().withWitnesses(witnesses), page.entries(), page.states());
             });
+  }
+
+  /** Returns null unless each position continues a witness in the same process. */
+  private static @Nullable ChangeCursor extendWitnesses(
+      ChangeCursor cursor, @Nullable Map<NodeId, LogPosition> positions) {
+    if (positions == null) {
+      return null;
+    }
+    var witnesses = new TreeMap<>(cursor.witnesses());
+    for (Map.Entry<NodeId, LogPosition> entry : positions.entrySet()) {
+      long nodeHash = ChangeCursor.hashNode(entry.getKey());
+      Witness witness = witnesses.get(nodeHash);
+      LogPosition position = entry.getValue();
+      if (witness == null
+          || witness.position().incarnation() != position.incarnation()
+          || witness.position().offset() > position.offset()) {
+        return null;
+      }
+      witnesses.put(
+          nodeHash, new Witness(position, witness.soleCopyStampMs(), witness.isPeerLost()));
+    }
+    return cursor.withWitnesses(witnesses);
   }
 
   /**

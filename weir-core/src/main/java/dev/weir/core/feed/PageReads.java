@@ -14,6 +14,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.LogPosition;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -25,6 +26,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +74,7 @@ final class PageReads {
   private final Map<Key, KeyRead> reads = new HashMap<>();
   private final Map<Key, Supplier<RangeException>> failures = new HashMap<>();
   private final Map<Key, List<NodeId>> soleHolders = new HashMap<>();
+  private final Map<NodeId, LogPosition> durablePositions = new LinkedHashMap<>();
   private final Set<NodeId> missingNodes = new HashSet<>();
   private final List<CompletableFuture<?>> writeBacks = new ArrayList<>();
   private final List<UnstoredRead> unstoredReads = new ArrayList<>();
@@ -108,6 +111,11 @@ final class PageReads {
 
   @Nullable KeyRead findRead(Key key) {
     return reads.get(key);
+  }
+
+  /** Returns positions that cover all reads, or null if a state needed more than a batch read. */
+  @Nullable Map<NodeId, LogPosition> findDurablePositions() {
+    return writeBacks.isEmpty() && oversizedRead == null ? durablePositions : null;
   }
 
   /** Returns the nodes that may have the only copy of a write in the reads of {@code keys}. */
@@ -148,6 +156,7 @@ final class PageReads {
         .thenApply(
             states -> {
               missingNodes.addAll(read.getMissingNodes());
+              durablePositions.putAll(read.getDurablePositions());
               ReadTime time = context.stamps().getReadTime();
               List<Key> unloadedKeys = new ArrayList<>();
               for (int i = 0; i < batch.size(); i++) {
@@ -217,7 +226,7 @@ final class PageReads {
             .anyMatch(copy -> copy.state().getValueBytes() > ChangeProtocol.MAX_VALUE_BYTES);
   }
 
-  /** Leaves half of the remaining time for a page without this key. */
+  /** Leaves the rest of the time for a page without this key, and for its confirmation. */
   private CompletableFuture<Void> writeBack(KeyRead read) {
     long remainingNanos = dependencies.scope().deadlineNanos() - context.loop().getNanos();
     return new WriteBack(context, Math.max(0, TimeUnit.NANOSECONDS.toMillis(remainingNanos / 2)))

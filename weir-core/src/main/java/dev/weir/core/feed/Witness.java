@@ -38,6 +38,13 @@ public record Witness(LogPosition position, long soleCopyStampMs, boolean isPeer
     return new Witness(position, Math.max(soleCopyStampMs, stampMs), isPeerLost);
   }
 
+  /**
+   * Every replica has the writes below {@code resolvedMs}, if the node has not lost them before.
+   */
+  Witness resolveSoleCopy(long resolvedMs) {
+    return soleCopyStampMs < resolvedMs ? new Witness(position, 0, isPeerLost) : this;
+  }
+
   Witness withLostPeer() {
     return new Witness(position, soleCopyStampMs, /* isPeerLost= */ true);
   }
