@@ -43,8 +43,18 @@ public final class ChangeCoordinator {
     final ReadQueue queue;
     int requestCount;
 
+    /** Halves after a timeout, because that page would otherwise be repeated without end. */
+    int pageKeyLimit = Limits.MAX_RANGE_KEY_COUNT;
+
     Admission(EventLoop loop) {
       queue = new ReadQueue(loop, MAX_POLL_COUNT);
+    }
+
+    void adjustPageKeyLimit(boolean hasTimedOut) {
+      pageKeyLimit =
+          hasTimedOut
+              ? Math.max(MIN_PAGE_KEY_LIMIT, pageKeyLimit / 2)
+              : Math.min(Limits.MAX_RANGE_KEY_COUNT, pageKeyLimit + MIN_PAGE_KEY_LIMIT);
     }
   }
 
@@ -58,9 +68,6 @@ public final class ChangeCoordinator {
 
   /** Consumers cannot take the capacity of backups and standbys. */
   private final Admission backupAdmission;
-
-  /** Halves after a timeout, because that page would otherwise be repeated without end. */
-  private int pageKeyLimit = Limits.MAX_RANGE_KEY_COUNT;
 
   public ChangeCoordinator(
       NodeContext context,
@@ -96,13 +103,6 @@ public final class ChangeCoordinator {
             Futures.startAction(request::awaitPage)
                 .whenComplete((page, failure) -> admission.requestCount--),
         callback);
-  }
-
-  private void adjustPageKeyLimit(boolean hasTimedOut) {
-    pageKeyLimit =
-        hasTimedOut
-            ? Math.max(MIN_PAGE_KEY_LIMIT, pageKeyLimit / 2)
-            : Math.min(Limits.MAX_RANGE_KEY_COUNT, pageKeyLimit + MIN_PAGE_KEY_LIMIT);
   }
 
   private final class Request extends ChangePoller<ChangeResult> {
@@ -186,7 +186,7 @@ public final class ChangeCoordinator {
                 return readPage(cursor, deadlineNanos)
                     .whenComplete(
                         (page, failure) ->
-                            adjustPageKeyLimit(
+                            admission.adjustPageKeyLimit(
                                 /* hasTimedOut= */ failure != null
                                     && loop.getNanos() - pollNanos > timeoutNanos / 2));
               })
@@ -205,7 +205,7 @@ public final class ChangeCoordinator {
           new NodeCalls.Scope(
               context, isUsable, deadlineNanos, context.stamps().getSuspensionCount());
       var dependencies = new PageReads.Dependencies(scope, coordinator, view, query.isBackup());
-      ChangeQuery page = query.withCursor(cursor, 0).limitKeyCount(pageKeyLimit);
+      ChangeQuery page = query.withCursor(cursor, 0).limitKeyCount(admission.pageKeyLimit);
       if (cursor != null && query.isConfirmation()) {
         return new HistoryCheck(dependencies, page.filter(), new CursorRule(view, page.filter()))
             .confirmExport(cursor);

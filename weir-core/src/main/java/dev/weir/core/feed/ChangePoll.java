@@ -7,6 +7,7 @@ import dev.weir.core.feed.PageReads.KeyRead;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
@@ -31,10 +32,13 @@ final class ChangePoll {
 
   private static final int MIN_LISTED_COUNT = 16;
 
-  private final PageReads.Dependencies dependencies;
+  /** The reads of a page take up to this many round trips. */
+  private static final int READ_ROUND_COUNT = 4;
+
   private final ChangeQuery query;
   private final CursorRule rule;
-  private final HistoryCheck history;
+  private PageReads.Dependencies dependencies;
+  private HistoryCheck history;
   private Map<NodeId, Listing> listings = Map.of();
 
   ChangePoll(PageReads.Dependencies dependencies, ChangeQuery query) {
@@ -47,6 +51,8 @@ final class ChangePoll {
   CompletableFuture<ChangeResult> readPage() {
     Map<NodeId, ListRequest> requests = new LinkedHashMap<>();
     rule.getOwners().forEach(node -> requests.put(node, createRequest(node)));
+    EventLoop loop = dependencies.scope().context().loop();
+    long startNanos = loop.getNanos();
     var calls =
         new NodeCalls<>(
             dependencies.scope(),
@@ -65,8 +71,25 @@ final class ChangePoll {
                     calls.describeFailures());
               }
               listings = replies;
+              if (query.isBackup()) {
+                extendDeadline(READ_ROUND_COUNT * (loop.getNanos() - startNanos));
+              }
               return readListedKeys();
             });
+  }
+
+  /**
+   * A smaller page does not shorten the round trips to busy nodes. Unlike a consumer's client, a
+   * backup or a link waits for longer than the request's deadline.
+   */
+  private void extendDeadline(long nanos) {
+    dependencies =
+        new PageReads.Dependencies(
+            dependencies.scope().extendDeadline(nanos),
+            dependencies.coordinator(),
+            dependencies.view(),
+            dependencies.isBackup());
+    history = new HistoryCheck(dependencies, query.filter(), rule);
   }
 
   private ListRequest createRequest(NodeId node) {

@@ -35,7 +35,11 @@ final class NodeCalls<Q, R> {
    * @param suspensionCount that of the stamp clock before the first call
    */
   record Scope(
-      NodeContext context, Predicate<NodeId> isUsable, long deadlineNanos, int suspensionCount) {}
+      NodeContext context, Predicate<NodeId> isUsable, long deadlineNanos, int suspensionCount) {
+    Scope extendDeadline(long nanos) {
+      return new Scope(context, isUsable, deadlineNanos + nanos, suspensionCount);
+    }
+  }
 
   private final Scope scope;
   private final EventLoop loop;

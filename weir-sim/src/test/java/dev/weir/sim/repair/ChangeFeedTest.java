@@ -28,6 +28,7 @@ import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.random.RandomSimulation;
 import dev.weir.sim.random.SeedRunner;
+import dev.weir.sim.runtime.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,6 +43,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ChangeFeedTest {
   static final ScanFilter ALL_KEYS = new ScanFilter(0, 16_383, new Glob(new byte[] {'*'}), false);
 
+  private static final int BACKLOG_KEY_COUNT = 5_000;
   private static final int LIST_MESSAGE_ID = 120;
   private static final int READ_MESSAGE_ID = 121;
 
@@ -985,6 +987,37 @@ class ChangeFeedTest {
     cluster.writeValue(coordinator, "unread", "2");
 
     assertThat(readEntries()).containsOnly("unread=[2]");
+  }
+
+  @Test
+  void linkKeepsItsRateWhileRoundTripsTakeHalfOfTheDeadline() {
+    assertThat(countKeysReadFromBusyNodes(/* isBackup= */ true)).isEqualTo(BACKLOG_KEY_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("FE-17: most pages miss the deadline, and each miss halves the next one")
+  void consumerKeepsItsRateWhileRoundTripsTakeHalfOfTheDeadline() {
+    assertThat(countKeysReadFromBusyNodes(/* isBackup= */ false)).isEqualTo(BACKLOG_KEY_COUNT);
+  }
+
+  /** Reads for 30 s of simulated time, while each frame waits for up to 800 ms. */
+  private int countKeysReadFromBusyNodes(boolean isBackup) {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.storeKeys("k", BACKLOG_KEY_COUNT, fixture.first, fixture.second, fixture.third);
+    cluster.getNetwork().setConditions(new SimulatedNetwork.Conditions(0, 0, 1, 800));
+    Set<Key> keys = new HashSet<>();
+    long endMs = fixture.getNowMs() + 30_000;
+    while (keys.size() < BACKLOG_KEY_COUNT && fixture.getNowMs() < endMs) {
+      Response<ChangeResult> page =
+          submitQuery(coordinator, new ChangeQuery(filter, cursor, false, 1_000, 0, isBackup));
+      cluster.runUntil(page::isDone, Duration.ofSeconds(10));
+      if (page.isSuccess()) {
+        cursor = page.getResult().cursor();
+        page.getResult().entries().forEach(entry -> keys.add(entry.key()));
+        page.getResult().states().forEach(entry -> keys.add(entry.key()));
+      }
+    }
+    return keys.size();
   }
 
   @Test
