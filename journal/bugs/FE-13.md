@@ -8,6 +8,6 @@ The independent feed tester (a model) found it on real processes.
 
 **Fix.** The program reads bytes, and decodes each key and value itself.
 
-**Tests.** `geofence_example_stops_at_binary_value.py` failed before and passes. `ExamplesIT.geofencePassesABinaryValueAndReportsAnExpiry` has the same value.
+**Tests.** `geofence_example_stops_at_binary_value.py` failed before and passes. `ExamplesIT.geofencePassesABinaryValueAndReportsAnExpiry` has the same value, and fails if the program decodes every value.
 
 **Cost.** None.

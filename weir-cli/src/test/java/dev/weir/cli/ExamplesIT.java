@@ -176,6 +176,23 @@ class ExamplesIT {
     assertThat(runUntilFirstLine(geofence, "cat output")).isEqualTo(key + " left\n");
   }
 
+  /** The first reader of the pipe takes nothing, and ends after the command. */
+  @Test
+  void changesRepeatsTheLinesThatNoReaderHasTaken() {
+    putValue("unread-line", "1", WriteOptions.ofWriter("writer", 1));
+    String command =
+        "bin/weir changes --host %s --match unread-line --cursor START --cursor-file unread.cursor --until-caught-up"
+            .formatted(address);
+    runScript(
+        0,
+        "{ %s; echo $? > unread.status; } | until [ -s unread.status ]; do sleep 0.1; done"
+            .formatted(command));
+
+    assertThat(directory.resolve("unread.status")).hasContent("0");
+    assertThat(runScript(0, command)).contains("unread-line");
+    assertThat(runScript(0, command)).doesNotContain("unread-line");
+  }
+
   /** Returns the output of {@code script}, which runs before {@code program} is killed. */
   private String runUntilFirstLine(String program, String script) {
     return runScript(
