@@ -24,6 +24,7 @@ import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.DisplacedHandoff;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HintReceiver;
+import dev.weir.core.hint.TargetDelivery;
 import dev.weir.core.membership.ClusterOperations;
 import dev.weir.core.membership.Membership;
 import dev.weir.core.migration.Format1Settings;
@@ -142,7 +143,9 @@ public final class Node {
     backupReplica =
         new BackupReplica(context, createCopyGuard(), scheduler, handoff, losses::listLossPeriods);
     backup = new BackupCoordinator(context, topology, health::isUsable);
-    deliveryCheck = new DeliveryCheck(context, topology, repair, handoff, fanOut);
+    deliveryCheck =
+        new DeliveryCheck(
+            context, topology, repair, handoff, new TargetDelivery(context, scheduler), fanOut);
     activity = new ActivityMonitor(context, coordinator, scheduler, health);
     admin =
         new ClusterAdmin(

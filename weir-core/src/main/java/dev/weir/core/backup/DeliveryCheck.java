@@ -2,6 +2,7 @@ package dev.weir.core.backup;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
+import dev.weir.core.hint.TargetDelivery;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.Repair;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -24,12 +26,16 @@ import java.util.stream.IntStream;
  *
  * <p>Such a write is on two of the {@link Holders}, on different hosts. Every quorum has it if both
  * are replicas, or once either has <em>delivered</em> what it held: a replica to another replica,
- * and a fallback to a quorum. So one host that is down leaves no gap.
+ * and a fallback or a transfer target to a quorum. So one host that is down leaves no gap. A
+ * fallback's spare copies are delivered with the replica that stored them first.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class DeliveryCheck {
   private static final long TIMEOUT_MS = 2_000;
+
+  /** The replicas' own syncs usually end a check sooner, without a scan. */
+  private static final long SCAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A node that forgets a check begins it again, which only delays its result. */
   private static final int MAX_CHECK_COUNT = 1_024;
@@ -44,8 +50,9 @@ public final class DeliveryCheck {
   /**
    * @param heldPartitions those with data that the node has not handed off to a quorum
    * @param pulls the replicas whose data the node has
+   * @param spares the replicas that stored the writes of which the node holds spare copies
    */
-  private record Report(List<Integer> heldPartitions, List<Pull> pulls) {}
+  private record Report(List<Integer> heldPartitions, List<Pull> pulls, List<Pull> spares) {}
 
   private static final FanOut.Command<Request, Report> REPORT =
       FanOut.Command.ofJson("check-delivery", Request.class, Report.class);
@@ -54,15 +61,22 @@ public final class DeliveryCheck {
   private final Topology topology;
   private final Repair repair;
   private final Handoff handoff;
+  private final TargetDelivery targetDelivery;
   private final FanOut fanOut;
   private final Map<Long, Long> startNanosById = new LinkedHashMap<>();
 
   public DeliveryCheck(
-      NodeContext context, Topology topology, Repair repair, Handoff handoff, FanOut fanOut) {
+      NodeContext context,
+      Topology topology,
+      Repair repair,
+      Handoff handoff,
+      TargetDelivery targetDelivery,
+      FanOut fanOut) {
     this.context = context;
     this.topology = topology;
     this.repair = repair;
     this.handoff = handoff;
+    this.targetDelivery = targetDelivery;
     this.fanOut = fanOut;
     fanOut.registerCommand(
         REPORT, request -> CompletableFuture.completedFuture(createReport(request)));
@@ -114,8 +128,14 @@ public final class DeliveryCheck {
       NodeId node, Placement placement, Map<NodeId, Report> reports) {
     Report report = reports.get(node);
     if (report != null && !report.heldPartitions().contains(placement.partitionIndex())) {
-      return true;
+      return report.spares().stream()
+          .filter(it -> it.partitionIndex() == placement.partitionIndex())
+          .allMatch(it -> isPulled(it.source(), placement, reports));
     }
+    return isPulled(node, placement, reports);
+  }
+
+  private static boolean isPulled(NodeId node, Placement placement, Map<NodeId, Report> reports) {
     var pull = new Pull(placement.partitionIndex(), node);
     return placement.isReplica(node)
         && placement.replicas().stream()
@@ -131,15 +151,26 @@ public final class DeliveryCheck {
     long startNanos = beginCheck(request.checkId());
     List<Integer> heldPartitions = new ArrayList<>();
     List<Pull> pulls = new ArrayList<>();
+    List<Pull> spares = new ArrayList<>();
+    boolean mayScan = context.loop().getNanos() - startNanos >= SCAN_DELAY_NANOS;
     for (Placement placement : view.getPlacements()) {
       int index = placement.partitionIndex();
       if (index < request.firstPartitionIndex() || index > request.lastPartitionIndex()) {
         continue;
       }
-      if (placement.isOwner(context.selfId())
-          ? context.store().getKeyCount(index) > 0
-          : !handoff.requestDeliveryToQuorum(placement, startNanos)) {
+      if (!placement.isOwner(context.selfId())) {
+        List<NodeId> spareHolders = handoff.requestDeliveryToQuorum(placement, startNanos, mayScan);
+        if (spareHolders == null) {
+          heldPartitions.add(index);
+        } else {
+          spareHolders.forEach(holder -> spares.add(new Pull(index, holder)));
+        }
+      } else if (context.store().getKeyCount(index) > 0
+          && !targetDelivery.hasDeliveredSince(placement, startNanos)) {
         heldPartitions.add(index);
+        if (mayScan && placement.isTransferTarget(context.selfId())) {
+          targetDelivery.requestDelivery(placement);
+        }
       }
       if (placement.isReplica(context.selfId())) {
         placement.replicas().stream()
@@ -148,7 +179,7 @@ public final class DeliveryCheck {
             .forEach(source -> pulls.add(new Pull(index, source)));
       }
     }
-    return new Report(heldPartitions, pulls);
+    return new Report(heldPartitions, pulls, spares);
   }
 
   /** Returns when this node first heard of the check. */

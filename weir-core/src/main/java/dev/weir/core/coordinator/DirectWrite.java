@@ -77,6 +77,7 @@ final class DirectWrite extends Operation<Long> {
   }
 
   private void forwardCopies(KeyState delta, long[] recipientHashes, long nowNanos) {
+    setSpareHolder(dispatcher.context.selfId());
     boolean lacksCopy = false;
     List<NodeId> replicas = placement.replicas();
     for (int index = 0; index < replicas.size(); index++) {

@@ -45,6 +45,8 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
   private final boolean needsMargin;
   private @Nullable ResultCallback<T> callback;
 
+  private @Nullable NodeId spareHolder;
+
   Operation(Dispatcher dispatcher, Start<T> start) {
     this.dispatcher = dispatcher;
     key = start.key();
@@ -163,6 +165,11 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
     return (int) delta.getValueBytes() + key.getBytes().length;
   }
 
+  /** Records the replica that has stored the write, for the spare copies that follow. */
+  final void setSpareHolder(NodeId holder) {
+    spareHolder = holder;
+  }
+
   final Attempt sendDelta(Peer peer, KeyState delta, boolean isSpare, long nowNanos) {
     Attempt attempt = addAttempt(peer);
     var write =
@@ -172,7 +179,8 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
             key,
             delta,
             isSpare,
-            placement.formerHolders().viewEpoch());
+            placement.formerHolders().viewEpoch(),
+            isSpare && dispatcher.context.protocol7Features().isOpen() ? spareHolder : null);
     dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, getWriteBytes(delta), nowNanos);
     return attempt;
   }

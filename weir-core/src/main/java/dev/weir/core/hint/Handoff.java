@@ -103,7 +103,22 @@ public final class Handoff {
     HintedPartition partition = partitions.get(partitionIndex);
     // The first scan covers a partition that is not listed yet.
     if (partition != null && !(isSpare && partition.tryLeaveSpareToScan())) {
-      partition.addNewKey(key);
+      if (!isSpare) {
+        partition.progress.recordHint(key, loop.getNanos());
+      }
+      partition.addNewKey(key, loop.getNanos());
+    }
+  }
+
+  /**
+   * Reports a spare copy that may count towards {@code HINTED}, before it is acknowledged.
+   *
+   * @param holders one of these has stored the write
+   */
+  public void recordSpareHolders(int partitionIndex, List<NodeId> holders) {
+    HintedPartition partition = partitions.get(partitionIndex);
+    if (partition != null) {
+      holders.forEach(holder -> partition.progress.recordSpare(holder, loop.getNanos()));
     }
   }
 
@@ -151,24 +166,43 @@ public final class Handoff {
   }
 
   /**
-   * Returns whether a quorum of the owners has every hint that the partition had here at {@code
-   * nanos}. It starts the scans that are missing.
+   * Checks that a quorum of the owners has every hint that the partition had here at {@code nanos},
+   * apart from spare copies. It starts the scans that are missing.
+   *
+   * @param includesSpares whether to start a scan for the spare copies too
+   * @return the replicas that had stored the remaining spare copies, or null if the check fails
    */
-  public boolean requestDeliveryToQuorum(Placement placement, long nanos) {
+  public @Nullable List<NodeId> requestDeliveryToQuorum(
+      Placement placement, long nanos, boolean includesSpares) {
     HintedPartition partition = partitions.get(placement.partitionIndex());
     if (partition == null || !holdsHints(partition.index) || !isCurrent(partition)) {
-      return !holdsHints(placement.partitionIndex());
+      return holdsHints(placement.partitionIndex()) ? null : List.of();
     }
-    List<NodeId> unconfirmedOwners = partition.listUnconfirmedOwners(partition.owners, nanos);
-    if (placement.isQuorum(
+    QuorumProgress progress = partition.progress;
+    if (isQuorum(
+        placement,
+        partition.owners.stream().filter(it -> progress.hasScannedSince(it, nanos)).toList())) {
+      return List.of();
+    }
+    List<NodeId> currentOwners =
         partition.owners.stream()
-            .filter(owner -> !unconfirmedOwners.contains(owner))
-            .mapToInt(placement::getOwnerBit)
-            .sum())) {
-      return true;
+            .filter(it -> progress.isCurrent(it) || progress.hasScannedSince(it, nanos))
+            .toList();
+    boolean hasQuorum = isQuorum(placement, currentOwners);
+    List<NodeId> spareHolders =
+        hasQuorum && progress.hasOfferedUntil(nanos)
+            ? progress.listSpareHolders(partition.owners, it -> isQuorum(placement, it))
+            : null;
+    if (!hasQuorum || (includesSpares && !List.of().equals(spareHolders))) {
+      partition
+          .listUnconfirmedOwners(partition.owners, nanos)
+          .forEach(owner -> partition.requestScan(owner, nanos));
     }
-    unconfirmedOwners.forEach(owner -> partition.requestScan(owner, nanos));
-    return false;
+    return spareHolders;
+  }
+
+  private static boolean isQuorum(Placement placement, List<NodeId> owners) {
+    return placement.isQuorum(owners.stream().mapToInt(placement::getOwnerBit).sum());
   }
 
   private boolean holdsHints(int partitionIndex) {
@@ -298,7 +332,10 @@ public final class Handoff {
             () -> store.readMetadata(partition.index, keys))
         .thenApply(
             states -> {
-              keys.subList(states.size(), keys.size()).forEach(partition::addNewKey);
+              for (Key key : keys.subList(states.size(), keys.size())) {
+                partition.progress.requeueKey(key);
+                partition.addNewKey(key, loop.getNanos());
+              }
               hasFullBatch[0] |= states.size() < keys.size();
               return KeyEntry.listEntries(keys, states).stream()
                   .filter(entry -> !entry.state().isEmpty())
@@ -314,9 +351,12 @@ public final class Handoff {
         .thenAccept(
             confirmedOwners -> {
               partition.isOfferingNewKeys = false;
-              partition.owners.stream()
-                  .filter(owner -> !confirmedOwners.contains(owner))
-                  .forEach(partition.laggingOwners::add);
+              List<NodeId> unconfirmedOwners =
+                  partition.owners.stream()
+                      .filter(owner -> !confirmedOwners.contains(owner))
+                      .toList();
+              partition.laggingOwners.addAll(unconfirmedOwners);
+              partition.progress.finishOffer(unconfirmedOwners, loop.getNanos());
               if (hasFullBatch[0]) {
                 offerNewKeys(partition);
               }

@@ -7,10 +7,8 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -63,8 +61,7 @@ final class HintedPartition {
   long scanStartNanos;
   boolean isOfferingScanPage;
 
-  /** By owner: the start of the last scan that it confirmed whole. */
-  private final Map<NodeId, Long> confirmedScanTimesNanos = new HashMap<>();
+  final QuorumProgress progress = new QuorumProgress();
 
   /** Whether the next scan waits for the timer, so that a failing one cannot spin. */
   boolean isScanDeferred;
@@ -105,20 +102,19 @@ final class HintedPartition {
       laggingOwners.removeIf(previous::hasConfirmedHints);
       unofferedOwners.addAll(previous.unofferedOwners);
       newKeys.addAll(previous.newKeys);
+      progress.inheritProgress(previous.progress);
     }
   }
 
   void recordConfirmedScan() {
-    scanOwners.forEach(owner -> confirmedScanTimesNanos.put(owner, scanStartNanos));
+    scanOwners.forEach(owner -> progress.recordScan(owner, scanStartNanos));
   }
 
   /**
    * Returns those {@code candidates} that have confirmed no scan that began after {@code nanos}.
    */
   List<NodeId> listUnconfirmedOwners(List<NodeId> candidates, long nanos) {
-    return candidates.stream()
-        .filter(owner -> confirmedScanTimesNanos.getOrDefault(owner, nanos) - nanos <= 0)
-        .toList();
+    return candidates.stream().filter(owner -> !progress.hasScannedSince(owner, nanos)).toList();
   }
 
   /** Makes {@code owner} take part in a scan that begins after {@code nanos}. */
@@ -173,10 +169,11 @@ final class HintedPartition {
     return true;
   }
 
-  void addNewKey(Key key) {
+  void addNewKey(Key key, long nowNanos) {
     newKeys.add(key);
     if (newKeys.size() > MAX_NEW_KEY_COUNT) {
       newKeys.clear();
+      progress.dropQueue(owners, nowNanos);
       laggingOwners.addAll(owners);
     }
   }
@@ -188,6 +185,7 @@ final class HintedPartition {
   List<Key> takeNewKeys(int limit) {
     List<Key> keys = newKeys.stream().limit(limit).toList();
     keys.forEach(newKeys::remove);
+    progress.startOffer(keys);
     return keys;
   }
 

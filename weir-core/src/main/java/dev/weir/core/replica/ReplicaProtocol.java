@@ -3,6 +3,7 @@ package dev.weir.core.replica;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
@@ -41,6 +42,7 @@ public final class ReplicaProtocol {
    * @param isSpare whether a replica has already stored the write. The recipient applies it as a
    *     hint, and may refuse it to save space.
    * @param holderEpoch that of the partition's former holders in the coordinator's view
+   * @param spareHolder the replica that has stored a spare copy's write; sent from protocol 7 on
    */
   public record Write(
       long requestId,
@@ -48,13 +50,17 @@ public final class ReplicaProtocol {
       Key key,
       KeyState delta,
       boolean isSpare,
-      long holderEpoch) {
+      long holderEpoch,
+      @Nullable NodeId spareHolder) {
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeShort(partitionIndex);
       // The epoch is 0 during an upgrade, and release 0.3.0 reads this as a boolean.
       Wire.writeVarLong(output, holderEpoch << 1 | (isSpare ? 1 : 0));
       Key.CODEC.encode(key, output);
       KeyStateCodec.WITH_VALUES.encode(delta, output);
+      if (spareHolder != null) {
+        NodeId.CODEC.encode(spareHolder, output.writeBoolean(true));
+      }
     }
 
     private static Write decode(ByteBuf input) {
@@ -66,8 +72,16 @@ public final class ReplicaProtocol {
       if (delta.versions().size() != 1) {
         throw new IllegalArgumentException("a write has versionCount=" + delta.versions().size());
       }
+      NodeId spareHolder =
+          FrameTrailer.hasSuffix(input) ? NodeId.CODEC.decode(input.skipBytes(1)) : null;
       return new Write(
-          requestId, partitionIndex, key, delta, (epochAndFlag & 1) != 0, epochAndFlag >>> 1);
+          requestId,
+          partitionIndex,
+          key,
+          delta,
+          (epochAndFlag & 1) != 0,
+          epochAndFlag >>> 1,
+          spareHolder);
     }
   }
 

@@ -19,6 +19,7 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -129,8 +130,14 @@ public final class WriteService {
         key,
         write.delta(),
         write.isSpare(),
-        result ->
-            sendWriteReply(coordinator, header, result, replica.assessCopies(key, dot, result)));
+        result -> {
+          if (write.isSpare()) {
+            NodeId holder = write.spareHolder();
+            handoff.recordSpareHolders(
+                partitionIndex, holder == null ? placement.replicas() : List.of(holder));
+          }
+          sendWriteReply(coordinator, header, result, replica.assessCopies(key, dot, result));
+        });
   }
 
   /** A connection keeps its order, so the response precedes the restamped write. */

@@ -9,6 +9,8 @@ import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
+import dev.weir.core.hint.Handoff;
+import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
@@ -35,6 +37,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BackupFaultTest {
   private static final String KEY = "vehicle";
   private static final Set<Integer> BACKUP_MESSAGE_IDS = Set.of(113, 115, 116, 122, 125);
+  private static final int HINT_OFFER_MESSAGE_ID = 80;
   private static final int WRITE_BACK_MESSAGE_ID = 127;
   private static final long CHECK_ID = 1;
 
@@ -190,23 +193,10 @@ class BackupFaultTest {
   }
 
   @Test
-  @ExpectedToFail("BK-39: a transfer target cannot prove that it has delivered its writes")
   void oneStoppedNodeLeavesNoGapDuringATransfer() {
     var source =
         new RepairFixture(configureThreeNodes().setting("scheduler.max_bytes_per_second", "65536"));
-    SimulatedCluster cluster = source.cluster;
-    // The transfer must outlast the attempts below.
-    for (int index = 0; index < 250; index++) {
-      cluster.writeValue(source.first, "{" + KEY + "}" + index, "x".repeat(50_000));
-    }
-    SimulatedHost target = cluster.addHost();
-    source.runSeconds(3);
-    cluster.callNode(
-        source.first,
-        node -> node.getOperations().replaceNode(source.third.getId(), target.getId(), false));
-    source.waitUntil(
-        () -> cluster.getDurableValues(target, "{" + KEY + "}0").size() == 1,
-        Duration.ofMinutes(2));
+    startSlowTransfer(source);
     source.second.crash();
 
     boolean hasGap = true;
@@ -234,6 +224,92 @@ class BackupFaultTest {
     source.runSeconds(1);
 
     source.waitUntil(() -> !hasGap(source, holders.get(1)), Duration.ofSeconds(15));
+  }
+
+  @Test
+  void checkBesideStoppedReplicaOffersNoSpareCopies() {
+    RepairFixture source = createFiveNodes();
+    SimulatedCluster cluster = source.cluster;
+    List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+    replicas.get(0).crash();
+    source.runSeconds(3);
+    for (int index = 0; index < 1_000; index++) {
+      cluster.writeValue(replicas.get(1), "{" + KEY + "}" + index, "value");
+    }
+    source.runSeconds(3);
+    Handoff handoff = cluster.getFallbacks(KEY).get(0).getNode().getHandoff();
+    HandoffStatus before = handoff.getStatus();
+    assertThat(before.hintCount()).isGreaterThan(900);
+
+    source.waitUntil(() -> !hasGap(source, replicas.get(1)), Duration.ofSeconds(15));
+
+    assertThat(handoff.getStatus().confirmedCount()).isEqualTo(before.confirmedCount());
+  }
+
+  /** The second replica gets no write, so the spare copy is the second copy. */
+  @Test
+  void spareCopyOfStoppedReplicaIsGapUntilItsDelivery() {
+    RepairFixture source = createFiveNodes();
+    SimulatedCluster cluster = source.cluster;
+    List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+    SimulatedHost holder = replicas.get(0);
+    replicas.get(2).crash();
+    source.runSeconds(3);
+    for (int index = 0; index < 20; index++) {
+      cluster.writeValue(holder, "{" + KEY + "}" + index, "value");
+      source.runSeconds(0.1);
+    }
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != HINT_OFFER_MESSAGE_ID
+                    && !(from.equals(holder.getId()) && to.equals(replicas.get(1).getId())));
+    assertThat(cluster.writeValue(holder, KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+    holder.crash();
+    replicas.get(2).start();
+
+    for (int attempt = 0; attempt < 20; attempt++) {
+      assertThat(hasGap(source, replicas.get(1))).isTrue();
+    }
+    cluster.getNetwork().setFrameFilter((from, to, id) -> true);
+    source.waitUntil(() -> !hasGap(source, replicas.get(1)), Duration.ofSeconds(60));
+
+    assertThat(cluster.getDurableValues(replicas.get(1), KEY)).containsExactly("value");
+  }
+
+  @Test
+  void writeOnTransferTargetAndStoppedReplicaIsGapUntilItsDelivery() {
+    var source =
+        new RepairFixture(configureThreeNodes().setting("scheduler.max_bytes_per_second", "65536"));
+    SimulatedCluster cluster = source.cluster;
+    SimulatedHost target = startSlowTransfer(source);
+    source.storeState(KEY, createWrite("writer", 1, source.getNowMs()), source.second, target);
+    source.second.crash();
+
+    source.waitUntil(() -> !hasGap(source, source.first), Duration.ofSeconds(20));
+
+    assertThat(cluster.getView().getPlacement(source.getPartitionIndex(KEY)).transfer())
+        .isNotNull();
+    assertThat(cluster.getDurableValues(source.first, KEY)).containsExactly("writer:1");
+  }
+
+  /** Returns the target that replaces the third node. */
+  private static SimulatedHost startSlowTransfer(RepairFixture source) {
+    SimulatedCluster cluster = source.cluster;
+    // The transfer must outlast the checks.
+    for (int index = 0; index < 250; index++) {
+      cluster.writeValue(source.first, "{" + KEY + "}" + index, "x".repeat(50_000));
+    }
+    SimulatedHost target = cluster.addHost();
+    source.runSeconds(3);
+    cluster.callNode(
+        source.first,
+        node -> node.getOperations().replaceNode(source.third.getId(), target.getId(), false));
+    source.waitUntil(
+        () -> cluster.getDurableValues(target, "{" + KEY + "}0").size() == 1,
+        Duration.ofMinutes(2));
+    return target;
   }
 
   private static RepairFixture createFiveNodes() {
