@@ -166,13 +166,15 @@ final class DowntimeTracker {
    * The imports stamped up to {@code stampMs} have only wall times for their expiry. An import is
    * no downtime, which would make an earlier step of the wall clocks count for clients' values.
    *
-   * @param mayHaveProtocol6Member whether a member may read imports only from the {@link Downtime}
+   * @param mayHaveProtocol6Member whether a member may read imports only from the {@link Downtime}.
+   *     That record then keeps the offset of the last downtime, so it counts no forward step
+   *     either.
    */
   void recordImport(long stampMs, boolean mayHaveProtocol6Member) {
+    long offsetMs = Math.max(computeOffsetMs(stampMs), getDowntime(stampMs).offsetMs());
     recordDowntime(
         mayHaveProtocol6Member
-            ? new Downtime(
-                Math.max(stampMs + 1, recorded.endStampMs()), computeOffsetMs(stampMs), stampMs + 1)
+            ? new Downtime(Math.max(stampMs + 1, recorded.endStampMs()), offsetMs, stampMs + 1)
             : new Downtime(recorded.endStampMs(), recorded.offsetMs(), stampMs + 1));
     restores =
         restores.merge(

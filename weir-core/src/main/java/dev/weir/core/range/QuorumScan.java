@@ -18,6 +18,7 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.RestorePeriod;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -186,7 +187,11 @@ final class QuorumScan {
 
   private void askOwner(NodeId owner, PageLimit ownerLimit) {
     pendingMask |= placement.getOwnerBit(owner);
-    var request = new Request(placement.partitionIndex(), placement.epoch(), range, ownerLimit);
+    PageLimit sentLimit =
+        dependencies.context().protocol7Features().isOpen()
+            ? ownerLimit
+            : ownerLimit.withRestores(RestorePeriod.NONE);
+    var request = new Request(placement.partitionIndex(), placement.epoch(), range, sentLimit);
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
     CompletableFuture<Response> call =
         dependencies

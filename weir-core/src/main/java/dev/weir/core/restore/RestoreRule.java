@@ -14,12 +14,15 @@ import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.Floor;
 import dev.weir.core.version.Floors;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Marker;
+import dev.weir.core.version.MarkerExpiry;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
+import dev.weir.core.version.WriterCoverage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,7 +47,38 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
    */
   public KeyState createDelta(KeyState backup, KeyState current) {
     KeyState imported = reuseLocalBounds(importBackup(backup, current), current);
-    return addDerivedTombstones(selectPart(imported, backup), current);
+    KeyState delta = selectPart(imported, backup).merge(dateOwnMarkers(imported, current));
+    return addDerivedTombstones(delta, current);
+  }
+
+  /**
+   * Returns this cluster's markers of release 0.3.0 for the imported writers, with an expiry time.
+   * Their bounds are no wall times if its stamp clock leads, and would hide an imported restart.
+   */
+  private KeyState dateOwnMarkers(KeyState imported, KeyState current) {
+    long leadMs = stateImport.time().stampMs() - stateImport.time().wallMs();
+    KeyState dated = KeyState.EMPTY;
+    if (leadMs <= Version.MAX_CLOCK_SKEW_MS) {
+      return dated;
+    }
+    var expiry = new MarkerExpiry(current);
+    for (Version version : imported.versions()) {
+      Actor actor = version.dot().actor();
+      if (actor.origin().isForeign()
+          && current.vector().findCoverage(actor.withOrigin(ClusterOrigin.LOCAL))
+              instanceof WriterCoverage writer
+          && !LegacyProofs.isLegacyEntry(writer)) {
+        for (Marker marker : writer.getMarkers()) {
+          Marker datedMarker = expiry.dateMarker(marker, leadMs);
+          if (!datedMarker.equals(marker) && !current.hasVersion(marker.dot())) {
+            dated =
+                dated.merge(
+                    new KeyState(VersionVector.of(WriterCoverage.of(datedMarker)), List.of()));
+          }
+        }
+      }
+    }
+    return dated;
   }
 
   /**

@@ -4,7 +4,9 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.RestorePeriod;
 import dev.weir.core.version.Version;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record PageLimit(
     int keyCount, int liveKeyCount, int byteCount, ReadTime time, boolean loadsValues) {
-  public static final Codec<PageLimit> CODEC =
-      Codec.of(
-          (limit, output) ->
-              ReadTime.CODEC.encode(
-                  limit.time,
-                  output
-                      .writeInt(limit.keyCount)
-                      .writeInt(limit.liveKeyCount)
-                      .writeInt(limit.byteCount)),
-          input ->
-              new PageLimit(
-                  input.readInt(), input.readInt(), input.readInt(), ReadTime.CODEC.decode(input)));
+  /** Release 0.4.0 decodes only a limit whose time has no {@link ReadTime#restores}. */
+  public static final Codec<PageLimit> CODEC = Codec.of(PageLimit::encode, PageLimit::decode);
+
+  /** In the encoded {@code keyCount}. */
+  private static final int HAS_RESTORES = Integer.MIN_VALUE;
 
   private static final int METADATA_BYTES_PER_ACTOR = 64;
   private static final int MAX_METADATA_PAGE_BYTES = 2 << 20;
@@ -71,6 +66,30 @@ public record PageLimit(
 
   public PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime time) {
     this(keyCount, liveKeyCount, byteCount, time, /* loadsValues= */ true);
+  }
+
+  private void encode(ByteBuf output) {
+    boolean hasRestores = !time.restores().equals(RestorePeriod.NONE);
+    output.writeInt(hasRestores ? keyCount | HAS_RESTORES : keyCount);
+    ReadTime.CODEC.encode(time, output.writeInt(liveKeyCount).writeInt(byteCount));
+    if (hasRestores) {
+      RestorePeriod.CODEC.encode(time.restores(), output);
+    }
+  }
+
+  private static PageLimit decode(ByteBuf input) {
+    int head = input.readInt();
+    var limit =
+        new PageLimit(
+            head & ~HAS_RESTORES, input.readInt(), input.readInt(), ReadTime.CODEC.decode(input));
+    return (head & HAS_RESTORES) == 0
+        ? limit
+        : limit.withRestores(RestorePeriod.CODEC.decode(input));
+  }
+
+  public PageLimit withRestores(RestorePeriod restores) {
+    return new PageLimit(
+        keyCount, liveKeyCount, byteCount, time.withRestores(restores), loadsValues);
   }
 
   public PageLimit withoutValues() {

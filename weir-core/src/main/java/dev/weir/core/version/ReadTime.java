@@ -67,6 +67,11 @@ public record ReadTime(
             wallMs, stampMs, lag, downtime, restores, offsets, backwardStep, key.getHash());
   }
 
+  public ReadTime withRestores(RestorePeriod newRestores) {
+    return new ReadTime(
+        wallMs, stampMs, lag, downtime, newRestores, offsets, backwardStep, keyHash);
+  }
+
   /** Returns the time of a read that runs when {@code write} is stamped. */
   public ReadTime withTimesOf(Version write) {
     return new ReadTime(

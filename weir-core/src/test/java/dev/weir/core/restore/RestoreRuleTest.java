@@ -13,19 +13,24 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
+import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Floors;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.LossPeriod;
+import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.ReadContext;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.RestorePeriod;
+import dev.weir.core.version.StampLag;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -224,7 +229,6 @@ class RestoreRuleTest {
   }
 
   @Test
-  @ExpectedToFail("BK-58: the bound of a cluster's own marker of 0.3.0 counts as a wall time")
   void ownMarkerWithoutExpiryTimeAndWithLeadingStampSparesImportedRestart() {
     var target = new Cluster(2, 24 * HOUR_MS);
     long stampMs = NOW_MS - 2 * HOUR_MS + target.offsetMs();
@@ -235,6 +239,41 @@ class RestoreRuleTest {
     KeyState state = restoreBackup(PRIMARY, NOW_MS, createWrite(restarted), target, current);
 
     assertThat(listLiveDots(state)).containsExactly(restarted.dot());
+  }
+
+  @Test
+  void ownMarkerWithoutExpiryTimeAndWithLeadingStampHidesEarlierImport() {
+    var target = new Cluster(2, 24 * HOUR_MS);
+    long stampMs = START_MS + target.offsetMs();
+    Version higher = createValue(WRITER, 3, START_MS, START_MS + 1_000).withStamp(stampMs, stampMs);
+    KeyState current = deleteValues(KeyState.ofWrite(higher, VersionVector.EMPTY));
+    Version replaced = createValue(WRITER, 1, START_MS - 1, NEVER);
+
+    KeyState state = restoreBackup(PRIMARY, NOW_MS, createWrite(replaced), target, current);
+
+    assertThat(listLiveDots(state)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("BK-51: a client's value from release 0.3.0 has no tag, as an import has none")
+  void untaggedValueBetweenTwoRestoresSurvivesForwardStepOfWallClocks() {
+    Version value = createValue(WRITER, 1, START_MS + 1_000, START_MS + HOUR_MS);
+    var restores =
+        new RestorePeriod(START_MS, START_MS, 0)
+            .merge(new RestorePeriod(START_MS + 2_000, START_MS + 2_000, -2 * HOUR_MS));
+    long stampMs = START_MS + 3_000;
+
+    var time =
+        new ReadTime(
+            stampMs + 2 * HOUR_MS,
+            stampMs,
+            StampLag.NONE,
+            Downtime.NONE,
+            restores,
+            OffsetHistory.EMPTY,
+            BackwardStep.NONE);
+
+    assertThat(time.isLive(value)).isTrue();
   }
 
   private void assertUndatedMarkerSparesRestart(long leadMs) {

@@ -13,9 +13,13 @@ import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
@@ -50,7 +54,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
 class BackupTest {
@@ -296,7 +299,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail("BK-51: during the upgrade, a restore counts a clock step as downtime")
   void restoreDuringTheUpgradeHidesNoValueUnderFastClocks() {
     var target = new RepairFixture(configureThreeNodes().previousRelease(6));
     submitWrite(target, "unrelated", "value", "a", 1, 0).getResult();
@@ -313,6 +315,33 @@ class BackupTest {
     assertThat(target.cluster.readValues(target.first, "expiring"))
         .as("values after the restore")
         .containsExactly("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void rangeReadSkipsExpiredImportsInOnePage(int protocolVersion) {
+    var source = new RepairFixture(configureThreeNodes());
+    for (int index = 0; index < 300; index++) {
+      submitWrite(source, "{tag}a" + index, "value", "a", 1, 30).getResult();
+    }
+    submitWrite(source, "{tag}b", "value", "a", 1, 0).getResult();
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    SimulatedCluster.Builder builder = configureThreeNodes().seed(2);
+    var target = new RepairFixture(protocolVersion == 6 ? builder.previousRelease(6) : builder);
+    target.runSeconds(45);
+    restoreBackup(target, backup, () -> {});
+    Key tagKey = Key.of("{tag}");
+    var query =
+        new RangeQuery(tagKey, KeyRange.ofPrefix(tagKey.getOrderHash(), new byte[0], false), 1);
+    var response = new Response<RangeResult>();
+    EventLoop loop = target.first.getLoop();
+
+    loop.execute(
+        () -> target.first.getNode().getRanges().readRange(query, loop.getNanos(), response));
+
+    assertThat(target.cluster.waitForResponse(response).getResult().entries())
+        .extracting(RangeResult.Entry::key)
+        .containsExactly(Key.of("{tag}b"));
   }
 
   /** Release 0.4.0 applies the restore period only with {@code ttl.count_downtime=false}. */
