@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,6 +74,7 @@ public final class Handoff {
 
   private final Map<NodeId, Recipient> recipients = new HashMap<>();
   private final DeliveryWaiters waiters = new DeliveryWaiters();
+  private final QuorumProgress progress = new QuorumProgress();
   private long confirmedCount;
   private long removedCount;
   private long failedOfferCount;
@@ -100,13 +102,11 @@ public final class Handoff {
    * @param isSpare whether two replicas were sent the write too
    */
   public void recordHint(int partitionIndex, Key key, boolean isSpare) {
+    progress.recordWrite(partitionIndex, key, isSpare, loop.getNanos());
     HintedPartition partition = partitions.get(partitionIndex);
     // The first scan covers a partition that is not listed yet.
     if (partition != null && !(isSpare && partition.tryLeaveSpareToScan())) {
-      if (!isSpare) {
-        partition.progress.recordHint(key, loop.getNanos());
-      }
-      partition.addNewKey(key, loop.getNanos());
+      partition.addNewKey(key);
     }
   }
 
@@ -116,10 +116,7 @@ public final class Handoff {
    * @param holders one of these has stored the write
    */
   public void recordSpareHolders(int partitionIndex, List<NodeId> holders) {
-    HintedPartition partition = partitions.get(partitionIndex);
-    if (partition != null) {
-      holders.forEach(holder -> partition.progress.recordSpare(holder, loop.getNanos()));
-    }
+    holders.forEach(holder -> progress.recordSpareHolder(partitionIndex, holder, loop.getNanos()));
   }
 
   /**
@@ -169,40 +166,25 @@ public final class Handoff {
    * Checks that a quorum of the owners has every hint that the partition had here at {@code nanos},
    * apart from spare copies. It starts the scans that are missing.
    *
-   * @param includesSpares whether to start a scan for the spare copies too
+   * @param mayScan whether to scan also for hints that need none, as long as any remain
    * @return the replicas that had stored the remaining spare copies, or null if the check fails
    */
   public @Nullable List<NodeId> requestDeliveryToQuorum(
-      Placement placement, long nanos, boolean includesSpares) {
+      Placement placement, long nanos, boolean mayScan) {
     HintedPartition partition = partitions.get(placement.partitionIndex());
     if (partition == null || !holdsHints(partition.index) || !isCurrent(partition)) {
       return holdsHints(placement.partitionIndex()) ? null : List.of();
     }
-    QuorumProgress progress = partition.progress;
-    if (isQuorum(
-        placement,
-        partition.owners.stream().filter(it -> progress.hasScannedSince(it, nanos)).toList())) {
+    if (partition.hasQuorumSince(nanos)) {
       return List.of();
     }
-    List<NodeId> currentOwners =
-        partition.owners.stream()
-            .filter(it -> progress.isCurrent(it) || progress.hasScannedSince(it, nanos))
-            .toList();
-    boolean hasQuorum = isQuorum(placement, currentOwners);
-    List<NodeId> spareHolders =
-        hasQuorum && progress.hasOfferedUntil(nanos)
-            ? progress.listSpareHolders(partition.owners, it -> isQuorum(placement, it))
-            : null;
-    if (!hasQuorum || (includesSpares && !List.of().equals(spareHolders))) {
+    List<NodeId> spareHolders = progress.listSpareHolders(partition.index, nanos);
+    if (!progress.isTracked(partition.index) || (mayScan && !List.of().equals(spareHolders))) {
       partition
           .listUnconfirmedOwners(partition.owners, nanos)
           .forEach(owner -> partition.requestScan(owner, nanos));
     }
     return spareHolders;
-  }
-
-  private static boolean isQuorum(Placement placement, List<NodeId> owners) {
-    return placement.isQuorum(owners.stream().mapToInt(placement::getOwnerBit).sum());
   }
 
   private boolean holdsHints(int partitionIndex) {
@@ -229,6 +211,7 @@ public final class Handoff {
 
   private void refreshPartitions() {
     waiters.retainPartitions(this::holdsHints);
+    progress.updatePartitions(store.getPartitionsWithData(), this::holdsHints, loop.getNanos());
     partitions.replaceAll((index, partition) -> followEpoch(partition));
     partitions
         .values()
@@ -318,13 +301,18 @@ public final class Handoff {
   }
 
   private void offerNewKeys(HintedPartition partition) {
-    if (partition.isOfferingNewKeys || !partition.hasNewKeys()) {
+    if (partition.isOfferingNewKeys) {
+      return;
+    }
+    List<NodeId> targets = partition.owners.stream().filter(this::isResponsive).toList();
+    List<Key> keys = takeKeys(partition, targets);
+    if (keys.isEmpty()) {
       return;
     }
     partition.isOfferingNewKeys = true;
-    List<Key> keys = partition.takeNewKeys(BATCH_KEY_COUNT);
+    long startNanos = loop.getNanos();
     boolean[] hasFullBatch = {keys.size() == BATCH_KEY_COUNT};
-    List<NodeId> targets = partition.owners.stream().filter(this::isResponsive).toList();
+    int[] readCount = {0};
     scheduler
         .submit(
             WorkClass.HANDOFF,
@@ -332,11 +320,9 @@ public final class Handoff {
             () -> store.readMetadata(partition.index, keys))
         .thenApply(
             states -> {
-              for (Key key : keys.subList(states.size(), keys.size())) {
-                partition.progress.requeueKey(key);
-                partition.addNewKey(key, loop.getNanos());
-              }
+              keys.subList(states.size(), keys.size()).forEach(partition::addNewKey);
               hasFullBatch[0] |= states.size() < keys.size();
+              readCount[0] = states.size();
               return KeyEntry.listEntries(keys, states).stream()
                   .filter(entry -> !entry.state().isEmpty())
                   .toList();
@@ -351,17 +337,34 @@ public final class Handoff {
         .thenAccept(
             confirmedOwners -> {
               partition.isOfferingNewKeys = false;
-              List<NodeId> unconfirmedOwners =
-                  partition.owners.stream()
-                      .filter(owner -> !confirmedOwners.contains(owner))
-                      .toList();
-              partition.laggingOwners.addAll(unconfirmedOwners);
-              partition.progress.finishOffer(unconfirmedOwners, loop.getNanos());
-              if (hasFullBatch[0]) {
+              partition.owners.stream()
+                  .filter(owner -> !confirmedOwners.contains(owner))
+                  .forEach(partition.laggingOwners::add);
+              boolean hasQuorum = partition.isQuorum(confirmedOwners);
+              if (hasQuorum) {
+                progress.confirmKeys(partition.index, keys.subList(0, readCount[0]), startNanos);
+              }
+              if (hasFullBatch[0] && (hasQuorum || partition.hasNewKeys())) {
                 offerNewKeys(partition);
               }
             })
         .exceptionally(this::failLoop);
+  }
+
+  /**
+   * While an owner is unresponsive, the keys that a quorum has missed come first. The scan that
+   * would repeat them takes as long as the outage has lasted.
+   */
+  private List<Key> takeKeys(HintedPartition partition, List<NodeId> targets) {
+    Set<Key> keys = new LinkedHashSet<>();
+    if (targets.size() < partition.owners.size()
+        && partition.isQuorum(targets)
+        && isCurrent(partition)) {
+      keys.addAll(progress.listKeys(partition.index, BATCH_KEY_COUNT));
+      partition.removeNewKeys(keys);
+    }
+    keys.addAll(partition.takeNewKeys(BATCH_KEY_COUNT - keys.size()));
+    return List.copyOf(keys);
   }
 
   private void advanceScans() {
@@ -469,6 +472,9 @@ public final class Handoff {
               }
               if (partition.scanCursor == null) {
                 partition.recordConfirmedScan();
+                partition
+                    .listQuorumTimesNanos()
+                    .forEach(nanos -> progress.confirmPartition(partition.index, nanos));
                 if (partition.scanOwners.equals(partition.owners)) {
                   partition.deferredSinceNanos = null;
 

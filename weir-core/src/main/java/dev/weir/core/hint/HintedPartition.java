@@ -7,8 +7,10 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,7 @@ final class HintedPartition {
 
   final int index;
   final long epoch;
+  private final Placement placement;
 
   /** The nodes that must all confirm a hint before it is deleted. */
   final List<NodeId> owners;
@@ -61,7 +64,8 @@ final class HintedPartition {
   long scanStartNanos;
   boolean isOfferingScanPage;
 
-  final QuorumProgress progress = new QuorumProgress();
+  /** By owner: the start of the last scan that it confirmed whole. */
+  private final Map<NodeId, Long> confirmedScanTimesNanos = new HashMap<>();
 
   /** Whether the next scan waits for the timer, so that a failing one cannot spin. */
   boolean isScanDeferred;
@@ -70,6 +74,7 @@ final class HintedPartition {
   boolean hasRecentHeldScan;
 
   HintedPartition(Placement placement, Topology topology) {
+    this.placement = placement;
     index = placement.partitionIndex();
     epoch = placement.epoch();
     owners = listRequiredOwners(placement, topology);
@@ -102,19 +107,35 @@ final class HintedPartition {
       laggingOwners.removeIf(previous::hasConfirmedHints);
       unofferedOwners.addAll(previous.unofferedOwners);
       newKeys.addAll(previous.newKeys);
-      progress.inheritProgress(previous.progress);
     }
   }
 
   void recordConfirmedScan() {
-    scanOwners.forEach(owner -> progress.recordScan(owner, scanStartNanos));
+    scanOwners.forEach(owner -> confirmedScanTimesNanos.put(owner, scanStartNanos));
   }
 
   /**
    * Returns those {@code candidates} that have confirmed no scan that began after {@code nanos}.
    */
   List<NodeId> listUnconfirmedOwners(List<NodeId> candidates, long nanos) {
-    return candidates.stream().filter(owner -> !progress.hasScannedSince(owner, nanos)).toList();
+    return candidates.stream()
+        .filter(owner -> confirmedScanTimesNanos.getOrDefault(owner, nanos) - nanos <= 0)
+        .toList();
+  }
+
+  boolean isQuorum(List<NodeId> nodes) {
+    return placement.isQuorum(nodes.stream().mapToInt(placement::getOwnerBit).sum());
+  }
+
+  /** Returns whether a quorum has confirmed scans that began after {@code nanos}. */
+  boolean hasQuorumSince(long nanos) {
+    List<NodeId> unconfirmedOwners = listUnconfirmedOwners(owners, nanos);
+    return isQuorum(owners.stream().filter(owner -> !unconfirmedOwners.contains(owner)).toList());
+  }
+
+  /** Lists the times at which a quorum is known to have every hint that the partition had. */
+  List<Long> listQuorumTimesNanos() {
+    return confirmedScanTimesNanos.values().stream().filter(it -> hasQuorumSince(it - 1)).toList();
   }
 
   /** Makes {@code owner} take part in a scan that begins after {@code nanos}. */
@@ -169,11 +190,10 @@ final class HintedPartition {
     return true;
   }
 
-  void addNewKey(Key key, long nowNanos) {
+  void addNewKey(Key key) {
     newKeys.add(key);
     if (newKeys.size() > MAX_NEW_KEY_COUNT) {
       newKeys.clear();
-      progress.dropQueue(owners, nowNanos);
       laggingOwners.addAll(owners);
     }
   }
@@ -182,10 +202,13 @@ final class HintedPartition {
     return !newKeys.isEmpty();
   }
 
+  void removeNewKeys(Set<Key> keys) {
+    keys.forEach(newKeys::remove);
+  }
+
   List<Key> takeNewKeys(int limit) {
     List<Key> keys = newKeys.stream().limit(limit).toList();
     keys.forEach(newKeys::remove);
-    progress.startOffer(keys);
     return keys;
   }
 

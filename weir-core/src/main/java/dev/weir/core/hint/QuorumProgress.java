@@ -2,116 +2,151 @@ package dev.weir.core.hint;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Key;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proves without a new scan that an owner has the hints of one partition, apart from the spare
- * copies, of which it knows the holders.
+ * Tracks the hints that no quorum of owners has confirmed, so that a check of their delivery needs
+ * no scan. Nothing here is durable, and nothing here deletes a hint.
  *
- * <p>Invariant: for each owner, every hint is one of these: stored before the start of the last
- * scan that the owner confirmed, confirmed in an offer, queued, in flight, a spare copy with a
- * recorded holder, or stored before the owner's {@link #missedTimesNanos}.
+ * <p>Invariant: each hint of a listed partition is on a quorum, has a listed key, is a spare copy
+ * with a listed holder, or was stored by {@link Partition#untrackedNanos}.
+ *
+ * <p>Thread ownership: the event loop.
  */
 final class QuorumProgress {
-  private final Map<NodeId, Long> missedTimesNanos = new HashMap<>();
+  private static final long MAX_BYTES = 16 << 20;
+  private static final long BYTES_PER_KEY = 160;
 
-  /** By owner: the start of the last scan that it confirmed whole. */
-  private final Map<NodeId, Long> scanTimesNanos = new HashMap<>();
+  /** When the unconfirmed hints of one key were stored. */
+  private record Period(long firstNanos, long lastNanos) {}
 
-  /** By replica: the arrival of the last spare copy of a write that it had stored. */
-  private final Map<NodeId, Long> spareTimesNanos = new HashMap<>();
+  private static final class Partition {
+    final Map<Key, Period> periods = new LinkedHashMap<>();
 
-  /** The arrival of the first hint of each queued key that is no spare copy. */
-  private final Map<Key, Long> queuedTimesNanos = new HashMap<>();
+    /** By replica: the arrival of the last spare copy of a write that it had stored. */
+    final Map<NodeId, Long> spareTimesNanos = new HashMap<>();
 
-  /** The earliest such arrival among the keys that are being offered. */
-  private @Nullable Long inFlightNanos;
-
-  /** {@code previous} has no offer in flight. */
-  void inheritProgress(QuorumProgress previous) {
-    missedTimesNanos.putAll(previous.missedTimesNanos);
-    scanTimesNanos.putAll(previous.scanTimesNanos);
-    spareTimesNanos.putAll(previous.spareTimesNanos);
-    queuedTimesNanos.putAll(previous.queuedTimesNanos);
+    @Nullable Long untrackedNanos;
   }
 
-  void recordHint(Key key, long nowNanos) {
-    queuedTimesNanos.putIfAbsent(key, nowNanos);
-  }
+  private final Map<Integer, Partition> partitions = new HashMap<>();
 
-  void recordSpare(NodeId holder, long nowNanos) {
-    spareTimesNanos.put(holder, nowNanos);
-  }
+  /** Those that had data at the last update; null before the first. */
+  private @Nullable BitSet nonEmptyIndexes;
 
-  void recordScan(NodeId owner, long startNanos) {
-    scanTimesNanos.put(owner, startNanos);
-  }
+  private long byteCount;
 
-  void dropQueue(List<NodeId> owners, long nowNanos) {
-    if (!queuedTimesNanos.isEmpty()) {
-      queuedTimesNanos.clear();
-      owners.forEach(owner -> missedTimesNanos.put(owner, nowNanos));
+  /** Lists the foreign partitions that have data, and forgets the others. */
+  void updatePartitions(List<Integer> indexesWithData, IntPredicate isForeign, long nowNanos) {
+    nonEmptyIndexes = new BitSet();
+    indexesWithData.forEach(nonEmptyIndexes::set);
+    for (int index : List.copyOf(partitions.keySet())) {
+      if (!nonEmptyIndexes.get(index) || !isForeign.test(index)) {
+        dropKeys(Objects.requireNonNull(partitions.remove(index)), nowNanos);
+      }
     }
-  }
-
-  void startOffer(List<Key> keys) {
-    for (Key key : keys) {
-      Long nanos = queuedTimesNanos.remove(key);
-      if (nanos != null && (inFlightNanos == null || nanos - inFlightNanos < 0)) {
-        inFlightNanos = nanos;
+    for (int index : indexesWithData) {
+      if (!partitions.containsKey(index) && isForeign.test(index)) {
+        partitions.computeIfAbsent(index, unused -> new Partition()).untrackedNanos = nowNanos;
       }
     }
   }
 
-  /** Queues a key of the current offer again. */
-  void requeueKey(Key key) {
-    if (inFlightNanos != null) {
-      queuedTimesNanos.put(key, inFlightNanos);
+  /** A partition that was empty is tracked from its first write on. */
+  void recordWrite(int index, Key key, boolean isSpare, long nowNanos) {
+    Partition partition =
+        nonEmptyIndexes == null || nonEmptyIndexes.get(index)
+            ? partitions.get(index)
+            : partitions.computeIfAbsent(index, unused -> new Partition());
+    if (partition == null || isSpare) {
+      return;
+    }
+    Period period = partition.periods.get(key);
+    partition.periods.put(key, new Period(period == null ? nowNanos : period.firstNanos, nowNanos));
+    byteCount += period == null ? getByteCount(key) : 0;
+    if (byteCount > MAX_BYTES) {
+      dropKeys(partition, nowNanos);
     }
   }
 
-  void finishOffer(List<NodeId> unconfirmedOwners, long nowNanos) {
-    if (inFlightNanos != null) {
-      unconfirmedOwners.forEach(owner -> missedTimesNanos.put(owner, nowNanos));
+  void recordSpareHolder(int index, NodeId holder, long nowNanos) {
+    Partition partition = partitions.get(index);
+    if (partition != null) {
+      partition.spareTimesNanos.put(holder, nowNanos);
     }
-    inFlightNanos = null;
   }
 
-  /** Returns whether {@code owner} has confirmed a scan that began after {@code nanos}. */
-  boolean hasScannedSince(NodeId owner, long nanos) {
-    return scanTimesNanos.getOrDefault(owner, nanos) - nanos > 0;
+  private void dropKeys(Partition partition, long nowNanos) {
+    partition.periods.keySet().forEach(key -> byteCount -= getByteCount(key));
+    partition.periods.clear();
+    partition.untrackedNanos = nowNanos;
   }
 
-  /** Returns whether {@code owner} lacks only spare copies and the hints that await their offer. */
-  boolean isCurrent(NodeId owner) {
-    Long missedNanos = missedTimesNanos.get(owner);
-    return missedNanos == null
-        ? scanTimesNanos.containsKey(owner)
-        : hasScannedSince(owner, missedNanos);
+  private static long getByteCount(Key key) {
+    return BYTES_PER_KEY + key.getBytes().length;
   }
 
-  /** Returns whether no hint that arrived by {@code nanos} awaits its offer. */
-  boolean hasOfferedUntil(long nanos) {
-    return Objects.requireNonNullElse(inFlightNanos, nanos + 1) - nanos > 0
-        && queuedTimesNanos.values().stream().allMatch(it -> it - nanos > 0);
+  /** Lists up to {@code limit} unconfirmed keys, the oldest first. */
+  List<Key> listKeys(int index, int limit) {
+    Partition partition = partitions.get(index);
+    return partition == null
+        ? List.of()
+        : partition.periods.keySet().stream().limit(limit).toList();
   }
 
-  /** Lists the holders of the spare copies that no quorum has confirmed. */
-  List<NodeId> listSpareHolders(List<NodeId> owners, Predicate<List<NodeId>> isQuorum) {
-    return spareTimesNanos.entrySet().stream()
-        .filter(
-            it ->
-                !isQuorum.test(
-                    owners.stream()
-                        .filter(owner -> hasScannedSince(owner, it.getValue()))
-                        .toList()))
-        .map(Map.Entry::getKey)
-        .sorted()
-        .toList();
+  /** A quorum has confirmed the states that {@code keys} had at {@code nanos}. */
+  void confirmKeys(int index, List<Key> keys, long nanos) {
+    Partition partition = partitions.get(index);
+    if (partition == null) {
+      return;
+    }
+    for (Key key : keys) {
+      Period period = partition.periods.get(key);
+      if (period != null && period.firstNanos - nanos < 0) {
+        partition.periods.remove(key);
+        if (period.lastNanos - nanos < 0) {
+          byteCount -= getByteCount(key);
+        } else {
+          partition.periods.put(key, new Period(nanos, period.lastNanos));
+        }
+      }
+    }
+  }
+
+  /** A quorum has confirmed every hint that the partition had at {@code nanos}. */
+  void confirmPartition(int index, long nanos) {
+    Partition partition = partitions.get(index);
+    if (partition != null) {
+      confirmKeys(index, List.copyOf(partition.periods.keySet()), nanos);
+      partition.spareTimesNanos.values().removeIf(it -> it - nanos < 0);
+      if (partition.untrackedNanos != null && partition.untrackedNanos - nanos < 0) {
+        partition.untrackedNanos = null;
+      }
+    }
+  }
+
+  boolean isTracked(int index) {
+    Partition partition = partitions.get(index);
+    return partition != null && partition.untrackedNanos == null;
+  }
+
+  /**
+   * Returns the holders of the unconfirmed spare copies, or null if another hint that the partition
+   * had at {@code nanos} may be unconfirmed.
+   */
+  @Nullable List<NodeId> listSpareHolders(int index, long nanos) {
+    Partition partition = partitions.get(index);
+    return partition == null
+            || partition.untrackedNanos != null
+            || partition.periods.values().stream().anyMatch(it -> it.firstNanos - nanos <= 0)
+        ? null
+        : partition.spareTimesNanos.keySet().stream().sorted().toList();
   }
 }

@@ -11,8 +11,10 @@ import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HandoffStatus;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -244,6 +247,34 @@ class BackupFaultTest {
     source.waitUntil(() -> !hasGap(source, replicas.get(1)), Duration.ofSeconds(15));
 
     assertThat(handoff.getStatus().confirmedCount()).isEqualTo(before.confirmedCount());
+  }
+
+  @Test
+  void hintThatTheSecondReplicaMissedFailsTheCheckUntilItsDelivery() {
+    RepairFixture source = createFiveNodes();
+    SimulatedCluster cluster = source.cluster;
+    List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+    SimulatedHost holder = replicas.get(0);
+    replicas.get(2).crash();
+    source.runSeconds(3);
+    for (int index = 0; index < 1_000; index++) {
+      cluster.writeValue(holder, "{" + KEY + "}" + index, "value");
+    }
+    replicas.get(1).crash();
+    source.runSeconds(1);
+    assertThat(cluster.writeValue(holder, KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+    source.runSeconds(1);
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    Placement placement = cluster.getView().getPlacement(source.getPartitionIndex(KEY));
+    long startNanos = fallback.getLoop().getNanos();
+    Supplier<List<NodeId>> check =
+        () -> fallback.getNode().getHandoff().requestDeliveryToQuorum(placement, startNanos, false);
+    assertThat(check.get()).isNull();
+
+    replicas.get(1).start();
+
+    source.waitUntil(() -> check.get() != null, Duration.ofSeconds(30));
+    assertThat(cluster.getDurableValues(replicas.get(1), KEY)).containsExactly("value");
   }
 
   /** The second replica gets no write, so the spare copy is the second copy. */
