@@ -38,5 +38,3 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 
 - After an upgrade of 0.4.0 directories, ten earlier values survived their writer's delete. They are probably VE-54's values without a writer.
 - Three released Java clients had failures in a heavy `multiGet`, with no control on 0.4.0 nodes. The client of 0.2.0 still gets CL-64's unknown outcome.
-- An export whose shards are each finished or unstarted may resume against another cluster.
-- `PageClient` does not try another node after a status of 401, 404 or 500.

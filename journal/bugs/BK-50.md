@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** No wall time is compared. Each `wait` has a random id, which the link echoes after a check that it began later, by its monotonic clock.
 
-**Tests.** `CompletenessTest.waitIgnoresProgressFromBeforeBackwardClockStep` has such a progress time. It was written after the fix, and was not run on the old code. `wait_succeeds_after_clock_steps_back.py` failed before, and passes.
+**Tests.** `CompletenessTest.waitIgnoresProgressFromBeforeBackwardClockStep` has such a progress time. It fails with the comparison of 0.4.0 put back. `wait_succeeds_after_clock_steps_back.py` failed before, and passes.
 
 **Cost.** `wait` needs a running link of this release.

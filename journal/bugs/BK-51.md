@@ -15,9 +15,13 @@ Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Rejected by reasoning.** A foreign origin misses a cluster's own backup and the imports of 0.3.0. A stamp above that of the version's range stops identifying an import once the actor writes again.
 
-**What remains.** A value that a client wrote under 0.3.0 has no tag, and still counts as imported between two restores. A restore while a member runs 0.4.0 still records the downtime, because that release reads imports from it.
+While a member runs 0.4.0, a restore still records a downtime, because that release reads imports from it. The record keeps the offset of the last downtime, so it counts no forward step. That member then shows an import for too long by such a step.
+`restoreDuringTheUpgradeHidesNoValueUnderFastClocks` failed before.
+
+**What remains.** A node of 0.4.0 that serves a page still records the step. A value that a client wrote under 0.3.0 has no tag, and counts as imported between two restores.
+Such a value under slow wall clocks equals an import by 0.3.0 in every field. Keeping the periods apart would separate most of them, but nodes of 0.4.0 merge the periods into one, and that was not built. `RestoreRuleTest.untaggedValueBetweenTwoRestoresSurvivesForwardStepOfWallClocks` is expected to fail.
 
 **Tests.** Both cases of `BackupTest.restoreAfterForwardStepOfWallClocksHidesNoClientValue` failed before. `restoreDuringTheUpgradeIsAlsoRecordedAsDowntime` and `RestoreRuleTest.importClearsTheTimelineTag` guard the assumptions.
 `restore_hides_unrelated_values.py` passes, also with `--fast` (one run each).
 
-**Cost.** The time in a read request omits the restore period, so a replica can send an expired import that the coordinator then drops. That was not measured.
+**Cost.** The time in a point read's request omits the restore period, so a replica can send an expired import that the coordinator then drops. That was not measured.

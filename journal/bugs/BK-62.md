@@ -1,6 +1,6 @@
 # BK-62: After a restore, a range read with a small limit returns many empty pages
 
-Status: open
+Status: fixed
 
 **Found by.** An independent backup tester (a model). It is a regression from [BK-51](BK-51.md).
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** `ReadTime.CODEC` omits the `RestorePeriod`, so replicas count expired imports against `PageLimit.liveKeyCount`.
 
-**Tried.** Nothing was built. The request needs the coordinator's restore period, behind the gate of protocol 7. A replica's own period can differ, and it must not omit a value that the coordinator finds live.
+**Fix.** `PageLimit.CODEC` carries the coordinator's restore period, behind the gate of protocol 7. A replica's own period can differ, and it must not omit a value that the coordinator finds live.
+Before that gate, the downtime that a restore records has the same effect.
 
-**Tests.** `range_read_stalls_on_expired_imports.py` is expected to fail.
+**Tests.** `BackupTest.rangeReadSkipsExpiredImportsInOnePage` failed before. `range_read_stalls_on_expired_imports.py` passes.
+
+**Cost.** 24 bytes for each range request in a cluster that has had a restore.

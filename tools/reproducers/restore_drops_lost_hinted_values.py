@@ -71,7 +71,8 @@ def run_scenario():
         lost_keys = {key for key, it in zip(keys, read_replies(0)) if not it[1]}
         for index in (0, 1, 2, 0, 1):
             commands = [("KV.PUT", key, "new", "CONTEXT", it[0]) for key, it in zip(keys, read_replies(index))]
-            require_precondition(set(cluster.execute_pipeline(index, commands)) <= {"OK", "HINTED"}, "a rewrite failed")
+            replies = set(cluster.execute_pipeline(index, commands))
+            require_precondition(replies <= {"OK", "HINTED"}, f"the rewrites through n{index} got {replies}")
             time.sleep(5)
         require_cli(0, "restore", "--dir", cluster.directory / "backup")
         log_message(f"after the restore: {count_values(0)}")

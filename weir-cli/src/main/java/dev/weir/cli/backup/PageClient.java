@@ -10,6 +10,7 @@ import dev.weir.core.backup.ChangedStates;
 import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.restore.BackupSource;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -319,7 +320,9 @@ public class PageClient {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       CommandException failure = null;
-      for (NodeAddress address : listCandidates(partitionIndex)) {
+      List<NodeAddress> candidates = listCandidates(partitionIndex);
+      int refusalCount = 0;
+      for (NodeAddress address : candidates) {
         AdminClient client = seed.withAddress(address);
         try {
           T result = sendRequest(client, request);
@@ -327,7 +330,10 @@ public class PageClient {
           return result;
         } catch (CommandException e) {
           reloadCredentials();
-          if (e instanceof RequestRefusedException refusal && !isTransient(refusal)) {
+          if (e instanceof RequestRefusedException refusal
+              && !isTransient(refusal)
+              && (!mayDependOnNode(refusal)
+                  || ++refusalCount == Math.min(candidates.size(), Placement.REPLICA_COUNT))) {
             throw e;
           }
           failureTimesNanos.put(address, System.nanoTime());
@@ -377,6 +383,15 @@ public class PageClient {
     return status == HttpURLConnection.HTTP_UNAVAILABLE
         || status == HttpURLConnection.HTTP_CONFLICT
         || status == HTTP_TOO_MANY_REQUESTS;
+  }
+
+  /** One node can have another password, another program on its port or an internal error. */
+  private static boolean mayDependOnNode(RequestRefusedException refusal) {
+    int status = refusal.getHttpStatus();
+    return status == HttpURLConnection.HTTP_UNAUTHORIZED
+        || status == HttpURLConnection.HTTP_FORBIDDEN
+        || status == HttpURLConnection.HTTP_NOT_FOUND
+        || status >= HttpURLConnection.HTTP_INTERNAL_ERROR;
   }
 
   /** Returns the replicas and then {@code --host}, with those that failed lately at the end. */

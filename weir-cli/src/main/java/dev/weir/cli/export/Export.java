@@ -32,6 +32,11 @@ public record Export(PageSource source, ScanSelection selection, PrintWriter pro
       if (output.getProgress().keyCount() > 0) {
         printProgress("resuming after", output);
       }
+      try {
+        checkCluster(shards, output);
+      } catch (ExecutionException e) {
+        throw recordFailure(e, output);
+      }
       var tasks = new ExecutorCompletionService<Integer>(threads);
       for (int index = 0; index < shards.size(); index++) {
         int shardIndex = index;
@@ -51,6 +56,18 @@ public record Export(PageSource source, ScanSelection selection, PrintWriter pro
       return new Result(output.getProgress().keyCount(), output.getProgress().byteCount());
     } finally {
       threads.shutdownNow();
+    }
+  }
+
+  /** Another cluster refuses a saved cursor, but would serve the shards that have not started. */
+  private void checkCluster(List<ScanSelection> shards, ExportFile output)
+      throws ExecutionException, InterruptedException {
+    for (int index = 0; index < shards.size(); index++) {
+      String cursor = output.getProgress().positions().get(index).cursor();
+      if (cursor != null) {
+        source.readPage(shards.get(index), cursor, /* maxKeyCount= */ 1).get();
+        return;
+      }
     }
   }
 

@@ -93,8 +93,13 @@ final class ExportFile implements Closeable {
     if (channel.size() < saved.byteCount()) {
       throw createResumeError("it has " + channel.size() + " of " + saved.byteCount() + " bytes");
     }
-    channel.truncate(saved.byteCount());
-    current = saved;
+    // Only a cursor names its cluster, so without one the finished shards may be another's.
+    if (saved.positions().stream().anyMatch(it -> it.cursor() != null)) {
+      current = saved;
+    } else {
+      saveCheckpoint();
+    }
+    channel.truncate(current.byteCount());
   }
 
   private CommandException createResumeError(String reason) {

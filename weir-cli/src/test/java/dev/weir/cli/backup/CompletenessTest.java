@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
@@ -148,6 +149,24 @@ class CompletenessTest {
 
     source.hasGap = false;
     assertComplete();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 404, 500})
+  void pageFailsOnlyIfAllNodesRefuseIt(int status) throws IOException {
+    try (var peer = new FakeNode(source.clusterId)) {
+      var seeds =
+          new ClusterSeeds(List.of(source.getAddress(), peer.getAddress()), source::createClient);
+      var cluster = new PageClient(source.createClient().withTimeout(SUCCESS_TIMEOUT), seeds);
+
+      source.errorStatus = status;
+      assertThat(cluster.readPage(0, null).lastKey()).isNull();
+      assertThat(peer.countRequests("/v1/backup/page")).isEqualTo(1);
+
+      peer.errorStatus = status;
+      assertThatThrownBy(() -> cluster.readPage(0, null)).isInstanceOf(CommandException.class);
+      assertThat(peer.countRequests("/v1/backup/page")).isEqualTo(2);
+    }
   }
 
   @Test

@@ -33,6 +33,9 @@ final class FakeNode implements AutoCloseable {
   volatile Duration restoreDelay = Duration.ZERO;
   volatile String password = "";
 
+  /** The answer to every request, unless it is 0. */
+  volatile int errorStatus;
+
   /** A cursor expires when this changes. */
   volatile int lossCount;
 
@@ -72,7 +75,10 @@ final class FakeNode implements AutoCloseable {
     if (query.contains("confirm=true")) {
       cursor += "confirmed";
     }
-    if (!("Basic " + credentials).equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+    if (errorStatus != 0) {
+      sendJson(exchange, errorStatus, "{}");
+    } else if (!("Basic " + credentials)
+        .equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
       sendJson(exchange, 401, "{}");
     } else if (path.equals("/v1/backup/layout")) {
       sendJson(

@@ -19,8 +19,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportTest {
   private static final ScanSelection SELECTION = new ScanSelection(10, 109, "*", false);
@@ -72,6 +75,36 @@ class ExportTest {
     assertThat(directory.toFile().list()).containsExactlyInAnyOrder("expected", "out");
     assertThatThrownBy(() -> runExport("out", SELECTION, createSource(NO_SLOT)))
         .hasMessageContaining("already exists");
+  }
+
+  /** The first shard has finished or has a cursor, and the others have not started. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedExportNeverMixesTwoClusters(boolean hasCursor) throws Exception {
+    try (var output = new ExportFile(directory.resolve("out"), SELECTION, 8)) {
+      output.loadCheckpoint();
+      output.appendPage(
+          0, createPage("first".getBytes(UTF_8), new byte[0], hasCursor ? "first" : null));
+      output.saveCheckpoint();
+    }
+    PageSource otherCluster =
+        (shard, cursor, limit) ->
+            "first".equals(cursor)
+                ? CompletableFuture.supplyAsync(
+                    () -> {
+                      throw new IllegalArgumentException("another cluster");
+                    },
+                    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS))
+                : createSource(NO_SLOT).readPage(shard, cursor, limit);
+
+    if (hasCursor) {
+      assertThatThrownBy(() -> runExport("out", SELECTION, otherCluster))
+          .hasMessageContaining("another cluster");
+      assertThat(Files.readAllLines(directory.resolve("out.partial"))).hasSize(1);
+    } else {
+      assertThat(runExport("out", SELECTION, otherCluster).keyCount()).isEqualTo(100);
+      assertThat(Files.readString(directory.resolve("out"))).doesNotContain("first");
+    }
   }
 
   @Test

@@ -25,6 +25,7 @@ final class WriteReplyLog {
   private record RequestId(NodeId coordinator, long number) {}
 
   private static final int FRAME_HEADER_BYTES = 1 + Long.BYTES;
+  private static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private final Simulator simulator;
   private final Map<RequestId, Delivery> unansweredRequests = new HashMap<>();
@@ -61,6 +62,7 @@ final class WriteReplyLog {
   }
 
   private static <M> M decodeFrame(MessageType<M> type, byte[] frame) {
-    return type.codec().decode(Unpooled.wrappedBuffer(frame).skipBytes(FRAME_HEADER_BYTES));
+    int bodyBytes = frame.length - FRAME_HEADER_BYTES - CHECKSUM_BYTES;
+    return type.codec().decode(Unpooled.wrappedBuffer(frame, FRAME_HEADER_BYTES, bodyBytes));
   }
 }
