@@ -44,11 +44,12 @@ If it does not, but a peer remembers the position, the cluster has seen the loss
 
 **Tried.** On paper: a history id for the cluster, which a snapshot restores too. Expiring at any two missing positions, which breaks a cursor across replaced disks.
 The overlaps that `LateRollbackDetector` records, which are lost with the disks. Keeping an unknown witness until all replicas have answered, which expires a cursor after two unrelated losses beside a dead node.
+The witnesses first had a new cursor format, which a proxy of 0.4.0 refused with `ERR`, because it parses what it forwards. They now follow what it reads as a scan position, and `released_proxy_forwards_feed_cursor.py` checks that.
 
 **Tests.** In `ChangeFeedTest`, `consumerDropsAWriteThatARollbackToRecentSnapshotsUndoes`, `expiresACursorAfterARollbackAndTheLossOfEveryDisk` and `expiresACursorAfterARollbackBesideAStoppedNode` fail without the fix.
 `resumesAfterAPowerLossAndTwoReplacementsOfEveryDisk` covers the same history. The script is `short_rollback_keeps_undone_writes.py`.
 
-**Cost.** A page takes one more round trip after a write-back, an oversized key or a restart. At first every page with keys did, which left a busy cluster too little of the deadline. A cursor has about 16 more bytes for each node, and a format that needs protocol 7. HTTP headers may therefore have 112 KiB, not 80.
+**Cost.** A page takes one more round trip after a write-back, an oversized key or a restart. At first every page with keys did, which left a busy cluster too little of the deadline. A cursor has about 16 more bytes for each node, which need protocol 7. HTTP headers may therefore have 112 KiB, not 80.
 A cursor of 0.4.0 gets its witnesses with its first page, and until then only the clocks show a rollback.
 
 **What remains.** A rollback is missed if no two of the cursor's nodes are replicas of one partition in the restored ring. `expiresACursorAfterARollbackToOtherReplicas` is expected to fail.

@@ -43,8 +43,11 @@ public record ChangeCursor(
     boolean isCaughtUp) {
   private static final byte FORMAT = 2;
 
-  /** Has the witnesses after the components. Release 0.4.0 cannot read it. */
-  private static final byte WITNESS_FORMAT = 3;
+  /**
+   * Precedes the witnesses. A proxy of release 0.4.0 parses each cursor that it forwards. It reads
+   * this as a scan's slot and key, and ignores the rest. No slot is that high.
+   */
+  private static final int WITNESS_MARKER = 0xFFFF_0101;
 
   /** Stands for {@code lossStampMs} among the components. Release 0.4.0 ignores it. */
   private static final long LOSS_HASH = 0;
@@ -122,7 +125,7 @@ public record ChangeCursor(
           Wire.writeVarLong(content, Math.max(0, component.gapStampMs - resolvedMs + 1));
         });
     if (!witnesses.isEmpty()) {
-      writeWitnesses(List.copyOf(components.keySet()), content);
+      writeWitnesses(List.copyOf(components.keySet()), content.writeInt(WITNESS_MARKER));
     }
     if (scan != null) {
       content.writeShort(scan.slot());
@@ -132,8 +135,7 @@ public record ChangeCursor(
       }
     }
     return prefix
-        + new CursorToken(clusterId, CursorToken.hashFilter(filter), content)
-            .encodeText(witnesses.isEmpty() ? FORMAT : WITNESS_FORMAT);
+        + new CursorToken(clusterId, CursorToken.hashFilter(filter), content).encodeText(FORMAT);
   }
 
   /** A node is its index in the sorted {@code nodeHashes} plus 1, or else 0 and its hash. */
@@ -159,13 +161,10 @@ public record ChangeCursor(
 
   /** Throws {@link IllegalArgumentException} unless a feed with {@code filter} gave the token. */
   public static ChangeCursor parseToken(byte[] text, ScanFilter filter) {
-    if (text.length == 0 || text.length > MAX_TOKEN_BYTES) {
-      throw new IllegalArgumentException(DAMAGED_MESSAGE);
-    }
-    byte[] body = Arrays.copyOfRange(text, 1, text.length);
-    CursorToken token = CursorToken.parseText(body, WITNESS_FORMAT);
-    boolean hasWitnesses = token != null;
-    token = hasWitnesses ? token : CursorToken.parseText(body, FORMAT);
+    CursorToken token =
+        text.length == 0 || text.length > MAX_TOKEN_BYTES
+            ? null
+            : CursorToken.parseText(Arrays.copyOfRange(text, 1, text.length), FORMAT);
     if (token == null || !token.content().isReadable() || token.content().readByte() != text[0]) {
       throw new IllegalArgumentException(DAMAGED_MESSAGE);
     }
@@ -174,14 +173,13 @@ public record ChangeCursor(
           "it comes from a feed with other options; repeat that feed's SLOTS and MATCH");
     }
     try {
-      return decodeContent(token, filter, Character.toString((char) text[0]), hasWitnesses);
+      return decodeContent(token, filter, Character.toString((char) text[0]));
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException(DAMAGED_MESSAGE, e);
     }
   }
 
-  private static ChangeCursor decodeContent(
-      CursorToken token, ScanFilter filter, String prefix, boolean hasWitnesses) {
+  private static ChangeCursor decodeContent(CursorToken token, ScanFilter filter, String prefix) {
     ByteBuf input = token.content();
     long resolvedMs = Wire.readVarLong(input);
     SortedMap<Long, Component> components = new TreeMap<>();
@@ -195,8 +193,12 @@ public record ChangeCursor(
     }
     Component loss = components.remove(LOSS_HASH);
     long lossStampMs = loss == null ? 0 : loss.position.runId();
+    boolean hasWitnesses =
+        input.isReadable(Integer.BYTES) && input.getInt(input.readerIndex()) == WITNESS_MARKER;
     SortedMap<Long, Witness> witnesses =
-        hasWitnesses ? readWitnesses(List.copyOf(components.keySet()), input) : new TreeMap<>();
+        hasWitnesses
+            ? readWitnesses(List.copyOf(components.keySet()), input.skipBytes(Integer.BYTES))
+            : new TreeMap<>();
     ScanCursor scan = null;
     if (input.isReadable()) {
       int slot = Math.min(input.readUnsignedShort(), filter.lastSlot());
