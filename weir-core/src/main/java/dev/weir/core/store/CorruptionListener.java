@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface CorruptionListener {
   /**
+   * Runs before any read shows the loss.
+   *
    * @param previous the only damaged key, with its metadata before the loss; null if the damage
    *     includes keys or metadata
    */
