@@ -28,7 +28,15 @@ The second case stays. The row holds the marker that keeps a retry from reviving
 
 **Cost.** A checkpoint on an exhausted file system can start one measurement later. A disk with more garbage than room cleans earlier, and so copies more; that was not timed.
 
-**A burst can still outrun the cleaning.** The script's control failed 2 of 6 runs on a busy host, and 1 of 5 on 12269974: 4 to 10% of a burst of 13 MB on the 64 MiB volumes got `UNAVAILABLE`. That was not traced.
+**A burst outran the cleaning.** The script's control failed 2 of 6 runs on a busy host, and 1 of 5 on 12269974: 4 to 10% of a burst of 13 MB on the 64 MiB volumes got `UNAVAILABLE`. A trace of the file sizes showed two causes.
+
+- Cleaning stopped once the garbage equalled the room, so up to half of the freed space was no room yet, and a burst of 0.4 s outran the rest.
+  A store that is larger than its room now keeps one segment of garbage while that room is below 3 checkpoints. `DiskSpaceTest.idleStoreReclaimsGarbageThatIsSmallerThanItsSmallRoom` failed without that, with 4.3 MB left on a 16 MiB volume.
+  Such a store copies more; that was not timed. A larger room keeps the former rule, since a share of it would raise the write amplification of every half-full disk.
+- The script was wrong too. Each refused write of its fill may stay on one node, and repair copied up to 3,000 of them into the 7,000 values' freed space. The first guess was that the new rule had no effect: that disk was full of live values.
+  The script now counts those copies, and writes half as many keys as a node has lost in all.
+
+With the corrected script, the control passed 4 of 4 runs with the new rule, and 2 of 4 without it, on a busy host. A burst that exceeds the room can still be refused until the cleaning has caught up.
 
 **No schedule of trials fixes the last case.** Only a release can show that the other process has stopped, and while it runs, each release is lost. A node that resumes within a bounded time therefore needs an unbounded reserve.
 An exponential backoff with a counter of its own for waiting deletes was written and discarded without a run, since it has the delay for which the [first backoff](../full-disk.md#the-release-backoff-and-what-replaced-it) was removed.

@@ -2,15 +2,21 @@
 """Deleting half of the keys on full disks must make room for new writes, also if the values have 16 bytes.
 
 Three nodes have the default settings, each on a tmpfs of 64 MiB. --control uses values of 4,000 bytes.
+The new keys are half as many as the values that a node has lost in all: repair also brings it refused writes that
+another node has stored.
 """
 import sys
 import time
 
 from lib import volumes
 from lib.cluster import Cluster
-from lib.harness import build_keys, log_message, run_main, write_keys
+from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
 
 RECLAIM_TIMEOUT_S = 60
+
+
+def count_local_values(cluster, keys):
+    return [read_keys(cluster.ports[name], keys, "KV.LOCAL").get("present", 0) for name in volumes.NODE_NAMES]
 
 
 def run_scenario():
@@ -22,10 +28,16 @@ def run_scenario():
         cluster.is_healthy = lambda: set(cluster.get_failed_checks()) <= {"DISK_FULL"}
         cluster.form_cluster(len(volumes.NODE_NAMES))
         port = cluster.ports["n0"]
-        deleted_keys = volumes.fill_volumes(port, "history", 400)[::2]
+        refused_keys = []
+        deleted_keys = volumes.fill_volumes(port, "history", 400, refused_keys)[::2]
+        initial_counts = count_local_values(cluster, refused_keys)
         log_message(f"deletes: {volumes.delete_keys(port, deleted_keys)}")
         time.sleep(RECLAIM_TIMEOUT_S)
-        new_keys = build_keys("after", len(deleted_keys) // 2)
+        final_counts = count_local_values(cluster, refused_keys)
+        log_message(f"values of refused writes, by node: {initial_counts} before the deletes, {final_counts} after")
+        freed_count = len(deleted_keys) - max(final - initial for initial, final in zip(initial_counts, final_counts))
+        require_precondition(freed_count > len(deleted_keys) // 2, "refused writes took most of the freed space")
+        new_keys = build_keys("after", freed_count // 2)
         counts = write_keys(port, new_keys, value_bytes=volumes.VALUE_BYTES)
         if counts.keys() <= {"OK", "HINTED"}:
             return []

@@ -221,6 +221,19 @@ final class DiskSpace {
     return Math.max(unitBytes / 4, (getQuotaBytes(SpaceUse.CLIENT_VALUE) + getReservedBytes()) / 8);
   }
 
+  /**
+   * Returns the garbage above which cleaning runs before the disk is low. A burst can fill a room
+   * of a few checkpoints faster than cleaning frees it, so a store that is larger than such a room
+   * keeps only one segment of garbage.
+   */
+  long getGarbageLimitBytes() {
+    long roomBytes = getQuotaBytes(SpaceUse.CLIENT_VALUE);
+    long burstBytes = SegmentCleaner.getAllowedGarbageBytes(resources.settings);
+    return roomBytes < Math.min(burstBytes, getUsedBytes())
+        ? Math.min(roomBytes, resources.segments.getSegmentBytes())
+        : roomBytes;
+  }
+
   long getFreeBytes() {
     return measurement.freeBytes() - chargedBytes;
   }

@@ -232,7 +232,7 @@ final class MergePlanner {
    * Returns the rewrites that free the segments without a live value, which copy only keys. Without
    * those, they free the emptiest segment if there is too much garbage.
    */
-  List<Merge> planCleaning(boolean isDiskLow, long clientQuotaBytes) {
+  List<Merge> planCleaning(boolean isDiskLow, long garbageLimitBytes) {
     var liveBytesById = new Int2LongOpenHashMap();
     for (StoredRun stored : runs.listRuns()) {
       if (!stored.isRetired()) {
@@ -261,7 +261,7 @@ final class MergePlanner {
       }
     }
     return victimId != 0
-            && (isDiskLow || garbageBytes > Math.min(allowedGarbageBytes, clientQuotaBytes))
+            && (isDiskLow || garbageBytes > Math.min(allowedGarbageBytes, garbageLimitBytes))
         ? planRewrites(IntSet.of(victimId)::contains)
         : List.of();
   }

@@ -176,8 +176,7 @@ final class RunMerger {
       isRewriting = true;
     }
     if (queue.isEmpty()) {
-      queue.addAll(
-          planner.planCleaning(diskSpace.isLow(), diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE)));
+      queue.addAll(planner.planCleaning(diskSpace.isLow(), diskSpace.getGarbageLimitBytes()));
     }
   }
 

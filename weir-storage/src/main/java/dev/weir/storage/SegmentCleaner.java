@@ -103,8 +103,7 @@ final class SegmentCleaner {
       Segment emptiest =
           candidates.stream().min(Comparator.comparingDouble(this::getLiveFraction)).orElse(null);
       // Otherwise a burst of writes can outrun the cleaning that begins at the low mark.
-      boolean exceedsRoom =
-          victimId == 0 && garbageBytes > diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE);
+      boolean exceedsRoom = victimId == 0 && garbageBytes > diskSpace.getGarbageLimitBytes();
       if (emptiest != null
           && getLiveFraction(emptiest) < MAX_LIVE_FRACTION
           && (exceedsRoom || garbageBytes / allowedBytes > Math.max(1, pressure))) {

@@ -11,6 +11,7 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Slots;
 import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.log.SegmentTable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -257,6 +258,31 @@ class DiskSpaceTest extends StoreTestBase {
           measureDisk(1);
           return fixture.loop.get(() -> space.getQuotaBytes(SpaceUse.CLIENT_VALUE)) > 5 << 20;
         });
+  }
+
+  @Test
+  void idleStoreReclaimsGarbageThatIsSmallerThanItsSmallRoom() {
+    for (KeyState delta : List.of(PUT, DELETE)) {
+      for (int first = 0; first < 7_000; first += 100) {
+        fixture.writeKeysInBursts(first, first + 100, 100, number -> number % 2 == 0 ? PUT : delta);
+        measureDisk(1);
+      }
+    }
+    SegmentTable segments = fixture.store.resources.segments;
+
+    for (int round = 0; round < 5; round++) {
+      fixture.writeCheckpoint();
+      measureDisk(1);
+      fixture.runMaintenance();
+    }
+
+    long garbageBytes =
+        fixture.loop.get(
+            () ->
+                segments.listSegments().stream()
+                    .mapToLong(it -> it.fileBytes() - it.liveBytes())
+                    .sum());
+    assertThat(garbageBytes).isLessThan(1 << 20);
   }
 
   @Test
