@@ -8,3 +8,4 @@ Status: not a bug
 Logging removals was not built: it would change the format and no answer.
 
 **Test.** `ReplayTest.removedHintReplacesNoLaterHintOfRestartedSequence` passes on the unchanged store, with the old hint in the log and in a checkpoint.
+On real processes, `replay_of_removed_hint_keeps_restart.py` kills both fallbacks of the later hint, with checkpoints an hour apart. All 50 keys kept the restarted sequence on every replica (1 run).

@@ -13,4 +13,8 @@ Status: fixed
 **Test.** `ExchangeTest.replicaWithLowDiskReceivesTheWritesThatItMissed` failed without the fix. The simulated disk had no state between ample and full, and now has both floors. The script is `low_disks_never_show_hinted_writes.py`.
 The symptom is that of ST-32's run, which had low disks too. That run's copies were not saved, so the same cause is not proven.
 
+`low_disks_and_exhausted_heaps_keep_writes.py` tries that run's conditions on 6 processes, with pauses and kills, and logs the reply and every copy of a missing key. It did not reproduce the symptom on this release.
+With heaps of 26 MiB, the logs had 3 `OutOfMemoryError` lines, and quorum reads showed all 35,828 acknowledged keys, 183 of them `HINTED`, within 20 s of the last restart (1 run).
+A first run with 40 MiB exhausted no heap, and ended before its reads.
+
 **Cost.** A replica with a backlog and a low disk refuses clients' values sooner.

@@ -11,6 +11,7 @@ SOURCE = r"""
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -37,6 +38,20 @@ ssize_t pread64(int descriptor, void *buffer, size_t length, off_t offset) {
   return syscall(SYS_pread64, descriptor, buffer, length, offset);
 }
 
+int open64(const char *path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  int mode = va_arg(arguments, int);
+  va_end(arguments);
+  if (flags & O_DIRECT && getenv("REFUSE_DIRECT_IO")) {
+    errno = EINVAL;
+    return -1;
+  }
+  return openat(AT_FDCWD, path, flags, mode);
+}
+
+int open(const char *path, int flags, ...) __attribute__((alias("open64")));
+
 ssize_t pread(int descriptor, void *buffer, size_t length, off_t offset) {
   return pread64(descriptor, buffer, length, offset);
 }
@@ -44,7 +59,7 @@ ssize_t pread(int descriptor, void *buffer, size_t length, off_t offset) {
 
 
 class BadSector:
-    """Create it before the node starts."""
+    """Create it before the node starts. With REFUSE_DIRECT_IO in its environment, the node has no O_DIRECT."""
 
     def __init__(self, cluster, node):
         library = cluster.directory / "bad_sector.so"
