@@ -133,11 +133,12 @@ final class HistoryCheck {
 
   /** A node that does not count yet may still learn its earlier positions from a peer. */
   private static @Nullable History findFinalHistory(@Nullable Listing listing) {
-    History history = listing == null ? null : listing.status().history();
-    return history == null
-            || (history.status() == PositionStatus.UNKNOWN && !listing.status().countsForQuorums())
-        ? null
-        : history;
+    if (listing == null) {
+      return null;
+    }
+    History history = listing.status().history();
+    boolean isUnknown = history != null && history.status() == PositionStatus.UNKNOWN;
+    return isUnknown && !listing.status().countsForQuorums() ? null : history;
   }
 
   /** Under a complete exclusion, the other two replicas have all writes of the excluded one. */

@@ -12,6 +12,7 @@ import dev.weir.core.version.Key;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -128,7 +129,7 @@ final class LogListing {
     if (isLarge && firstLargeKey == null) {
       firstLargeKey = key;
     }
-    if (isListed && !(isLarge && !key.equals(firstLargeKey) && tryRemoveChange(key))) {
+    if (isListed && !(isLarge && !Objects.equals(key, firstLargeKey) && tryRemoveChange(key))) {
       setPosition(changes.size() - 1, entry.getPosition());
     } else {
       listedKeys.add(key);
