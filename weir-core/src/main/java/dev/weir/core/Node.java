@@ -145,7 +145,13 @@ public final class Node {
     backup = new BackupCoordinator(context, topology, health::isUsable);
     deliveryCheck =
         new DeliveryCheck(
-            context, topology, repair, handoff, new TargetDelivery(context, scheduler), fanOut);
+            context,
+            topology,
+            repair,
+            handoff,
+            new TargetDelivery(context, scheduler),
+            lastCopies::listLastCopyHolders,
+            fanOut);
     activity = new ActivityMonitor(context, coordinator, scheduler, health);
     admin =
         new ClusterAdmin(

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +29,8 @@ import java.util.stream.IntStream;
  * are replicas, or once either has <em>delivered</em> what it held: a replica to another replica,
  * and a fallback or a transfer target to a quorum. So one host that is down leaves no gap. A
  * fallback's spare copies are delivered with the replica that stored them first.
+ *
+ * <p>A holder that is banned or has lost its disk proves nothing about the writes that it shared.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -40,7 +43,7 @@ public final class DeliveryCheck {
   /** A node that forgets a check begins it again, which only delays its result. */
   private static final int MAX_CHECK_COUNT = 1_024;
 
-  /** {@code nodes} have not delivered their writes, and two of them may have the only copies. */
+  /** {@code nodes} have not delivered their writes, and may have the only copies. */
   public record Gap(int partitionIndex, List<String> nodes) {}
 
   private record Request(long checkId, int firstPartitionIndex, int lastPartitionIndex) {}
@@ -51,8 +54,13 @@ public final class DeliveryCheck {
    * @param heldPartitions those with data that the node has not handed off to a quorum
    * @param pulls the replicas whose data the node has
    * @param spares the replicas that stored the writes of which the node holds spare copies
+   * @param lastCopyHolders the nodes that may have a write that the node's disk has lost
    */
-  private record Report(List<Integer> heldPartitions, List<Pull> pulls, List<Pull> spares) {}
+  private record Report(
+      List<Integer> heldPartitions,
+      List<Pull> pulls,
+      List<Pull> spares,
+      List<NodeId> lastCopyHolders) {}
 
   private static final FanOut.Command<Request, Report> REPORT =
       FanOut.Command.ofJson("check-delivery", Request.class, Report.class);
@@ -62,6 +70,7 @@ public final class DeliveryCheck {
   private final Repair repair;
   private final Handoff handoff;
   private final TargetDelivery targetDelivery;
+  private final Supplier<List<NodeId>> lastCopyHolders;
   private final FanOut fanOut;
   private final Map<Long, Long> startNanosById = new LinkedHashMap<>();
 
@@ -71,12 +80,14 @@ public final class DeliveryCheck {
       Repair repair,
       Handoff handoff,
       TargetDelivery targetDelivery,
+      Supplier<List<NodeId>> lastCopyHolders,
       FanOut fanOut) {
     this.context = context;
     this.topology = topology;
     this.repair = repair;
     this.handoff = handoff;
     this.targetDelivery = targetDelivery;
+    this.lastCopyHolders = lastCopyHolders;
     this.fanOut = fanOut;
     fanOut.registerCommand(
         REPORT, request -> CompletableFuture.completedFuture(createReport(request)));
@@ -104,20 +115,25 @@ public final class DeliveryCheck {
   private Optional<Gap> findGap(
       ClusterView view, Placement placement, Map<NodeId, Report> reports) {
     Holders holders = view.getHolders();
+    List<NodeId> listed =
+        holders.areBounded()
+            ? holders.getListedNodes(placement)
+            : view.getMemberList().getSortedUnbannedIds();
     List<NodeId> nodes =
-        (holders.areBounded()
-                ? holders.getListedNodes(placement)
-                : view.getMemberList().getSortedUnbannedIds())
-            .stream()
-                .filter(node -> !view.isBanned(node) && !hasDelivered(node, placement, reports))
-                .toList();
-    boolean hasGap =
-        nodes.stream()
-            .filter(node -> !placement.isReplica(node))
-            .anyMatch(
-                node ->
-                    nodes.stream()
-                        .anyMatch(it -> !it.equals(node) && !topology.sharesHost(view, node, it)));
+        listed.stream()
+            .filter(node -> !view.isBanned(node) && !hasDelivered(node, placement, reports))
+            .toList();
+    boolean hasGap = false;
+    for (NodeId node : nodes) {
+      for (NodeId partner : listed) {
+        hasGap |=
+            !partner.equals(node)
+                && !(placement.isReplica(node) && placement.isReplica(partner))
+                && (view.isBanned(partner)
+                    || (!topology.sharesHost(view, node, partner)
+                        && (nodes.contains(partner) || mayHaveLostCopy(partner, node, reports))));
+      }
+    }
     return hasGap
         ? Optional.of(
             new Gap(placement.partitionIndex(), nodes.stream().map(NodeId::name).toList()))
@@ -130,9 +146,16 @@ public final class DeliveryCheck {
     if (report != null && !report.heldPartitions().contains(placement.partitionIndex())) {
       return report.spares().stream()
           .filter(it -> it.partitionIndex() == placement.partitionIndex())
-          .allMatch(it -> isPulled(it.source(), placement, reports));
+          .map(Pull::source)
+          .allMatch(it -> isPulled(it, placement, reports) && !mayHaveLostCopy(it, node, reports));
     }
     return isPulled(node, placement, reports);
+  }
+
+  /** Returns whether {@code partner} may have lost a write that it shared with {@code node}. */
+  private static boolean mayHaveLostCopy(NodeId partner, NodeId node, Map<NodeId, Report> reports) {
+    Report report = reports.get(partner);
+    return report == null || report.lastCopyHolders().contains(node);
   }
 
   private static boolean isPulled(NodeId node, Placement placement, Map<NodeId, Report> reports) {
@@ -179,7 +202,7 @@ public final class DeliveryCheck {
             .forEach(source -> pulls.add(new Pull(index, source)));
       }
     }
-    return new Report(heldPartitions, pulls, spares);
+    return new Report(heldPartitions, pulls, spares, lastCopyHolders.get());
   }
 
   /** Returns when this node first heard of the check. */

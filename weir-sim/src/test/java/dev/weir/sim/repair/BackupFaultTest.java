@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a backup exports during faults, and whether it waits for a node that it does not need. */
@@ -173,14 +174,7 @@ class BackupFaultTest {
     SimulatedCluster cluster = source.cluster;
     List<SimulatedHost> replicas = cluster.getReplicas(KEY);
     List<SimulatedHost> minority = List.of(replicas.get(0), cluster.getFallbacks(KEY).get(0));
-    for (SimulatedHost inner : minority) {
-      for (SimulatedHost outer : cluster.getHosts()) {
-        if (!minority.contains(outer)) {
-          cluster.getNetwork().blockLink(inner.getId(), outer.getId());
-          cluster.getNetwork().blockLink(outer.getId(), inner.getId());
-        }
-      }
-    }
+    isolateHosts(cluster, minority);
     source.runSeconds(3);
     assertThat(cluster.writeValue(minority.get(0), KEY, "value")).isEqualTo(WriteOutcome.HINTED);
 
@@ -192,6 +186,54 @@ class BackupFaultTest {
     source.waitUntil(() -> !hasGap(source, replicas.get(1)), Duration.ofSeconds(30));
 
     assertThat(countDurableCopies(source)).isGreaterThanOrEqualTo(2);
+  }
+
+  /** Indexes 0 to 2 are the key's replicas, and the others its fallbacks. */
+  @ParameterizedTest
+  @CsvSource({"0, 3, false", "3, 0, false", "3, 4, false", "0, 3, true", "3, 0, true"})
+  void lastCopyOnStoppedNodeIsGapAfterTheLossOfItsPartner(
+      int lostIndex, int stoppedIndex, boolean isRemoved) {
+    RepairFixture source = createFiveNodes();
+    SimulatedCluster cluster = source.cluster;
+    List<SimulatedHost> holders = new ArrayList<>(cluster.getReplicas(KEY));
+    holders.addAll(cluster.getFallbacks(KEY));
+    SimulatedHost lost = holders.get(lostIndex);
+    SimulatedHost stopped = holders.get(stoppedIndex);
+    SimulatedHost coordinator = holders.get(1);
+    isolateHosts(cluster, List.of(lost, stopped));
+    source.runSeconds(3);
+    assertThat(cluster.writeValue(stopped, KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+    lost.crash();
+    stopped.crash();
+    cluster.getNetwork().heal();
+    if (isRemoved) {
+      source.runSeconds(5);
+      cluster.callNode(
+          coordinator, node -> node.getOperations().removeNode(lost.getId(), true, true, false));
+    } else {
+      lost.replaceDisk(new DiskImage());
+      lost.start();
+    }
+
+    for (int attempt = 0; attempt < 15; attempt++) {
+      source.runSeconds(1);
+      assertThat(hasGap(source, coordinator)).as("gap at attempt=%d", attempt).isTrue();
+    }
+    stopped.start();
+    source.waitUntil(() -> !hasGap(source, coordinator), Duration.ofSeconds(60));
+
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("value");
+  }
+
+  @Test
+  void replacedDiskLeavesNoGapWhileAllNodesRun() {
+    RepairFixture source = createFiveNodes();
+    source.cluster.writeValue(source.first, KEY, "value");
+    source.second.crash();
+    source.second.replaceDisk(new DiskImage());
+    source.second.start();
+
+    source.waitUntil(() -> !hasGap(source, source.first), Duration.ofSeconds(15));
   }
 
   @Test
@@ -340,6 +382,17 @@ class BackupFaultTest {
         () -> cluster.getDurableValues(target, "{" + KEY + "}0").size() == 1,
         Duration.ofMinutes(2));
     return target;
+  }
+
+  private static void isolateHosts(SimulatedCluster cluster, List<SimulatedHost> minority) {
+    for (SimulatedHost inner : minority) {
+      for (SimulatedHost outer : cluster.getHosts()) {
+        if (!minority.contains(outer)) {
+          cluster.getNetwork().blockLink(inner.getId(), outer.getId());
+          cluster.getNetwork().blockLink(outer.getId(), inner.getId());
+        }
+      }
+    }
   }
 
   private static RepairFixture createFiveNodes() {

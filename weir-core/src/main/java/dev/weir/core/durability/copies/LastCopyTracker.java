@@ -226,6 +226,14 @@ public final class LastCopyTracker implements DataLossCheck {
     return listUnconfirmedNodes().stream().filter(node -> isWithdrawn(view, node)).toList();
   }
 
+  /** Lists the members that may have the last copy of a write that this node's disk has lost. */
+  public List<NodeId> listLastCopyHolders() {
+    ClusterView view = membership.getView();
+    return view == null
+        ? List.of()
+        : listUnconfirmedNodes().stream().filter(node -> hasLostSharedData(view, node)).toList();
+  }
+
   private static boolean isWithdrawn(ClusterView view, NodeId node) {
     return view.getControl().absence().findAbsence(node).filter(Absence::withdrawn).isPresent();
   }
