@@ -25,6 +25,16 @@ The [in-sync replica set](../in-sync-replicas.md) has fixed the reads of cluster
 
 An independent tester (a model) moved a node while another was down. On 3 nodes, `node replace --accept-data-loss` timed out and all requests failed, as on 0.2.0. On 5 nodes it worked, and 38% of the keys stayed unreadable.
 
+## After a clean stop
+
+`model/clean_stop.pml` has a token that B leaves with A when it stops. B presents it after a reboot, and counts while C is down. The search holds only with two further rules:
+
+- Whenever B begins to count, A has dropped the token first (`SYNC_KEEPS_TOKEN`).
+- A directory with a token does not count by the evidence in `/dev/shm` (`EVIDENCE_BYPASSES_TOKEN`). Otherwise B restarts, writes with C, and returns to the stopped copy, whose token A still accepts.
+
+The second rule costs availability: after a clean stop, a plain restart of B needs A. The token should therefore be issued only while C is down.
+It is not built. The model has no voter, clock lease, claim or second running copy, and each of those also treats a reboot as a rollback.
+
 ## Why no fix is possible
 
 In each row, the running nodes have the same disks and get the same messages in both histories.

@@ -149,7 +149,9 @@ public final class AbsenceSupervisor {
       return absence.withdrawn()
           && view.getControl().absence().absences().stream()
               .map(Absence::node)
-              .filter(view::isBanned)
+              .filter(
+                  node ->
+                      view.isBanned(node) && !view.getHolders().areOnOneHost(absence.node(), node))
               .anyMatch(node -> view.getHolders().findRelatedNodes(absence.node()).contains(node));
     }
 

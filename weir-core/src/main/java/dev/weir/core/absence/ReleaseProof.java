@@ -63,11 +63,16 @@ final class ReleaseProof {
 
   /**
    * An operator has given up the writes that are only on banned nodes. A write that is also on an
-   * unbanned node counts as given up only with {@link Absence#lossAccepted}.
+   * unbanned node of another host counts as given up only with {@link Absence#lossAccepted}.
    */
   private static boolean canOmitNodes(ClusterView view, List<NodeId> nodes) {
     List<NodeId> unbanned = nodes.stream().filter(node -> !view.isBanned(node)).toList();
-    return (unbanned.size() == nodes.size()
+    return (nodes.stream()
+                .filter(view::isBanned)
+                .allMatch(
+                    node ->
+                        unbanned.stream()
+                            .allMatch(other -> view.getHolders().areOnOneHost(node, other)))
             || unbanned.stream().allMatch(node -> isLossAccepted(view, node)))
         && unbanned.stream().allMatch(node -> view.getMember(node) != null)
         && unbanned.stream().skip(1).allMatch(node -> view.sharesHost(unbanned.get(0), node));

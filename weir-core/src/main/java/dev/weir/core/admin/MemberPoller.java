@@ -19,10 +19,13 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.StoreStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,7 @@ public final class MemberPoller implements MemberPoll {
   private final FullDiskCheck fullDisk;
   private final Supplier<Map<NodeId, Long>> getSyncLagsMs;
   private FanOut.@Nullable Result<MemberReport> lastTreeResult;
+  private Set<NodeId> lastFailedNodes = Set.of();
 
   /** Whether this process lagged on a slow disk when the restoration of its copies began. */
   private boolean isAbsentForLag;
@@ -84,13 +88,28 @@ public final class MemberPoller implements MemberPoll {
               lastTreeResult = result;
               Map<NodeId, MemberReport> reports = new TreeMap<>(result.responses());
               detours.forEach(detour -> detour.join().responses().forEach(reports::putIfAbsent));
-              return new Result(reports, result.omitNodes(reports.keySet()).failedNodes());
+              Set<NodeId> failedNodes = listCutOffNodes(detours);
+              reports.keySet().removeAll(failedNodes);
+              failedNodes.addAll(result.omitNodes(reports.keySet()).failedNodes());
+              lastFailedNodes = failedNodes;
+              return new Result(reports, failedNodes);
             });
+  }
+
+  /** One broken link fails one detour. A member that fails more cannot replicate its partitions. */
+  private static Set<NodeId> listCutOffNodes(
+      List<CompletableFuture<FanOut.Result<MemberReport>>> detours) {
+    Set<NodeId> failedOnce = new TreeSet<>();
+    return detours.stream()
+        .flatMap(detour -> detour.join().failedNodes().stream())
+        .filter(node -> !failedOnce.add(node))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /**
    * One broken link is no evidence of an absence, so a member that the tree did not reach last time
-   * is also called directly, and through other members.
+   * is also called directly, and through other members. So is one that others avoid, since the tree
+   * may use its only link.
    */
   private List<CompletableFuture<FanOut.Result<MemberReport>>> startDetours(ClusterView view) {
     if (lastTreeResult == null) {
@@ -99,14 +118,21 @@ public final class MemberPoller implements MemberPoll {
     Predicate<NodeId> isOtherMember =
         node ->
             !node.equals(context.selfId()) && view.getMember(node) != null && !view.isBanned(node);
-    List<NodeId> nodes = lastTreeResult.unreachableNodes().stream().filter(isOtherMember).toList();
+    List<NodeId> nodes =
+        Stream.concat(
+                lastTreeResult.unreachableNodes().stream(),
+                lastTreeResult.responses().keySet().stream()
+                    .filter(
+                        node -> lastFailedNodes.contains(node) || !health.isUsableForClients(node)))
+            .filter(isOtherMember)
+            .toList();
     if (nodes.isEmpty()) {
       return List.of();
     }
     return Stream.concat(
             Stream.of(fanOut.callNodes(nodes, POLL, true, TIMEOUT_MS)),
             lastTreeResult.responses().keySet().stream()
-                .filter(isOtherMember)
+                .filter(node -> isOtherMember.test(node) && !nodes.contains(node))
                 .limit(DETOUR_RELAY_COUNT)
                 .map(relay -> fanOut.callNodesThrough(relay, nodes, POLL, true, TIMEOUT_MS)))
         .toList();

@@ -109,6 +109,14 @@ public record Holders(ClusterView view) {
     return nodes;
   }
 
+  /** Returns whether the two are members of one host, and so are never a write's two copies. */
+  public boolean areOnOneHost(NodeId left, NodeId right) {
+    return areBounded()
+        && view.getMember(left) != null
+        && view.getMember(right) != null
+        && view.sharesHost(left, right);
+  }
+
   /** Returns {@code placement} with the holders that it has lost since {@code previous}. */
   Placement recordFormerHolders(Holders previous, Placement placement) {
     if (!previous.areEnforced()) {

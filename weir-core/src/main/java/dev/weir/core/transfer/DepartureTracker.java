@@ -81,7 +81,14 @@ public final class DepartureTracker {
       placement.getNextReplicas().forEach(unnamed::remove);
       placement.fallbacks().forEach(unnamed::remove);
     }
+    unnamed.removeIf(node -> view.isBanned(node) && needsHostForRelease(view, node));
     return unnamed;
+  }
+
+  /** Only the member list shows that a release may omit {@code node} with the rest of its host. */
+  private static boolean needsHostForRelease(ClusterView view, NodeId node) {
+    return view.getHolders().findRelatedNodes(node).stream()
+        .anyMatch(other -> !view.isBanned(other) && view.getHolders().areOnOneHost(node, other));
   }
 
   public void recordReports(ClusterView view, Map<NodeId, TransferReport> reports) {

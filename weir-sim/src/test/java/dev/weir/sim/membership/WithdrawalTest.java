@@ -153,6 +153,28 @@ class WithdrawalTest {
     large.driver.expectFailure(REFUSED, it -> it.removeNode(dead.getId(), true, false));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 30})
+  void nodesOfADeadHostAreRemovedInTurnWithoutAcceptingDataLoss(int delaySeconds) {
+    var paired =
+        new AbsenceFixture(
+            SimulatedCluster.builder().nodeCount(8).nodesPerHost(2), Duration.ofMinutes(10));
+    paired.driver.writeKeys(1, "value");
+    List<SimulatedHost> dead = paired.getHosts(6, 7);
+    assertThat(paired.cluster.getView().sharesHost(dead.get(0).getId(), dead.get(1).getId()))
+        .isTrue();
+    dead.forEach(SimulatedHost::cutPower);
+
+    for (SimulatedHost host : dead) {
+      paired.cluster.runFor(Duration.ofSeconds(delaySeconds));
+      paired.driver.runOperation(it -> it.removeNode(host.getId(), true, false));
+    }
+
+    paired.cluster.runUntil(
+        () -> paired.cluster.getView().getMembers().size() == 6, ClusterDriver.TIMEOUT);
+    paired.driver.verifyKeys(1, "value");
+  }
+
   @Test
   void repairedValueDoesNotPreventTheFenceAlsoAfterARestart() {
     fixture.driver.writeKeys(1, "value");

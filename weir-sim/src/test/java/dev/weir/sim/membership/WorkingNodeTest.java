@@ -2,11 +2,13 @@ package dev.weir.sim.membership;
 
 import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.weir.core.admin.ClusterStatus;
 import dev.weir.core.admin.ClusterStatus.NodeState;
 import dev.weir.core.admin.StopCheck;
 import dev.weir.core.ring.Absence;
+import dev.weir.core.ring.Absence.Phase;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.sim.SimulatedCluster;
@@ -102,6 +104,29 @@ class WorkingNodeTest {
     cluster.runFor(Duration.ofSeconds(12));
 
     assertThat(cluster.getView().getControl().absence().absences()).isEmpty();
+  }
+
+  /** Each distance is a relay of a detour, the node's parent in the poll's tree, or neither. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nodeWithOneLinkIsRestoredAndStaysAbsent(int peerDistanceFromLeader) {
+    startCluster(SimulatedCluster.builder().nodeCount(5));
+    List<Member> members = cluster.getView().getMembers();
+    int leaderIndex =
+        cluster.getView().getMemberList().getIndex(fixture.driver.waitForLeader().getId());
+    SimulatedHost host = cluster.getHost(members.get((leaderIndex + 4) % 5).id());
+    SimulatedHost peer =
+        cluster.getHost(members.get((leaderIndex + peerDistanceFromLeader) % 5).id());
+    cluster.getHosts().stream()
+        .filter(it -> it != host && it != peer)
+        .forEach(it -> blockLinks(host, it));
+
+    fixture.waitForPhase(host, Phase.FENCED);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getView().getControl().absence().absences())
+        .extracting(Absence::node, Absence::phase)
+        .containsExactly(tuple(host.getId(), Phase.FENCED));
   }
 
   @ParameterizedTest

@@ -290,12 +290,18 @@ public final class LastCopyTracker implements DataLossCheck {
   }
 
   private static List<NodeId> listRelatedBannedNodes(ClusterView view, NodeId node) {
-    return view.getHolders().findRelatedNodes(node).stream().filter(view::isBanned).toList();
+    return view.getHolders().findRelatedNodes(node).stream()
+        .filter(it -> view.isBanned(it) && !view.getHolders().areOnOneHost(node, it))
+        .toList();
   }
 
   @Override
   public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
-    return callMembers(view, listRelatedMembers(view, node), GET_RISKS, node)
+    List<NodeId> partners =
+        listRelatedMembers(view, node).stream()
+            .filter(it -> !view.getHolders().areOnOneHost(node, it))
+            .toList();
+    return callMembers(view, partners, GET_RISKS, node)
         .thenApply(result -> describeRisks(view, node, result));
   }
 
