@@ -152,3 +152,5 @@ The period is then `pinned`, and a restore ignores its synced time. That also en
 - Nearly full replicas stopped the watermark after the acknowledgement, because the receiver of a pin fetched the key's values too. It now stores the pin itself. `pinsNeedNoFetchOfValues` failed before.
 - If a lost replica ran 0.2.0 until just before the restore, 144 and 149 of 1,500 keys revived a value, against 336 without pins. The cause was not found. `pinned_history.py --mixed --short` is the expected failure.
 - In one run of its `--old-contexts`, with contexts from before the loss, 3 of 1,500 keys revived a value. That was not traced.
+
+Release 0.4.1 writes no pins, cannot join a node of 0.2.0, and refuses a restore while a member runs 0.3.0, so neither find can be traced on it. It passed one run each of `--mixed --short` with 0.3.0 and with 0.4.0, and of `--old-contexts --short`.

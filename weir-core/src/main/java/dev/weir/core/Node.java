@@ -142,7 +142,7 @@ public final class Node {
     lossEpochs = new LossEpochRaiser(context, topology, operations, losses);
     backupReplica =
         new BackupReplica(context, createCopyGuard(), scheduler, handoff, losses::listLossPeriods);
-    backup = new BackupCoordinator(context, topology, health::isUsable);
+    backup = new BackupCoordinator(context, topology, scheduler, health::isUsable);
     deliveryCheck =
         new DeliveryCheck(
             context,

@@ -3,6 +3,7 @@ package dev.weir.cli.backup;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.CursorFlags;
 import dev.weir.server.backup.PartitionFileWriter;
@@ -36,6 +37,12 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
     this.cursor = cursor;
   }
 
+  private long getStartStampMs() {
+    BackupSource source = file.manifest().toSource(/* isFormat1= */ false);
+    return source.startedAtMs()
+        + (source.stampOffsetMs() == BackupSource.NO_OFFSET ? 0 : source.stampOffsetMs());
+  }
+
   @Override
   public BackupPage readPage(@Nullable Key afterKey) {
     largeKeys.removeIf(LargeKeySource::isComplete);
@@ -52,7 +59,8 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
           "no two caught-up replicas of partition %d have listed all its changes"
               .formatted(file.partitionIndex()));
     }
-    ChangedStates changes = cluster.readChanges(slots, cursor, hasRead ? BLOCK_MS : 0);
+    ChangedStates changes =
+        cluster.readIncrementPage(slots, cursor, hasRead ? BLOCK_MS : 0, getStartStampMs());
     hasRead = true;
     cursor = changes.cursor();
     if (CursorFlags.hasBacklog(cursor)) {

@@ -240,6 +240,18 @@ public class PageClient {
     return readChanges(slots, cursor, blockMs > 0 ? Map.of("block", blockMs) : Map.of());
   }
 
+  /**
+   * As {@link #readChanges}, but the changes before {@code startStampMs} yield to clients, from
+   * release 0.4.1 on.
+   */
+  ChangedStates readIncrementPage(SlotRange slots, String cursor, long blockMs, long startStampMs) {
+    Map<String, Object> options = new HashMap<>(blockMs > 0 ? Map.of("block", blockMs) : Map.of());
+    if (hasCompletenessChecks) {
+      options.put("yield_before", startStampMs);
+    }
+    return readChanges(slots, cursor, options);
+  }
+
   private ChangedStates readChanges(SlotRange slots, String cursor, Map<String, ?> options) {
     Map<String, Object> parameters = new HashMap<>(options);
     parameters.putAll(Map.of("cluster_id", clusterId, "slots", slots, "cursor", cursor));

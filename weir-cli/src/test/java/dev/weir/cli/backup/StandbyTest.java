@@ -15,6 +15,8 @@ import dev.weir.client.WriteOptions;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.restore.BackupSource;
+import dev.weir.core.scheduler.SchedulerStatus;
+import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Actor;
@@ -213,6 +215,41 @@ class StandbyTest {
     writeBackup(directory.resolve("first"), null);
     assertThatThrownBy(() -> new BackupReader(last, ALL_SLOTS))
         .hasMessageContaining("holds another backup");
+  }
+
+  @Test
+  void incrementIsAdmittedAsBackgroundWork(@TempDir Path directory) {
+    writeBackup(directory.resolve("full"), null);
+    primary.putValue("admitted", "x".repeat(100_000), "w", 1);
+    long stampMs =
+        primary
+                .nodes
+                .get(0)
+                .queryNode(node -> completedFuture(node.getBackup().getStampMs()))
+                .join()
+            + Version.MAX_CLOCK_SKEW_MS;
+    PageClient pages = primary.pages;
+    assertThat(
+            Polling.waitUntil(
+                TIMEOUT,
+                () -> pages.getClusterTime().toEpochMilli() + pages.getStampOffsetMs() > stampMs))
+        .isTrue();
+    long previousBytes = sumAdmittedBackupBytes();
+
+    writeBackup(directory.resolve("increment"), directory.resolve("full"));
+
+    assertThat(sumAdmittedBackupBytes() - previousBytes).isGreaterThanOrEqualTo(100_000);
+  }
+
+  private long sumAdmittedBackupBytes() {
+    return primary.nodes.stream()
+        .map(
+            server ->
+                server.queryNode(node -> completedFuture(node.getScheduler().getStatus())).join())
+        .flatMap(status -> status.classes().stream())
+        .filter(it -> it.workClass() == WorkClass.BACKUP)
+        .mapToLong(SchedulerStatus.ClassStatus::admittedBytes)
+        .sum();
   }
 
   @Test

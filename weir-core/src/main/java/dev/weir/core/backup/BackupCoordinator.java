@@ -7,6 +7,9 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.scheduler.Scheduler;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -25,12 +28,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class BackupCoordinator {
+  /** Leaves a page that has been read time to reach its caller. */
+  private static final long MAX_YIELD_MS = 10_000;
+
   private final NodeContext context;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
+  private final Scheduler scheduler;
   private final ReplicaCalls calls;
 
-  public BackupCoordinator(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {
+  public BackupCoordinator(
+      NodeContext context, Topology topology, Scheduler scheduler, Predicate<NodeId> isUsable) {
+    this.scheduler = scheduler;
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
@@ -79,6 +88,31 @@ public final class BackupCoordinator {
     return new PageRead(context, placement, calls, listSources(view, placement), afterKey)
         .exportState()
         .thenApply(BackupPage::removeCopyTimes);
+  }
+
+  /**
+   * Completes once the scheduler has admitted a page of an increment, as it does a full backup's.
+   * The keys that were written from {@code startStampMs} on cost nothing, or an increment might
+   * never catch up with the clients.
+   */
+  public CompletableFuture<Void> awaitAdmission(BackupPage page, long startStampMs) {
+    List<KeyEntry> earlierEntries =
+        page.entries().stream()
+            .filter(
+                it ->
+                    it.state().versions().stream()
+                        .allMatch(version -> version.timestampMs() < startStampMs))
+            .toList();
+    if (earlierEntries.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return scheduler
+        .<Void>submitWithTimeout(
+            WorkClass.BACKUP,
+            new BackupPage(earlierEntries, null).getCostBytes(),
+            MAX_YIELD_MS,
+            () -> CompletableFuture.completedFuture(null))
+        .exceptionally(timeout -> null);
   }
 
   /** Answers {@code request} with the merged state of a quorum of the current ring, for a store. */

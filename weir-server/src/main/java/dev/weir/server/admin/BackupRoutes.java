@@ -90,7 +90,7 @@ final class BackupRoutes {
     router.addBulkRoute(
         "GET",
         "/v1/backup/changes",
-        Set.of("cluster_id", "slots", "cursor", "block", "probe", "confirm"),
+        Set.of("cluster_id", "slots", "cursor", "block", "probe", "yield_before", "confirm"),
         0,
         this::readChanges);
     router.addBulkRoute(
@@ -154,6 +154,11 @@ final class BackupRoutes {
     ClusterView view = requireCluster(call);
     boolean isProbe = call.getFlag("probe");
     long startStampMs = coordinator.getStampMs();
+    long incrementStampMs =
+        call.parameters().containsKey("yield_before")
+            ? parseInput(
+                "yield_before", () -> Long.parseLong(call.requireParameter("yield_before")))
+            : 0;
     ScanArguments selection = DataRoutes.parseScanArguments(call, null);
     var arguments =
         new ChangeArguments(
@@ -177,21 +182,32 @@ final class BackupRoutes {
         call.getFlag("confirm") ? query.toConfirmationQuery() : query.toBackupQuery(),
         call.deadlineStartNanos(),
         callback);
-    return callback.future.handle(
-        (result, failure) -> {
-          if (failure instanceof RangeException error) {
-            throw HttpError.of(error.getCode(), String.valueOf(error.getMessage()));
-          }
-          ChangeCursor cursor =
-              isProbe
-                  ? ProbeCursors.advanceResolvedStamp(result.cursor(), startStampMs)
-                  : result.cursor();
-          var body =
-              ChangedStates.of(
+    return callback
+        .future
+        .handle(
+            (result, failure) -> {
+              if (failure instanceof RangeException error) {
+                throw HttpError.of(error.getCode(), String.valueOf(error.getMessage()));
+              }
+              ChangeCursor cursor =
+                  isProbe
+                      ? ProbeCursors.advanceResolvedStamp(result.cursor(), startStampMs)
+                      : result.cursor();
+              return ChangedStates.of(
                   cursor.encodeToken(), coordinator.describeSource(view), result.states());
-          return new HttpReply(
-              200, "application/octet-stream", body::toBytes, body.page().getCostBytes());
-        });
+            })
+        .thenCompose(
+            body ->
+                (incrementStampMs == 0
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : coordinator.awaitAdmission(body.page(), incrementStampMs))
+                    .thenApply(
+                        admitted ->
+                            new HttpReply(
+                                200,
+                                "application/octet-stream",
+                                body::toBytes,
+                                body.page().getCostBytes())));
   }
 
   private CompletableFuture<HttpReply> readPart(HttpCall call) {
