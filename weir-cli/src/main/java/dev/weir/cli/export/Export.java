@@ -104,12 +104,18 @@ public record Export(PageSource source, ScanSelection selection, PrintWriter pro
     while (cause instanceof ExecutionException) {
       cause = Objects.requireNonNull(cause.getCause());
     }
+    // An export has no cursor option, because a complete file must have every selected key.
+    String message =
+        String.valueOf(cause.getMessage())
+            .replaceFirst(
+                "; to skip it, use CURSOR \\S+$",
+                "; an export skips no key, so reduce this one first");
     if (output.getProgress().keyCount() == 0) {
       output.deleteFiles();
-      return new CommandException(String.valueOf(cause.getMessage()), cause);
+      return new CommandException(message, cause);
     }
     output.saveCheckpoint();
-    return new CommandException(cause.getMessage() + "; repeat the command to resume", cause);
+    return new CommandException(message + "; repeat the command to resume", cause);
   }
 
   private void printProgress(String verb, ExportFile output) {

@@ -108,6 +108,17 @@ class ExportTest {
   }
 
   @Test
+  void advisesNoCursorAtAKeyThatIsTooLarge() {
+    PageSource source =
+        (shard, cursor, limit) ->
+            CompletableFuture.failedFuture(
+                new IOException("TOOLARGE key; to skip it, use CURSOR a1"));
+
+    assertThatThrownBy(() -> runExport("out", SELECTION, source))
+        .hasMessage("TOOLARGE key; an export skips no key, so reduce this one first");
+  }
+
+  @Test
   void refusesToResumeWithOtherOptionsOrDamagedFiles() throws Exception {
     PageSource source = createSource(15);
     assertThatThrownBy(() -> runExport("out", SELECTION, source)).hasMessageContaining("no quorum");
