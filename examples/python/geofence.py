@@ -19,6 +19,7 @@ from gateway import is_transient
 BLOCK_MS = 500  # With the read itself, this must stay below the connection's socket timeout.
 RETRY_DELAY_SECONDS = 0.2
 FEED_OPTIONS = ("MATCH", "vehicle:*:position", "BLOCK", BLOCK_MS, "WITHEXPIRY")
+CAUGHT_UP_PREFIXES = (b"c", b"d")
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS feed AS SELECT 'START' AS cursor;
     CREATE TABLE IF NOT EXISTS inside (key TEXT PRIMARY KEY);
@@ -48,13 +49,14 @@ def apply_entry(database, key, siblings, expiry_times_ms):
     return event if database.execute(statement, (key,)).rowcount else None
 
 
-def apply_page(database, entries):
+def apply_page(database, cursor, entries, request_time_ms):
     """Yields each key with its event. No entry reports an expiry, so it deletes the expired positions itself."""
     for key_bytes, (_, siblings, _), expiry_times_ms in entries:
         key = key_bytes.decode(errors="backslashreplace")
         yield key, apply_entry(database, key, siblings, expiry_times_ms)
-    now_ms = time.time_ns() // 1_000_000
-    for (key,) in database.execute("SELECT key FROM expiries WHERE expires_at_ms <= ?", (now_ms,)).fetchall():
+    if not cursor.startswith(CAUGHT_UP_PREFIXES):
+        return  # A later page can have the report that replaced an expired position in time.
+    for (key,) in database.execute("SELECT key FROM expiries WHERE expires_at_ms <= ?", (request_time_ms,)).fetchall():
         yield key, apply_entry(database, key, [], [])
 
 
@@ -72,9 +74,10 @@ def read_page(client, cursor):
 def follow_feed(client, database):
     (cursor,) = database.execute("SELECT cursor FROM feed").fetchone()
     while True:
+        request_time_ms = time.time_ns() // 1_000_000
         cursor, entries = read_page(client, cursor)
         with database:
-            alerts = [(key, event) for key, event in apply_page(database, entries) if event]
+            alerts = [(key, event) for key, event in apply_page(database, cursor, entries, request_time_ms) if event]
             database.executemany("INSERT INTO alerts (key, event) VALUES (?, ?)", alerts)
             database.execute("UPDATE feed SET cursor = ?", (cursor.decode(),))
         for key, event in alerts:

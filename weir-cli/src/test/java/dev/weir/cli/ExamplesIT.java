@@ -193,6 +193,57 @@ class ExamplesIT {
     assertThat(runScript(0, command)).doesNotContain("unread-line");
   }
 
+  /** The first reader closes the socket only after the command has ended. */
+  @Test
+  void changesRepeatsTheLinesThatWaitInASocket() {
+    putValue("socket-line", "1", WriteOptions.ofWriter("writer", 1));
+    String command =
+        "bin/weir changes --host %s --match socket-line --cursor START --cursor-file socket.cursor --until-caught-up"
+            .formatted(address);
+    String launcher =
+        "python3 -c 'import socket, subprocess, sys; reader, writer = socket.socketpair();"
+            + " child = subprocess.Popen(sys.argv[1:], stdout=writer); writer.close();"
+            + " %s; sys.exit(child.wait())' %s";
+    runScript(0, launcher.formatted("pass", command));
+
+    String reading = launcher.formatted("print(reader.makefile().read())", command);
+    assertThat(runScript(0, reading)).contains("socket-line");
+    assertThat(runScript(0, reading)).doesNotContain("socket-line");
+  }
+
+  @Test
+  void changesEndsAPartialLineOfItsOutputFile() {
+    putValue("appended-line", "1", WriteOptions.ofWriter("writer", 1));
+    String command =
+        "bin/weir changes --host %s --match appended-line --cursor START --until-caught-up >> appended"
+            .formatted(address);
+
+    assertThat(
+            runScript(0, "printf partial > appended; %1$s; %1$s; cat appended".formatted(command)))
+        .matches("partial\n(\\{.*appended-line.*\n)+");
+  }
+
+  @Test
+  void geofenceExpiresNoPositionBeforeItHasCaughtUp() {
+    String program =
+        """
+        import sqlite3, geofence
+        database = sqlite3.connect(":memory:")
+        database.executescript(geofence.SCHEMA)
+        entry = (b"key", (b"", [[b"{\\"latitude\\": 52.52, \\"longitude\\": 13.4}"]], b""), [1000])
+        for page in (b"b", [entry], 2000), (b"a", [], 2000), (b"c", [], 999), (b"c", [], 2000):
+            print([event for _, event in geofence.apply_page(database, *page)])
+        """;
+
+    assertThat(
+            runScript(
+                    0,
+                    "cd examples/python && %s -B -c '%s'"
+                        .formatted(StockClient.findPython(), program))
+                .lines())
+        .containsExactly("['entered']", "[]", "[]", "['left']");
+  }
+
   /** Returns the output of {@code script}, which runs before {@code program} is killed. */
   private String runUntilFirstLine(String program, String script) {
     return runScript(

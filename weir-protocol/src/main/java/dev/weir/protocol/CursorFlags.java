@@ -1,6 +1,9 @@
 package dev.weir.protocol;
 
-/** The first character of a change feed's cursor, which describes the page that returned it. */
+/**
+ * The first character of a change feed's cursor, which describes the page that returned it. RESP
+ * consumers read it, so the letters are part of the API.
+ */
 public final class CursorFlags {
   private static final char FIRST_PREFIX = 'a';
   private static final int BACKLOG_FLAG = 1;

@@ -17,7 +17,10 @@ import java.util.Deque;
 public final class CursorFile {
   /** Where the lines go. */
   public interface Output {
-    /** Makes the written bytes durable, and returns how many of the last ones can still be lost. */
+    /**
+     * Makes the written bytes durable, and returns at least how many of the last ones can still be
+     * lost.
+     */
     long commitBytes() throws IOException;
   }
 
@@ -46,7 +49,7 @@ public final class CursorFile {
    * Saves the latest cursor that it may, and returns the number of bytes that can still be lost.
    */
   public synchronized long saveCursor() throws IOException {
-    long pendingBytes = output.commitBytes();
+    long pendingBytes = Math.min(writtenBytes, output.commitBytes());
     Page committed = null;
     for (Page page : unsavedPages) {
       committed = page.endOffset <= writtenBytes - pendingBytes ? page : committed;

@@ -3,10 +3,14 @@ package dev.weir.cli.export;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Commits standard output: it syncs a file, and counts what the reader of a pipe has not taken. */
+/**
+ * Commits standard output: it syncs a file, and counts what the reader of a pipe or socket has not
+ * taken.
+ */
 public final class StandardOutput {
   private static final Path PATH = Path.of("/dev/stdout");
 
@@ -15,6 +19,8 @@ public final class StandardOutput {
   private static final int PIPE_TYPE = 0x1000;
   private static final int CHARACTER_DEVICE_TYPE = 0x2000;
   private static final int REGULAR_FILE_TYPE = 0x8000;
+  private static final int SOCKET_TYPE = 0xC000;
+  private static final int DESCRIPTOR = 1;
 
   private StandardOutput() {}
 
@@ -36,7 +42,19 @@ public final class StandardOutput {
           };
       // FIONREAD works on either end of a pipe.
       case PIPE_TYPE -> new FileInputStream(FileDescriptor.out)::available;
+      case SOCKET_TYPE -> SocketSendQueue.open(DESCRIPTOR);
       default -> () -> 0;
     };
+  }
+
+  /** Returns whether it is a readable file whose last line has no line feed. */
+  public static boolean endsWithPartialLine() throws IOException {
+    if (readFileType() != REGULAR_FILE_TYPE || !Files.isReadable(PATH) || Files.size(PATH) == 0) {
+      return false;
+    }
+    try (var file = new RandomAccessFile(PATH.toFile(), "r")) {
+      file.seek(file.length() - 1);
+      return file.read() != '\n';
+    }
   }
 }
