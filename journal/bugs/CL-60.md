@@ -14,7 +14,7 @@ Status: fixed
 - The kernel also accepts connections during a pause. `TCP_INFO` gives their age, so only the old ones are closed. Closing all that arrive soon after the pause was rejected: it has no exact end, and refuses fresh clients.
 - The Java client resets a connection that it abandons. After a plain close, its kernel retransmits the requests for minutes.
 
-The independent tester of this fix (a model) then showed the same loss with a paused proxy, in 2 of 3 runs. The proxy now has the guard too, with the least possible grace period of 5 s. `paused_proxy_revives_replaced_write.py` passed once with it, and no JUnit test covers that wiring.
+The independent tester of this fix (a model) then showed the same loss with a paused proxy, in 2 of 3 runs. The proxy now has the guard too, with the least possible grace period of 5 s. `paused_proxy_revives_replaced_write.py` passed once with it. `ProxyTest.closesItsConnectionsAfterAPause` fails without it. A proxy under load needed [CL-71](CL-71.md).
 
 A time in each coordinated write was rejected, because it would not protect released clients and stock libraries.
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.ChangePoller;
 import dev.weir.protocol.CursorFlags;
-import dev.weir.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -103,12 +102,10 @@ public final class ChangeQuery {
     }.awaitPage();
   }
 
-  /** Release 0.4.0 lacks the option. */
+  /** Release 0.4.0 lacks the option. It is refused only while no member is known to be upgraded. */
   private static boolean isExpiryOptionRefused(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof WeirException error
-        && error.getCode() == ErrorCode.ERR
-        && String.valueOf(error.getMessage()).contains("unknown option");
+    return cause instanceof WeirException error && error.isUnknownOption();
   }
 
   private String getCursor(@Nullable ChangePage previous) {

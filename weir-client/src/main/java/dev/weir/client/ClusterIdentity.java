@@ -1,6 +1,9 @@
 package dev.weir.client;
 
 import dev.weir.protocol.ClusterFingerprint;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +24,16 @@ final class ClusterIdentity {
   private static final Pattern FIELD = Pattern.compile(ClusterFingerprint.INFO_FIELD + ":(\\S+)");
 
   private final AtomicReference<String> pinnedFingerprint = new AtomicReference<>();
+
+  private final Map<InetSocketAddress, Boolean> isCurrentByAddress = new ConcurrentHashMap<>();
+
+  void recordRelease(InetSocketAddress address, boolean isCurrent) {
+    isCurrentByAddress.put(address, isCurrent);
+  }
+
+  boolean isCurrentRelease(InetSocketAddress address) {
+    return isCurrentByAddress.getOrDefault(address, false);
+  }
 
   /** {@code info} is the result of {@link #QUERY}. */
   static @Nullable String findFingerprint(String info) {

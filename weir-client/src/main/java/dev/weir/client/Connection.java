@@ -1,6 +1,7 @@
 package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.ReplyDecoder;
 import dev.weir.protocol.RespProtocolException;
@@ -30,7 +31,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
           Replies::getText, "CLIENT", "SETINFO", RetryAdvice.RETRIES_KEYS_FIELD, "1");
   private static final Command<String> ACCEPTS_NOTICES =
       QueryCommand.create(Replies::getText, "CLIENT", "SETINFO", RoutingNotice.CLIENT_FIELD, "1");
+  private static final Command<String> SENDS_HEARTBEATS =
+      QueryCommand.create(Replies::getText, "CLIENT", "SETINFO", Heartbeats.CLIENT_FIELD, "1");
   private static final Command<String> PING = QueryCommand.create(Replies::getText, "PING");
+
+  private static final RefusedException SUSPENSION_REFUSAL =
+      new RefusedException(
+          ErrorCode.UNAVAILABLE, "the host was suspended, or its clock was set, during this write");
 
   /** A live server answers every request within 2 s. */
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -91,7 +98,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private long handshakeStartNanos;
   private long lastResultNanos;
-  private int handshakeReplyCount = 4;
+  private long heartbeatIntervalNanos = Long.MAX_VALUE;
+  private long lastRequestNanos;
+  private int handshakeReplyCount = 5;
   private int inFlightBatchKeyCount;
   private int pendingReadCount;
   private long lastReadNanos;
@@ -227,6 +236,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** An operation that is not the next in the queue can pass it only as a direct attempt. */
   private boolean trySend(Operation<?> operation, boolean isNext, long nowNanos) {
+    if (dispatcher.isExpired(operation, nowNanos)) {
+      return false; // After a pause, input can precede the tick that fails the operation.
+    }
+    if (operation.command instanceof WriteCommand
+        && dispatcher.suspensionDetector.wasSuspendedAfter(operation.startNanos)
+        && (!isReady() || !dispatcher.suspensionDetector.wasSuspendedAfter(handshakeStartNanos))) {
+      // Its age is unknown, and only a connection from before the suspension has missed heartbeats.
+      dispatcher.refuseUnsent(operation, SUSPENSION_REFUSAL);
+      return true;
+    }
     int batchKeyCount = inFlightBatchKeyCount + operation.command.getBatchKeyCount();
     boolean mayUseWindow = isNext && isReady() && batchKeyCount <= MAX_BATCH_KEY_COUNT;
     DirectRouter.Result result = dispatcher.directRouter.tryStartAttempt(operation, node, nowNanos);
@@ -304,6 +323,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void writeRequest(OutboundRequest request, Urgency urgency, long nowNanos) {
     inFlight.add(request, nowNanos);
+    lastRequestNanos = nowNanos;
     window.recordSend(request);
     dispatcher.congestion.recordRequest();
     try {
@@ -336,6 +356,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     window.recordTick(node.health.getRoundTripNanos(), nowNanos);
     sendQueued(nowNanos);
+    if (!closed && nowNanos - lastRequestNanos >= heartbeatIntervalNanos) {
+      sendPing(nowNanos);
+    }
     overdueDetector.runTick(nowNanos);
     checkStall(nowNanos);
     if (isWithinReply) {
@@ -394,6 +417,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     handshakeStartNanos = System.nanoTime();
+    lastRequestNanos = handshakeStartNanos;
     ByteBuf output = context.alloc().ioBuffer();
     Command<String> authCommand = authentication.pollCommand();
     if (authCommand != null) {
@@ -403,6 +427,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ClusterIdentity.QUERY.encode(output);
     RETRIES_KEYS.encode(output);
     ACCEPTS_NOTICES.encode(output);
+    SENDS_HEARTBEATS.encode(output);
     UNORDERED.encode(output);
     context.writeAndFlush(output, context.voidPromise());
   }
@@ -441,6 +466,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       checkClusterInfo(ClusterIdentity.QUERY.parseReply(reply), nowNanos);
     } else if (reply instanceof Reply.Array) {
       checkFingerprint(ClusterIdentity.CONTEXT_QUERY.parseReply(reply));
+    } else if (reply instanceof Reply.Int timeoutMs) {
+      heartbeatIntervalNanos =
+          TimeUnit.MILLISECONDS.toNanos(timeoutMs.value()) / Heartbeats.COUNT_PER_TIMEOUT;
     }
     if (reply instanceof Reply.SimpleError error) {
       WeirException failure = WeirException.fromReply(error);
@@ -449,6 +477,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
           "handshake refused: " + error.text());
     } else if (!closed && --handshakeReplyCount == 0) {
       node.health.recordLatency(nowNanos - handshakeStartNanos);
+      dispatcher
+          .config
+          .cluster()
+          .recordRelease(node.address, heartbeatIntervalNanos != Long.MAX_VALUE);
       handshakeEnd.complete(null);
     }
   }

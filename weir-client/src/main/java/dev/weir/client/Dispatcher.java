@@ -49,6 +49,9 @@ final class Dispatcher {
   private final RoundTripSampler roundTripSampler = new RoundTripSampler(System.nanoTime());
   final StallDetector stallDetector = new StallDetector(System.nanoTime());
 
+  final SuspensionDetector suspensionDetector =
+      new SuspensionDetector(System.currentTimeMillis(), System.nanoTime());
+
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
   final HedgePolicy hedgePolicy = new HedgePolicy();
@@ -314,6 +317,13 @@ final class Dispatcher {
       handleLostAttempt(operation, failure, nowNanos);
       return;
     }
+    if (failure.isUnknownOption()
+        && operation.command instanceof QueryCommand
+        && !node.isCurrentRelease()
+        && router.hasMemberOfCurrentRelease()) {
+      retryOnCurrentRelease(operation, node, nowNanos);
+      return;
+    }
     if (failure.getCode() == ErrorCode.UNAVAILABLE && operation.command instanceof WriteCommand) {
       refreshRequester.run(); // The node may be cut off from its peers.
     }
@@ -327,6 +337,23 @@ final class Dispatcher {
       startRetry(operation, next, nowNanos);
     } else {
       failOperation(operation, failure);
+    }
+  }
+
+  /** {@link ChangeQuery} drops a refused option, so only a cluster of old nodes may refuse it. */
+  private void retryOnCurrentRelease(Operation<?> operation, Node oldNode, long nowNanos) {
+    if (operation.activeAttemptCount > 0) {
+      return;
+    }
+    Node next = router.selectMemberOfCurrentRelease(operation, nowNanos);
+    if (next == null) {
+      failOperation(
+          operation,
+          new RefusedException(
+              ErrorCode.UNAVAILABLE,
+              oldNode + " lacks an option of this query, and no upgraded node answers"));
+    } else {
+      startRetry(operation, next, nowNanos);
     }
   }
 
@@ -433,6 +460,7 @@ final class Dispatcher {
     long nowNanos = System.nanoTime();
     blockedNanos.addAndGet(getTickDelayNanos(nowNanos));
     lastTickNanos = nowNanos;
+    suspensionDetector.recordClocks(System.currentTimeMillis(), nowNanos);
     Operation<?> oldest;
     while ((oldest = pending.getOldest()) != null && isExpired(oldest, nowNanos)) {
       failWithTimeout(oldest);

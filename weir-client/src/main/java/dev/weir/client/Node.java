@@ -52,6 +52,11 @@ final class Node {
     return connection != null && connection.unsentOperations.isOverloaded(nowNanos);
   }
 
+  /** Returns whether the latest handshake of any event loop showed a release after 0.4.0. */
+  boolean isCurrentRelease() {
+    return dispatcher.config.cluster().isCurrentRelease(address);
+  }
+
   boolean isUnsuitable() {
     return connection != null && connection.isUnsuitable;
   }

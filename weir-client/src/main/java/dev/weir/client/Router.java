@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the node for each attempt. Event loop only. */
@@ -92,6 +93,16 @@ final class Router {
     // Any node accepts any key. The offset spreads the failed ranges over the members.
     return selectBest(
         best, members, operation.slot * members.length / Slots.SLOT_COUNT, operation, nowNanos);
+  }
+
+  boolean hasMemberOfCurrentRelease() {
+    return Stream.of(members).anyMatch(Node::isCurrentRelease);
+  }
+
+  /** As {@link #selectNode}, among all members that have {@link Node#isCurrentRelease}. */
+  @Nullable Node selectMemberOfCurrentRelease(Operation<?> operation, long nowNanos) {
+    Node[] candidates = Stream.of(members).filter(Node::isCurrentRelease).toArray(Node[]::new);
+    return selectBest(null, candidates, Math.max(0, operation.slot), operation, nowNanos);
   }
 
   /** Falls back to a replica that {@link NodeHealth#mayBePaused}. */

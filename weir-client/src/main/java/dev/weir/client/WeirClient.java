@@ -71,7 +71,7 @@ public final class WeirClient implements AutoCloseable {
    * Writes have their own connections. On a shared one, their replies would wait behind large
    * results, and a node would hold each read until another caller's write of its key has ended.
    */
-  private final Dispatcher[] writeDispatchers;
+  final Dispatcher[] writeDispatchers;
 
   private final Dispatcher[] readDispatchers;
   private final List<Dispatcher> dispatchers;
@@ -369,7 +369,10 @@ public final class WeirClient implements AutoCloseable {
   private <T> CompletableFuture<T> submitBySlot(int slot, Command<T> command) {
     Dispatcher[] group = command instanceof WriteCommand ? writeDispatchers : readDispatchers;
     int index = refresher.getTopology().getEventLoopIndex(slot, group.length);
-    return group[index].submit(new Operation<>(command, slot, List.of()));
+    Long startNanos = command instanceof WriteCommand write ? write.options().startNanos : null;
+    return group[index].submit(
+        new Operation<>(
+            command, slot, List.of(), startNanos == null ? System.nanoTime() : startNanos));
   }
 
   private <T> CompletableFuture<T> submitToNode(InetSocketAddress node, Command<T> command) {

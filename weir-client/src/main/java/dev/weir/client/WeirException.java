@@ -63,4 +63,8 @@ public abstract sealed class WeirException extends RuntimeException
       default -> new OutcomeUnknownException(ErrorCode.ERR, error.text());
     };
   }
+
+  boolean isUnknownOption() {
+    return code == ErrorCode.ERR && getDetail().startsWith("unknown option");
+  }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteOptions {
   /** Replaces nothing and never expires. */
-  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0);
+  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0, null);
 
   final byte @Nullable [] writer;
   final long epoch;
@@ -24,17 +24,22 @@ public final class WriteOptions {
   /** 0 means no expiry. */
   final long ttlSeconds;
 
+  /** Null if the timeout starts at the call. */
+  final @Nullable Long startNanos;
+
   private WriteOptions(
       byte @Nullable [] writer,
       long epoch,
       long sequence,
       @Nullable String context,
-      long ttlSeconds) {
+      long ttlSeconds,
+      @Nullable Long startNanos) {
     this.writer = writer;
     this.epoch = epoch;
     this.sequence = sequence;
     this.context = context;
     this.ttlSeconds = ttlSeconds;
+    this.startNanos = startNanos;
   }
 
   /**
@@ -47,7 +52,7 @@ public final class WriteOptions {
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence must be 0 or more, got " + sequence);
     }
-    return new WriteOptions(requireNonNull(writer, "writer").clone(), 0, sequence, null, 0);
+    return new WriteOptions(requireNonNull(writer, "writer").clone(), 0, sequence, null, 0, null);
   }
 
   /** As {@link #ofWriter(byte[], long)}, with {@code writer} encoded as UTF-8. */
@@ -63,7 +68,7 @@ public final class WriteOptions {
   /** Returns a copy that also replaces the siblings that {@code context} had seen. */
   public WriteOptions withContext(String context) {
     return new WriteOptions(
-        writer, epoch, sequence, requireNonNull(context, "context"), ttlSeconds);
+        writer, epoch, sequence, requireNonNull(context, "context"), ttlSeconds, startNanos);
   }
 
   /**
@@ -77,7 +82,7 @@ public final class WriteOptions {
     if (newEpoch < 0) {
       throw new IllegalArgumentException("epoch must be 0 or more, got " + newEpoch);
     }
-    return new WriteOptions(writer, newEpoch, sequence, context, ttlSeconds);
+    return new WriteOptions(writer, newEpoch, sequence, context, ttlSeconds, startNanos);
   }
 
   /** Returns a copy whose value expires after {@code ttl}, rounded up to whole seconds. */
@@ -86,6 +91,15 @@ public final class WriteOptions {
       throw new IllegalArgumentException("ttl must be positive, got " + ttl);
     }
     return new WriteOptions(
-        writer, epoch, sequence, context, ttl.plusSeconds(1).minusNanos(1).toSeconds());
+        writer, epoch, sequence, context, ttl.plusSeconds(1).minusNanos(1).toSeconds(), startNanos);
+  }
+
+  /**
+   * Returns a copy whose timeout starts at {@code newStartNanos}, a recent result of {@link
+   * System#nanoTime}. It is meant for proxies: a pause between their own check of a request's age
+   * and the call must not renew the request.
+   */
+  public WriteOptions withStartNanos(long newStartNanos) {
+    return new WriteOptions(writer, epoch, sequence, context, ttlSeconds, newStartNanos);
   }
 }

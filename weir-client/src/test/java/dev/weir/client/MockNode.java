@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.ClusterFingerprint;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespWriter;
@@ -46,6 +47,8 @@ final class MockNode {
   volatile boolean recording = true;
 
   volatile String clusterInfo = "cluster_state:ok\r\nweir_cluster_fingerprint:0a\r\n";
+
+  volatile String heartbeatReply = OK;
 
   /** The context of {@link ClusterFingerprint#KEY}. */
   volatile String fingerprint = "0a";
@@ -192,8 +195,12 @@ final class MockNode {
           RespWriter.writeBulkString(output, clusterInfo);
           return;
         }
+        boolean isHeartbeatField =
+            name.equals("CLIENT")
+                && new String(arguments[2], UTF_8).equals(Heartbeats.CLIENT_FIELD);
+        String reply = isHeartbeatField ? heartbeatReply : OK;
         output.writeCharSequence(
-            authenticated ? OK : "-NOAUTH wrong or missing password\r\n", UTF_8);
+            authenticated ? reply : "-NOAUTH wrong or missing password\r\n", UTF_8);
         return;
       }
       long index = nextIndex++;

@@ -42,6 +42,7 @@ final class ClientUpstream implements Upstream {
   /** A reply does not show the generated actor of a write without a writer. */
   private static final Actor NO_WRITER = new Actor(false, new byte[0]);
 
+  private final EventLoop loop;
   private final WeirClient client;
   private final ClusterMonitor monitor;
   private final PendingRequests writes;
@@ -49,6 +50,7 @@ final class ClientUpstream implements Upstream {
   private boolean isDraining;
 
   private ClientUpstream(EventLoop loop, ValueBudget budget, WeirClient client, Duration timeout) {
+    this.loop = loop;
     this.client = client;
     monitor = new ClusterMonitor(client);
     writes = new PendingRequests(loop, budget, timeout.toNanos());
@@ -77,11 +79,13 @@ final class ClientUpstream implements Upstream {
       long deadlineStartNanos,
       ResultCallback<WriteOutcome> callback) {
     if (request.checkLimits(callback)) {
-      writes.startRequest(() -> sendWrite(request), outcome -> 0, deadlineStartNanos, callback);
+      long startNanos = loop.getNanos(); // Precedes the check of the deadline.
+      writes.startRequest(
+          () -> sendWrite(request, startNanos), outcome -> 0, deadlineStartNanos, callback);
     }
   }
 
-  private CompletableFuture<WriteOutcome> sendWrite(WriteRequest request) {
+  private CompletableFuture<WriteOutcome> sendWrite(WriteRequest request, long startNanos) {
     byte[] writer = request.writer();
     byte[] context = request.context();
     byte[] value = request.value();
@@ -89,6 +93,7 @@ final class ClientUpstream implements Upstream {
         writer == null
             ? WriteOptions.NONE
             : WriteOptions.ofWriter(writer, request.sequence()).withEpoch(request.epoch());
+    options = options.withStartNanos(startNanos);
     if (context != null) {
       options = options.withContext(new String(context, ISO_8859_1));
     }

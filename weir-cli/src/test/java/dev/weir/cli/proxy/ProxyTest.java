@@ -11,9 +11,18 @@ import dev.weir.client.ChangeQuery;
 import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Heartbeats;
+import dev.weir.protocol.WriteOutcome;
 import dev.weir.server.ProxyServer;
 import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
+import dev.weir.server.resp.Upstream;
 import dev.weir.storage.StorageSettings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -53,6 +62,8 @@ class ProxyTest {
   private final int proxyPort = nodePort + 30;
   private final List<WeirServer> nodes = new ArrayList<>();
   private ProxyServer proxy;
+  private EventLoop proxyLoop;
+  private Upstream upstream;
 
   @BeforeAll
   @Timeout(120)
@@ -217,6 +228,60 @@ class ProxyTest {
   }
 
   @Test
+  void closesItsConnectionsAfterAPause() throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), proxyPort)) {
+      socket.getOutputStream().write("AUTH secret\r\n".getBytes(ISO_8859_1));
+      assertThat(socket.getInputStream().readNBytes(OK.length()))
+          .asString(ISO_8859_1)
+          .isEqualTo(OK);
+
+      proxyLoop.execute(() -> Polling.sleep(Duration.ofMillis(Bounds.MIN_GRACE_MS)));
+
+      socket.setSoTimeout(30_000);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  /** A turn reads the clock once, so its check of the deadline misses a pause within it. */
+  @Test
+  void sendsNoWriteAfterAPauseWithinItsTurn() throws IOException {
+    byte[] key = "paused".getBytes(ISO_8859_1);
+    var request = new WriteRequest(new Key(key), key, null, 0, 0, null, 0);
+    var result = new CompletableFuture<String>();
+    var callback =
+        new ResultCallback<WriteOutcome>() {
+          @Override
+          public void onSuccess(WriteOutcome outcome) {
+            result.complete(outcome.name());
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            result.complete(message);
+          }
+        };
+
+    proxyLoop.execute(
+        () ->
+            proxyLoop.runWithCachedTime(
+                () -> {
+                  Polling.sleep(Duration.ofSeconds(2));
+                  upstream.write(request, proxyLoop.getNanos(), proxyLoop.getNanos(), callback);
+                  Polling.sleep(Duration.ofSeconds(1));
+                }));
+
+    assertThat(result.join()).isNotIn("OK", "HINTED");
+    assertThat(sendCommands(nodePort, "GET paused")).isEqualTo("$-1\r\n");
+  }
+
+  @Test
+  void announcesTheHeartbeatTimeout() throws IOException {
+    String command = "CLIENT SETINFO " + Heartbeats.CLIENT_FIELD + " 1";
+    assertThat(sendCommands(nodePort, command)).isEqualTo(":" + Bounds.DEFAULT_GRACE_MS + "\r\n");
+    assertThat(sendCommands(proxyPort, command)).isEqualTo(":" + Bounds.MIN_GRACE_MS + "\r\n");
+  }
+
+  @Test
   void enforcesThePasswords() throws IOException {
     assertThat(
             sendWithoutPassword(
@@ -253,10 +318,21 @@ class ProxyTest {
   }
 
   private ProxyServer startProxy(String listen, Map<String, String> environment) {
-    return ProxyServer.start(
+    ProxyServer.Options options =
         CommandLine.populateCommand(
                 new ProxyCommand(), "--listen", listen, "--host", "127.0.0.1:" + nodePort)
-            .createOptions(environment));
+            .createOptions(environment);
+    return ProxyServer.start(
+        new ProxyServer.Options(
+            options.listen(),
+            options.advertisedHost(),
+            options.settings(),
+            options.environment(),
+            (loop, budget) -> {
+              upstream = options.connector().apply(loop, budget);
+              proxyLoop = loop;
+              return upstream;
+            }));
   }
 
   private static void waitForReplies(int port, String pattern, String... commands)

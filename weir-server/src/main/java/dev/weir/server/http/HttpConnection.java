@@ -5,6 +5,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.server.data.RequestException;
+import dev.weir.server.loop.StaleInputGuard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -274,6 +275,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     body = new ByteArrayOutputStream();
     if (refusal != null) {
       sendResult(context, head, refusal.toReply());
+    } else if (isWrite && !StaleInputGuard.isInputCurrent(context.channel())) {
+      isKeepAlive = false;
+      sendReply(context, ABANDONED);
     } else if (match != null && head != null) {
       Route route = isRead ? skipIfDisconnected(match.route()) : match.route();
       runRoute(context, route, head, bytes);

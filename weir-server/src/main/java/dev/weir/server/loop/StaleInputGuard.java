@@ -52,16 +52,40 @@ public final class StaleInputGuard extends ChannelInboundHandlerAdapter {
       channel.close();
       return;
     }
-    channels.add(channel);
-    channel.closeFuture().addListener(closed -> channels.remove(channel));
     channel.pipeline().addLast(this);
     acceptor.accept(channel);
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Channel channel = context.channel();
+    channels.add(channel);
+    channel.closeFuture().addListener(closed -> channels.remove(channel));
+  }
+
+  /** Returns {@code maxPauseMs} of the channel's guard, or 0 if it has none. */
+  public static long getMaxPauseMs(Channel channel) {
+    StaleInputGuard guard = channel.pipeline().get(StaleInputGuard.class);
+    return guard == null ? 0 : guard.maxPauseMs;
+  }
+
+  /**
+   * Returns whether input that {@code channel} has buffered may still run. Call it after reading
+   * the time at which that input's deadline starts, so that a later pause expires the input.
+   */
+  public static boolean isInputCurrent(Channel channel) {
+    StaleInputGuard guard = channel.pipeline().get(StaleInputGuard.class);
+    if (guard == null) {
+      return channel.isOpen();
+    }
+    guard.closeAfterPause();
+    return guard.channels.contains(channel);
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     closeAfterPause();
-    if (context.channel().isOpen()) {
+    if (channels.contains(context.channel())) {
       context.fireChannelRead(message);
     } else {
       ReferenceCountUtil.release(message);
@@ -89,7 +113,9 @@ public final class StaleInputGuard extends ChannelInboundHandlerAdapter {
     lastRunWallMs = wallMs;
     if (pauseMs >= maxPauseMs && !channels.isEmpty()) {
       LOG.warn("closing {} client connections after a pause of {} ms", channels.size(), pauseMs);
-      List.copyOf(channels).forEach(Channel::close);
+      List<Channel> staleChannels = List.copyOf(channels);
+      channels.clear(); // With TLS, a channel stays open until its close_notify is flushed.
+      staleChannels.forEach(Channel::close);
     }
   }
 }

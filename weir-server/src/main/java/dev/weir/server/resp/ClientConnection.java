@@ -4,6 +4,7 @@ import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RespProtocolException;
+import dev.weir.server.loop.StaleInputGuard;
 import dev.weir.server.resp.DeadlinePolicy.InputWait;
 import dev.weir.server.resp.DeadlinePolicy.Receipt;
 import dev.weir.server.resp.InputQueue.Chunk;
@@ -87,6 +88,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             channel.remoteAddress(),
             dispatcher.isPasswordRequired(),
             connectedNanos);
+    session.heartbeatTimeoutMs = StaleInputGuard.getMaxPauseMs(channel);
     limits = new PipelineLimits(resources, session);
     lastOutputProgressNanos = connectedNanos;
   }
@@ -98,12 +100,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    long nowNanos = scheduler.getNanos();
+    closeIfHeartbeatsAreMissed(nowNanos);
     if (session.isClosing) {
       // Input was discarded, so these bytes may start inside a value.
       ((ByteBuf) message).release();
       return;
     }
-    long nowNanos = scheduler.getNanos();
     session.lastInputNanos = nowNanos;
     session.receivedBytes += ((ByteBuf) message).readableBytes();
     input.addChunk((ByteBuf) message, readSizer.isLastReadFull(), nowNanos);
@@ -119,6 +122,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     requestTurn();
   }
 
+  private void closeIfHeartbeatsAreMissed(long nowNanos) {
+    long silenceMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - session.lastInputNanos);
+    if (session.sendsHeartbeats && !session.isClosing && silenceMs >= session.heartbeatTimeoutMs) {
+      LOG.info("closing client {}: no heartbeat for {} ms", channel.remoteAddress(), silenceMs);
+      closeConnection();
+    }
+  }
+
   private boolean isReadSizeLimited() {
     return !isAuthenticated()
         || (scheduler.isInputFull()
@@ -129,6 +140,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     isTurnRequested = false;
     isWaiting = false;
     long readyNanos = turnRequestNanos;
+    if (hasInput() && !StaleInputGuard.isInputCurrent(channel)) {
+      endInput();
+    }
     replies.startTurn();
     session.sequencer.startTurn();
     resources
@@ -372,6 +386,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (session.isAuthenticated()) {
       authenticationStartNanos = nowNanos;
     }
+    closeIfHeartbeatsAreMissed(nowNanos);
     dispatcher.sessions().refreshPermission(session);
     if (!replies.hasPendingOutput() || replies.getSentBytes() != lastSentBytes) {
       lastSentBytes = replies.getSentBytes();

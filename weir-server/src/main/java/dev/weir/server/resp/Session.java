@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.RoutingNotice;
 import dev.weir.server.config.Credentials.Permission;
 import java.net.SocketAddress;
@@ -47,6 +48,12 @@ final class Session {
 
   /** The client has set {@link RoutingNotice#CLIENT_FIELD}. */
   boolean acceptsRoutingNotices;
+
+  /** The client has set {@link Heartbeats#CLIENT_FIELD}. */
+  boolean sendsHeartbeats;
+
+  /** 0 if the port has no such timeout. */
+  long heartbeatTimeoutMs;
 
   /** The client has sent {@code READONLY STALE}. */
   boolean allowsStaleBatches;

@@ -4,6 +4,7 @@ import static dev.weir.server.data.Arguments.matchesKeyword;
 import static dev.weir.server.data.Arguments.quoteArgument;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.RetryAdvice;
@@ -124,6 +125,10 @@ record SessionCommands(Authenticator authenticator, ClientAdministration clients
       return ReplyWriter.ofInteger(session.id);
     }
     if (matchesSubcommand(arguments, "SETINFO", 2)) {
+      if (matchesKeyword(arguments[2], Heartbeats.CLIENT_FIELD) && session.heartbeatTimeoutMs > 0) {
+        session.sendsHeartbeats = true;
+        return ReplyWriter.ofInteger(session.heartbeatTimeoutMs);
+      }
       session.retriesKeys |= matchesKeyword(arguments[2], RetryAdvice.RETRIES_KEYS_FIELD);
       session.acceptsRoutingNotices |= matchesKeyword(arguments[2], RoutingNotice.CLIENT_FIELD);
       return ReplyWriter.OK;

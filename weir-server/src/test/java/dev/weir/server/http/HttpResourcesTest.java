@@ -8,16 +8,20 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials;
+import dev.weir.server.loop.StaleInputGuard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpResponse;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -189,6 +193,39 @@ class HttpResourcesTest {
     assertThat(sendRequest(openConnection(), formatPut("/data", 0)))
         .as("response to a write on a new connection")
         .contains(" 200 ");
+  }
+
+  /** The write is already decoded, and waits for the reply of the read. */
+  @Test
+  void runsNoPipelinedWriteAfterAPause() {
+    long maxPauseMs = 1_000;
+    EmbeddedChannel channel = openConnection();
+    var guard = new StaleInputGuard(channel.eventLoop(), maxPauseMs, unused -> {});
+    var responses = new ArrayList<Object>();
+    var pause =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            if (message instanceof HttpResponse response
+                && responses.add(response.status().code())) {
+              new CompletableFuture<Void>()
+                  .completeOnTimeout(null, maxPauseMs, TimeUnit.MILLISECONDS)
+                  .join();
+            }
+            context.write(message, promise);
+          }
+        };
+    String lastName = channel.pipeline().lastContext().name();
+    // The guard is last, so that it sees no read before the connection does.
+    channel.pipeline().addBefore(lastName, "pause", pause).addLast(guard);
+
+    channel
+        .pipeline()
+        .fireChannelRead(Unpooled.copiedBuffer(READ + "PUT /data HTTP/1.1\r\n\r\n", ISO_8859_1));
+    channel.runPendingTasks();
+
+    assertThat(responses).containsOnlyOnce(200);
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test
