@@ -34,6 +34,10 @@ Equality of whole vectors failed at seed 254: the order decides whether a range 
 **Cost.** A program with a new writer id for each connection now gets `SIBLINGS` after 16,384 of them on one key. That key's write rate falls to 24 a second before then, and [VE-31](VE-31.md) was a bug of this fix.
 By reading, a delete does not cover an omitted value whose replacement is on no quorum yet, so that value can show until the replacement arrives. No format changes.
 
+**The omitted value, in 0.4.1.** A quorum read now omits last the writers of which one copy still holds a version, and then those in which its copies differ. Any other writer's replacement is on a quorum.
+`ManyWritersTest` failed without that, for point reads and ranges. A `STALE` read, and copies that differ in over 256 writers, still omit by age (`KeyStateTest.contextOfManyWritersCovers…`).
+Writing only the omitted markers back was rejected by reasoning: they would remove a value whose replacement is on one disk.
+
 **The marker limit is a known issue.** It breaks the promise that a key accepts writes again after collection or a write with its context, as an independent review of the promises (a model) found.
 By the proof above, a bounded key must break that promise or revive a deleted value, and a refusal loses nothing. Markers outside the key's state could keep both, and were not built.
 `WriteRuleTest.keyAtTheMarkerLimitAcceptsANewWriterWithItsCurrentContext` is expected to fail, and gets `TOO_MUCH_METADATA`.

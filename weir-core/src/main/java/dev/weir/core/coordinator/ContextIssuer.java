@@ -10,12 +10,15 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadContext;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.VersionVector;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Creates the context tokens that {@code node} gives to clients. */
 public record ContextIssuer(NodeContext node, Topology topology) {
   /** A view that may be outdated raises no floor, because its loss epoch may have ended. */
-  byte[] createToken(Key key, KeyState state, long watermarkMs, ReadTime time) {
+  byte[] createToken(
+      Key key, KeyState state, long watermarkMs, ReadTime time, Supplier<List<KeyState>> copies) {
     ClusterOrigin floorOrigin = topology.isReplayingViews() ? null : getView().getGeneratedOrigin();
     return createToken(
         key,
@@ -24,7 +27,8 @@ public record ContextIssuer(NodeContext node, Topology topology) {
             Math.min(watermarkMs, getView().getFences().maxFloorMs()),
             time,
             node.keyLimits(),
-            floorOrigin));
+            floorOrigin,
+            copies));
   }
 
   byte[] createToken(Key key, VersionVector context) {

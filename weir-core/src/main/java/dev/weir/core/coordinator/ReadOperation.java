@@ -447,7 +447,14 @@ final class ReadOperation extends Operation<ReadResult> {
     ReadTime time = source == ReadSource.STALE ? stamps.getStaleReadTime() : stamps.getReadTime();
     try {
       ReadResult result =
-          ReadResult.of(dispatcher.contextIssuer, key, state, watermarkMs, time, source);
+          ReadResult.of(
+              dispatcher.contextIssuer,
+              key,
+              state,
+              watermarkMs,
+              time,
+              source,
+              () -> countedCopies.stream().map(ReplicaCopy::state).toList());
       stateListener.accept(state);
       if (result.isLoaded()) {
         succeed(result);

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What a client sees of a key.
@@ -28,6 +29,7 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
   private static final Comparator<Version> NEWEST_FIRST =
       Comparator.comparingLong(Version::writtenAtMs).thenComparing(Version::dot).reversed();
 
+  /** For the state of one copy, or of equal ones. */
   public static ReadResult of(
       ContextIssuer issuer,
       Key key,
@@ -35,11 +37,24 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
       long watermarkMs,
       ReadTime time,
       ReadSource source) {
+    return of(issuer, key, state, watermarkMs, time, source, List::of);
+  }
+
+  /** {@code copies} supplies the states of which {@code state} is the merge. */
+  public static ReadResult of(
+      ContextIssuer issuer,
+      Key key,
+      KeyState state,
+      long watermarkMs,
+      ReadTime time,
+      ReadSource source,
+      Supplier<List<KeyState>> copies) {
     List<Version> siblings = new ArrayList<>(state.selectVisibleVersions(watermarkMs).versions());
     ReadTime keyTime = time.withKey(key);
     siblings.removeIf(version -> !keyTime.isLive(version));
     siblings.sort(NEWEST_FIRST);
-    return new ReadResult(issuer.createToken(key, state, watermarkMs, keyTime), siblings, source);
+    return new ReadResult(
+        issuer.createToken(key, state, watermarkMs, keyTime, copies), siblings, source);
   }
 
   public long getValueBytes() {

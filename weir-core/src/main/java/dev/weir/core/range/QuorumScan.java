@@ -18,9 +18,12 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.core.version.RestorePeriod;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,8 +56,13 @@ final class QuorumScan {
    * The merged page.
    *
    * @param omittedKey the page's last key, if a replica omitted its state; it then has no entry
+   * @param copies lists each replica's state of a key of the page
    */
-  record Result(KeyPage page, long watermarkMs, @Nullable Key omittedKey) {}
+  record Result(
+      KeyPage page,
+      long watermarkMs,
+      @Nullable Key omittedKey,
+      Function<Key, List<KeyState>> copies) {}
 
   private final Dependencies dependencies;
   private final EventLoop loop;
@@ -263,13 +271,25 @@ final class QuorumScan {
   private Result createResult(KeyPage page) {
     long watermarkMs =
         responses.values().stream().mapToLong(Response::watermarkMs).max().orElseThrow();
+    List<KeyPage> copies = responses.values().stream().map(Response::page).toList();
+    Function<Key, List<KeyState>> listCopies =
+        key -> copies.stream().map(copy -> findState(copy, key)).toList();
     Key omittedKey = findOmittedKey(page);
     if (omittedKey == null) {
-      return new Result(page, watermarkMs, null);
+      return new Result(page, watermarkMs, null, listCopies);
     }
     List<KeyEntry> entries =
         page.entries().stream().takeWhile(entry -> !entry.key().equals(omittedKey)).toList();
-    return new Result(new KeyPage(entries, omittedKey), watermarkMs, omittedKey);
+    return new Result(new KeyPage(entries, omittedKey), watermarkMs, omittedKey, listCopies);
+  }
+
+  private KeyState findState(KeyPage page, Key key) {
+    int index =
+        Collections.binarySearch(
+            page.entries(),
+            new KeyEntry(key, KeyState.EMPTY),
+            Comparator.comparing(KeyEntry::key, range.getScanOrder()));
+    return index < 0 ? KeyState.EMPTY : page.entries().get(index).state();
   }
 
   /**

@@ -107,7 +107,7 @@ final class RangeOperation {
       if (counter.isFull()) {
         return finishAt(entries.get(entries.size() - 1).key());
       }
-      addEntry(entry.key(), entry.state(), scan.watermarkMs());
+      addEntry(entry.key(), entry.state(), scan);
     }
     if (scan.omittedKey() != null) {
       return counter.isFull()
@@ -131,7 +131,8 @@ final class RangeOperation {
         : scanAfter(lastKey);
   }
 
-  private void addEntry(Key key, KeyState state, long watermarkMs) {
+  private void addEntry(Key key, KeyState state, QuorumScan.Result scan) {
+    long watermarkMs = scan.watermarkMs();
     if (!isClockConfirmed && state.hasExpiringVersion()) {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
@@ -139,7 +140,13 @@ final class RangeOperation {
     if (time.withKey(key).hasLiveVersion(state.selectVisibleVersions(watermarkMs))) {
       ReadResult result =
           ReadResult.of(
-              coordinator.getContextIssuer(), key, state, watermarkMs, time, ReadSource.QUORUM);
+              coordinator.getContextIssuer(),
+              key,
+              state,
+              watermarkMs,
+              time,
+              ReadSource.QUORUM,
+              () -> scan.copies().apply(key));
       if (query.selectsKey(key, result.siblings())) {
         counter.addKey(key, state);
         entries.add(new RangeResult.Entry(key, result));

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,16 @@ public final class ReadContext {
     return createContext(state, watermarkMs, time, limits, ClusterOrigin.LOCAL);
   }
 
+  /** As the other overload, for a state of one copy. */
+  public static VersionVector createContext(
+      KeyState state,
+      long watermarkMs,
+      ReadTime time,
+      KeyLimits limits,
+      @Nullable ClusterOrigin floorOrigin) {
+    return createContext(state, watermarkMs, time, limits, floorOrigin, List::of);
+  }
+
   /**
    * Leaves out the expired versions and those that another origin hides: a wrong wall clock may
    * have hidden a live one from the reader.
@@ -41,13 +52,15 @@ public final class ReadContext {
    * @param watermarkMs {@code state} reflects every acknowledged write below this horizon, apart
    *     from those that were lost before the current loss epoch
    * @param floorOrigin that of the current loss epoch, whose floor alone may rise; null if unknown
+   * @param copies supplies the states of which {@code state} is the merge, if it has many actors
    */
   public static VersionVector createContext(
       KeyState state,
       long watermarkMs,
       ReadTime time,
       KeyLimits limits,
-      @Nullable ClusterOrigin floorOrigin) {
+      @Nullable ClusterOrigin floorOrigin,
+      Supplier<List<KeyState>> copies) {
     KeyState collected = state.collect(watermarkMs);
     boolean hasSharedActorId = collected.vector().hasSharedActorId();
     Predicate<Version> isHidden =
@@ -61,7 +74,8 @@ public final class ReadContext {
                 collected, collected.retainVersions(isHidden.negate()).versions())
             : collected.applyFloors(computeFloors(collected, watermarkMs, isHidden, floorOrigin));
     VersionVector context =
-        removeVersions(omitOldActors(floored, limits.retainedWriterCount(), floorOrigin), isHidden);
+        removeVersions(
+            omitOldActors(floored, limits.retainedWriterCount(), floorOrigin, copies), isHidden);
     if (hasSharedActorId) {
       context = WriterBranches.omitEndedMarkers(collected, context);
     }
@@ -87,26 +101,61 @@ public final class ReadContext {
 
   /**
    * Bounds a context, which must fit an HTTP header, by omitting actors that no floor will drop.
-   * Their writes are already replaced, and the replicas keep their entries.
+   * Their writes are already replaced, and the replicas keep their entries. The actors whose
+   * replacement is not on all {@code copies} are omitted last.
    */
   private static KeyState omitOldActors(
-      KeyState state, int retainedCount, @Nullable ClusterOrigin floorOrigin) {
+      KeyState state,
+      int retainedCount,
+      @Nullable ClusterOrigin floorOrigin,
+      Supplier<List<KeyState>> copies) {
     VersionVector vector = state.vector();
     if (vector.getActorCount() <= Math.min(retainedCount, RETAINED_FROZEN_COUNT)) {
       return state;
     }
     Set<Actor> omittedActors =
         Stream.concat(
-                listLatestFirst(vector, it -> it.isWriter() && it.origin().isLocal()).stream()
-                    .skip(retainedCount),
-                listLatestFirst(vector, it -> isFrozen(it, floorOrigin)).stream()
-                    .skip(RETAINED_FROZEN_COUNT))
+                streamOmittedCoverages(
+                    listLatestFirst(vector, it -> it.isWriter() && it.origin().isLocal()),
+                    retainedCount,
+                    copies),
+                streamOmittedCoverages(
+                    listLatestFirst(vector, it -> isFrozen(it, floorOrigin)),
+                    RETAINED_FROZEN_COUNT,
+                    copies))
             .map(Coverage::actor)
             .collect(Collectors.toCollection(HashSet::new));
     state.versions().forEach(version -> omittedActors.remove(version.dot().actor()));
     List<Coverage> coverages =
         vector.coverages.stream().filter(it -> !omittedActors.contains(it.actor())).toList();
     return new KeyState(new VersionVector(coverages, vector.floors), state.versions());
+  }
+
+  /** The sort is stable, so the latest actors stay among those of equal rank. */
+  private static Stream<Coverage> streamOmittedCoverages(
+      List<Coverage> latestFirst, int retainedCount, Supplier<List<KeyState>> copies) {
+    if (latestFirst.size() <= retainedCount) {
+      return Stream.empty();
+    }
+    List<KeyState> states = copies.get();
+    Set<Actor> heldActors =
+        states.stream()
+            .flatMap(state -> state.versions().stream())
+            .map(version -> version.dot().actor())
+            .collect(Collectors.toSet());
+    Set<Actor> unequalActors =
+        latestFirst.stream()
+            .filter(
+                it ->
+                    !states.stream()
+                        .allMatch(state -> it.equals(state.vector().findCoverage(it.actor()))))
+            .map(Coverage::actor)
+            .collect(Collectors.toSet());
+    return latestFirst.stream()
+        .sorted(
+            Comparator.comparing((Coverage it) -> !heldActors.contains(it.actor()))
+                .thenComparing(it -> !unequalActors.contains(it.actor())))
+        .skip(retainedCount);
   }
 
   private static boolean isFrozen(Actor actor, @Nullable ClusterOrigin floorOrigin) {

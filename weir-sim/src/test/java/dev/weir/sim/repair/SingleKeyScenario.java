@@ -102,11 +102,7 @@ abstract class SingleKeyScenario {
   List<String> readValues(ReadPath path, List<SimulatedHost> hosts) {
     SimulatedHost coordinator = hosts.get(0);
     if (path == ReadPath.RANGE) {
-      var range = new Response<RangeResult>();
-      Key key = Key.of(KEY);
-      var query = new RangeQuery(key, KeyRange.ofPrefix(key.getOrderHash(), new byte[0], false), 3);
-      coordinator.getNode().getRanges().readRange(query, coordinator.getLoop().getNanos(), range);
-      return cluster.waitForResponse(range).getResult().entries().stream()
+      return readRange(coordinator).stream()
           .flatMap(entry -> decodeValues(entry.result()).stream())
           .toList();
     }
@@ -121,6 +117,14 @@ abstract class SingleKeyScenario {
       }
     }
     return cluster.readValues(coordinator, KEY);
+  }
+
+  List<RangeResult.Entry> readRange(SimulatedHost coordinator) {
+    var range = new Response<RangeResult>();
+    Key key = Key.of(KEY);
+    var query = new RangeQuery(key, KeyRange.ofPrefix(key.getOrderHash(), new byte[0], false), 3);
+    coordinator.getNode().getRanges().readRange(query, coordinator.getLoop().getNanos(), range);
+    return cluster.waitForResponse(range).getResult().entries();
   }
 
   private static List<String> decodeValues(ReadResult result) {
