@@ -100,6 +100,15 @@ final class DeltaFactory {
     return createDelta(request, replaced.merge(generated.expired()), time, generated.dot());
   }
 
+  /** As {@link DotGenerator#tryReserveSingleDot}. */
+  boolean tryReserveSingleDot(WriteRequest request, DotGenerator generator) {
+    return generator.tryReserveSingleDot(
+        request.key(),
+        request.value() == null ? 0 : getTtlMs(request),
+        graceMs,
+        TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos()));
+  }
+
   /** As {@link #generateDelta}, with {@link DotGenerator#generateSingleDot}. */
   KeyState generateSingleDelta(
       WriteRequest request, VersionVector replaced, DotGenerator generator) {

@@ -117,8 +117,15 @@ final class DotAllocator {
     }
   }
 
-  /** Ends the wait of a write for its witnesses. The copy of any holder then counts. */
+  /**
+   * Ends the wait of a write for its witnesses, unless its key has had too many such writes. The
+   * copy of any holder then counts.
+   */
   void assignSingleDot(WriteOperation write) {
+    if (!write.delta.tryReserveSingleDot(generator)) {
+      advanceWrite(write);
+      return;
+    }
     removeWrite(write);
     KeyState delta = write.tryGenerateDelta(it -> it.generateSingleDelta(generator));
     if (delta != null) {

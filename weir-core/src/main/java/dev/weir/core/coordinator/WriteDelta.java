@@ -97,6 +97,11 @@ final class WriteDelta {
     return deltaFactory.generateDelta(Objects.requireNonNull(request), replaced, source, scope);
   }
 
+  /** As {@link DotGenerator#tryReserveSingleDot}. */
+  boolean tryReserveSingleDot(DotGenerator source) {
+    return deltaFactory.tryReserveSingleDot(Objects.requireNonNull(request), source);
+  }
+
   /** As {@link #generateDelta}, with {@link DotGenerator#generateSingleDot}. */
   KeyState generateSingleDelta(DotGenerator source) {
     return deltaFactory.generateSingleDelta(Objects.requireNonNull(request), replaced, source);

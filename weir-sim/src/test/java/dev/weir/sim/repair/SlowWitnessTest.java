@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.runtime.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,9 +19,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SlowWitnessTest {
   /** The median latency follows the delay within 10 s. */
   @ParameterizedTest
-  @CsvSource({"4, 170, 10", "8, 170, 10", "4, 200, 0", "8, 200, 0", "4, 300, 0", "8, 300, 0"})
+  @CsvSource({
+    "4, 170, 10, 0",
+    "8, 170, 10, 0",
+    "4, 200, 0, 0",
+    "8, 200, 0, 0",
+    "4, 300, 0, 0",
+    "8, 300, 0, 0",
+    "8, 300, 0, 2"
+  })
   void everyWriteIsAcknowledgedWhileAllPeersAreSlow(
-      int nodeCount, long maxFrameDelayMs, int waitSeconds) {
+      int nodeCount, long maxFrameDelayMs, int waitSeconds, long ttlSeconds) {
     var fixture =
         new RepairFixture(SimulatedCluster.builder().nodeCount(nodeCount).partitionCount(8));
     SimulatedCluster cluster = fixture.cluster;
@@ -28,7 +38,7 @@ class SlowWitnessTest {
 
     List<Response<WriteOutcome>> responses = new ArrayList<>();
     for (int index = 0; index < 200; index++) {
-      var request = new WriteRequest(Key.of("key" + index), new byte[1], null, 0, null, 0);
+      var request = new WriteRequest(Key.of("key" + index), new byte[1], null, 0, null, ttlSeconds);
       responses.add(cluster.submitWrite(cluster.getHosts().get(0), request));
       fixture.runSeconds(0.025);
     }
@@ -37,5 +47,24 @@ class SlowWitnessTest {
     assertThat(responses.stream().filter(response -> !response.isSuccess()).count())
         .as("failed writes")
         .isZero();
+  }
+
+  /** Each write waits for its witnesses for longer than a write to an idle key does. */
+  @Test
+  void streamOfExpiringValuesToOneKeyStaysBelowTheMetadataLimitOnASlowNetwork() {
+    var fixture = new RepairFixture(SimulatedCluster.builder().nodeCount(3).partitionCount(8));
+    SimulatedCluster cluster = fixture.cluster;
+    cluster.getNetwork().setConditions(new SimulatedNetwork.Conditions(0, 0, 1, 280));
+
+    List<Response<WriteOutcome>> responses = new ArrayList<>();
+    for (int index = 0; index < 800; index++) {
+      var request = new WriteRequest(Key.of("key"), new byte[1], null, 0, null, 1);
+      responses.add(cluster.submitWrite(cluster.getHosts().get(0), request));
+      fixture.runSeconds(0.05);
+    }
+
+    responses.forEach(cluster::waitForResponse);
+    assertThat(responses.stream().filter(it -> !it.isSuccess()).map(Response::getErrorCode))
+        .doesNotContain(ErrorCode.SIBLINGS);
   }
 }
