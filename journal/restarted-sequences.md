@@ -27,7 +27,7 @@ A marker covers the lower sequences whose horizon is at most its bound. The hori
 | Also extend the bound of a write whose lag becomes known | Reasoned. A lag is only an upper bound, so the extended marker could remove a restart. |
 
 **Cost.** Two nodes that reboot in isolation stamp with a lag. If that exceeds a write's TTL plus the grace period, the write no longer replaces the predecessor that the others took meanwhile.
-Both are siblings until the writer's next write. 0.4.0 had this limit too, but only beyond a further `node.absence_timeout_ms`. The nodes cannot tell that history from VE-53, which loses a value.
+Both are siblings until the writer's next write. 0.4.0 had this limit too, but only beyond a further `node.absence_timeout_ms`. The nodes [cannot tell](bugs/VE-53.md#why-040s-two-answers-cannot-return) that history from VE-53, which loses a value.
 
 A retry that follows its write's period is now a new write during an outage too. It used to get `OK` and stay invisible.
 

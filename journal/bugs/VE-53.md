@@ -13,5 +13,23 @@ Status: fixed, except as the [known issues](../../README.md#known-issues) state
 **The first fix was incomplete.** A coordinator that stamped a write again kept its old horizon. After a reboot in isolation, the ended marker still removed that write.
 The new seeds from 800,000,000 found it in 800000003 of `PURGES`. A writer's write now gets a current horizon (`expiredHigherSequenceKeepsALowerOneThatIsStampedAgain`).
 
-**Tests.** `LateSequenceTest.expiredHigherSequenceKeepsALowerOneThatWasWrittenDuringTheSamePartition` replaces the test that expected the loss.
+## Why 0.4.0's two answers cannot return
+
+**A lagging pair.** Two fallbacks reboot in isolation, and acknowledge sequence 9 with a TTL of 30 s. The replicas acknowledge sequence 8 after 60 s.
+
+| History | The fallbacks | Right result |
+|---|---|---|
+| 1 | Are down for 60 s, and then take sequence 9 | It replaces sequence 8. |
+| 2 | Start at once with wall clocks that are 60 s fast, take sequence 9, and are paused by their hypervisor for 60 s | Sequence 8 is a restart that got `OK`, and stays. |
+
+`StampClockTest.laggingWriteHasTheTimesOfAnEarlierWriteBeforeAPause` runs both. The write has the same stamp, wall time and recorded lag in each.
+A longer bound for lagging writes, by the measured jump, by wall time or by `node.absence_timeout_ms` as in 0.4.0, therefore loses sequence 8 in history 2. A wall-clock error would then decide which write wins.
+Refusing writes with a TTL on an unconfirmed clock would stop a vehicle's plain writes after every reboot with a member down. The sibling is the smallest error, so `KeyOracle.mayLagBeyondItsBound` keeps its excuse.
+
+**A late retry.** After the period, a retry and the first write of a restarted writer with the same sequence and value are the same request, and meet the same state. 0.4.0 answered `OK` during an outage, and hid both.
+That hides an acknowledged value in the second history. A refusal by the replicas that still hold the first attempt was rejected by reasoning: it refuses that writer until the outage ends, and a fallback would store the request anyway.
+
+## Tests
+
+`LateSequenceTest.expiredHigherSequenceKeepsALowerOneThatWasWrittenDuringTheSamePartition` replaces the test that expected the loss.
 `KeyOracle` let a marker remove a value at any time after a fault, and now only within its period. The promise check's `--partition` is deleted. Without the fix, seed 800000003 of `LONG_OUTAGES` failed.
