@@ -36,5 +36,4 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 All come from independent testers (models) or from seeds, and none is confirmed.
 
-- After an upgrade of 0.4.0 directories, ten earlier values survived their writer's delete. They are probably VE-54's values without a writer.
 - Three released Java clients had failures in a heavy `multiGet`, with no control on 0.4.0 nodes. The client of 0.2.0 still gets CL-64's unknown outcome.

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** `LateMarkers` preserved a value as a write without a writer, which no sequence replaces.
 
 **Fix.** It [keeps the writer and the position](../restarted-sequences.md#a-preserved-value), once every member runs 0.4.1.
-A value that 0.4.0 has preserved has only a hash of its writer and position, so only a context replaces it.
+A value that 0.4.0 has preserved has only a hash of its writer and position, so only a context replaces it, unless the key [still has the original's marker](VE-67.md).
 
 **Tests.** `LateMarkerTest.higherSequenceOfTheWriterReplacesThePreservedValue`, `CopyMergerTest`, and the former expected failure `WriteHorizonTest.unacknowledgedValueOfAnOldDiskKeepsItsWriter`.
 `KeyOracle` now rejects every value without its writer. Without the fix, seed 800001019 of `RESTORED_WRITES` failed.

@@ -251,13 +251,16 @@ public final class LateMarkers {
     return new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of(moved));
   }
 
-  private static KeyState removeWriter(KeyState copy, Version version) {
-    Dot dot = version.dot();
+  /** Returns the dot of a copy in the form of release 0.4.0. Its actor id has 8 bytes. */
+  static Dot deriveDotWithoutWriter(Dot dot) {
     long hash = Key.HASHER.hashLongLongToLong(dot.actor().getHash(), dot.getHash());
-    var actor = new Actor(false, ByteBuffer.allocate(Long.BYTES).putLong(hash).array());
+    return new Dot(new Actor(false, ByteBuffer.allocate(Long.BYTES).putLong(hash).array()), 0, 0);
+  }
+
+  private static KeyState removeWriter(KeyState copy, Version version) {
     Version moved =
         version
-            .withDot(new Dot(actor, 0, 0))
+            .withDot(deriveDotWithoutWriter(version.dot()))
             .withPayload(version.valueLength(), version.value(), /* newLocation= */ 0);
     return KeyState.ofWrite(moved, copy.getBoundMs(version), VersionVector.EMPTY);
   }

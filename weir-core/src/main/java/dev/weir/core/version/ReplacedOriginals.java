@@ -1,11 +1,13 @@
 package dev.weir.core.version;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a context that saw a value replace the copy that {@link LateMarkers} writes of it.
+ * Makes what replaces a value also replace the copy that {@link LateMarkers} writes of it.
  *
  * <p>A state <em>has replaced</em> an original if it has its marker, but neither its version nor a
  * higher sequence. Only a context leaves that, unless the state has collected the higher sequence.
@@ -31,11 +33,53 @@ public final class ReplacedOriginals {
 
   /**
    * Returns {@code merged} without the copies whose originals {@code operand}, which is a part of
-   * it, has replaced.
+   * it, has replaced. A copy without a writer is traced through its original's marker in {@code
+   * operand}, and removed if the merge brings a later sequence of that writer.
    *
    * @return {@code merged} if there are none
    */
   public static KeyState removeCopies(KeyState merged, KeyState operand) {
+    return removeCopiesWithoutWriter(removeBranchCopies(merged, operand), operand);
+  }
+
+  private static KeyState removeCopiesWithoutWriter(KeyState merged, KeyState operand) {
+    if (merged.versions().size() < 2 || !hasCopyWithoutWriter(merged)) {
+      return merged;
+    }
+    Set<Dot> replacedDots = new HashSet<>();
+    for (Version successor : merged.versions()) {
+      Dot dot = successor.dot();
+      Marker successorMarker = merged.vector().findMarker(dot);
+      if (successorMarker != null
+          && dot.actor().origin().isLocal()
+          && !operand.hasVersion(dot)
+          && operand.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer) {
+        for (Marker marker : writer.markers) {
+          Version copy = merged.findVersion(LateMarkers.deriveDotWithoutWriter(marker.dot()));
+          if (copy != null
+              && dot.comparePosition(marker.dot()) > 0
+              && successorMarker.timestampMs() > copy.timestampMs()) {
+            replacedDots.add(copy.dot());
+          }
+        }
+      }
+    }
+    return replacedDots.isEmpty()
+        ? merged
+        : merged.retainVersions(it -> !replacedDots.contains(it.dot()));
+  }
+
+  private static boolean hasCopyWithoutWriter(KeyState state) {
+    for (int i = 0; i < state.versions().size(); i++) {
+      Actor actor = state.versions().get(i).dot().actor();
+      if (!actor.isWriter() && actor.id().length == Long.BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static KeyState removeBranchCopies(KeyState merged, KeyState operand) {
     if (!merged.vector().hasSharedActorId()) {
       return merged;
     }

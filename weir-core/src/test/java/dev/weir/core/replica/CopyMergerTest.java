@@ -91,6 +91,32 @@ class CopyMergerTest {
     assertThat(listValues(merged)).hasSize(2);
   }
 
+  /** The late marker has a TTL, so the key keeps the marker of the original. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000, Version.NEVER_EXPIRES})
+  void laterSequenceReplacesAValueThatThePreviousReleaseLeftWithoutAWriter(long ttlMs) {
+    KeyState late = createWrite(0, 50, 100_000, 500_000);
+    KeyState preserved =
+        new CopyMerger(NOW_MS, /* keepsWriter= */ false)
+            .mergeCopies(
+                List.of(
+                    new ReplicaCopy(
+                        NODE, createWrite(0, 1, 200_000, Version.NEVER_EXPIRES), 150_000),
+                    new ReplicaCopy(NODE, late, 0)));
+    KeyState successor = createWrite(0, 51, 300_000, ttlMs);
+
+    assertThat(
+            listSequences(WriteRule.mergeUnchecked(preserved, createWrite(0, 60, 110_000, ttlMs))))
+        .as("a second late marker")
+        .containsExactlyInAnyOrder(0L, 60L);
+    assertThat(
+            listSequences(WriteRule.mergeUnchecked(preserved, createWrite(1, 51, 300_000, ttlMs))))
+        .as("another writer")
+        .containsExactlyInAnyOrder(0L, 50L, 51L);
+    assertThat(listSequences(WriteRule.mergeUnchecked(preserved, successor))).containsExactly(51L);
+    assertThat(listSequences(WriteRule.mergeUnchecked(successor, preserved))).containsExactly(51L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restartSurvivesAnOldDiskThatPulledItBelowAnEndedMarker(boolean replacesValue) {
