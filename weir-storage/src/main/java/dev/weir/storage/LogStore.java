@@ -569,6 +569,11 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public long getClientQuotaBytes() {
+    return health.getClientQuotaBytes();
+  }
+
+  @Override
   public StoreStatus getStatus() {
     return health.getStatus();
   }

@@ -21,6 +21,10 @@ record StoreHealth(
     return Math.max(0, diskSpace.getFreeBytes()) / resources.diskNodeCount;
   }
 
+  long getClientQuotaBytes() {
+    return Math.max(0, diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE)) / resources.diskNodeCount;
+  }
+
   StoreStatus getStatus() {
     return new StoreStatus(
         index.getKeyCount(),

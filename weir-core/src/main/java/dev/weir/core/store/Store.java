@@ -361,6 +361,9 @@ public interface Store {
     return getStatus().freeDiskBytes();
   }
 
+  /** Returns the part of {@link #getFreeDiskBytes} that clients' values may still take. */
+  long getClientQuotaBytes();
+
   /**
    * {@code isCatchingUp} tells whether this node needs the missing writes of a partition for its
    * reads. Repairs of such a partition may use more of a full disk than client writes.

@@ -574,6 +574,11 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public long getClientQuotaBytes() {
+    return Math.max(0, getFreeDiskBytes() - disk.indexBytes);
+  }
+
+  @Override
   public void setCatchUpCheck(IntPredicate check) {
     catchUpCheck = check;
   }

@@ -67,6 +67,7 @@ public final class SimulatedDisk {
   Space space = Space.AMPLE;
   long usedBytes;
   long freeBytes = 1L << 40;
+  long indexBytes;
   private boolean hasRefusedWrites;
   private Condition condition = Condition.HEALTHY;
   private long syncLatencyNanos = HEALTHY_SYNC_LATENCY.toNanos();
@@ -165,6 +166,11 @@ public final class SimulatedDisk {
   public void setSpace(long newUsedBytes, long newFreeBytes) {
     usedBytes = newUsedBytes;
     freeBytes = newFreeBytes;
+  }
+
+  /** Sets the part of the free space that the store keeps for a rewrite of its index. */
+  public void setIndexBytes(long newIndexBytes) {
+    indexBytes = newIndexBytes;
   }
 
   public boolean isHealthy() {

@@ -51,6 +51,29 @@ class PurgeTest {
     assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
   }
 
+  /** The store keeps room for a rewrite of its index, which holds the expired keys. */
+  @Test
+  void purgeStartsBeforeAnIndexTakesTheQuotaOfClientValues() {
+    cluster.getHosts().forEach(host -> host.getDisk().setSpace(400L << 30, 600L << 30));
+    cluster.getHosts().forEach(host -> host.getDisk().setIndexBytes(400L << 30));
+    zone.forEach(SimulatedHost::cutPower);
+    putSequence(coordinator, KEY, 1, 1);
+
+    waitUntilPurged();
+  }
+
+  /** Replicas that stop at different times would differ in all later buckets. */
+  @Test
+  void purgeContinuesAfterItHasFreedSpace() {
+    zone.forEach(SimulatedHost::cutPower);
+    putSequence(coordinator, KEY, 1, 1);
+    waitUntilPurged();
+    cluster.getHosts().forEach(host -> host.getDisk().setSpace(100L << 30, 900L << 30));
+    putSequence(coordinator, KEY, 2, 1);
+
+    waitUntilPurged();
+  }
+
   @Test
   void newNodeStampsAboveAnyPurgeFloorBeforeItsFirstRound() {
     var driver =

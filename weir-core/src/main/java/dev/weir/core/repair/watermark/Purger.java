@@ -81,13 +81,13 @@ final class Purger {
         .node()
         .stamps()
         .raiseHorizonFloor((computeHorizonMs() - floorDelayMs) / stepMs * stepMs);
-    if (!isDiskSpaceScarce()) {
-      return;
-    }
+    boolean isScarce = isDiskSpaceScarce();
     long purgeTimeMs = savedFloorMs / stepMs * stepMs;
     for (int partitionIndex : context.getOwnedPartitions()) {
-      if (purgeTimeMs > context.store().getPurgeTimeMs(partitionIndex)
-          && canPurge(partitionIndex)) {
+      long previousTimeMs = context.store().getPurgeTimeMs(partitionIndex);
+      // Replicas that paused their purges at different times would never have equal trees.
+      boolean hasStarted = previousTimeMs > context.store().getWatermarkMs(partitionIndex);
+      if ((isScarce || hasStarted) && purgeTimeMs > previousTimeMs && canPurge(partitionIndex)) {
         advancePartition(view, partitionIndex, purgeTimeMs);
       }
     }
@@ -95,11 +95,14 @@ final class Purger {
 
   /**
    * A purge can let a replaced value return, so it waits until the store has taken two thirds of
-   * the space that it can use. The last third lasts until the purged keys have left the disk.
+   * the space that it can use. The room that it must keep free, which grows with its index, counts
+   * as taken. The last third lasts until the purged keys have left the disk.
    */
   private boolean isDiskSpaceScarce() {
     StoreStatus status = context.store().getStatus();
-    return status.diskLow() || status.freeDiskBytes() < status.diskBytes() / 2;
+    return status.diskLow()
+        || context.store().getClientQuotaBytes()
+            < (status.diskBytes() + status.freeDiskBytes()) / 3;
   }
 
   /** After a data loss, a restore may bring values that the expired writes have replaced. */
