@@ -14,4 +14,4 @@ Status: fixed
 `markerOfAReplacedSequenceKeepsARestartThatReadsShow` is new. The simulator no longer waits for the watermark before its final read. No seed was run with the hiding restored.
 
 **Cost.** Repair looks up the local metadata of each fetched key once more. That was not measured.
-During an upgrade, a coordinator of 0.4.0 can hide a restart until the watermark passes, because replicas of 0.4.1 add no flags.
+During an upgrade, a coordinator of 0.4.0 still needs the flags ([VE-68](VE-68.md)).

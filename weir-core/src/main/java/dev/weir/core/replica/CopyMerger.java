@@ -7,6 +7,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.ReplacedOriginals;
+import dev.weir.core.version.RestartFlags;
 import dev.weir.core.version.StateParts;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,7 +48,11 @@ public record CopyMerger(long nowMs, boolean keepsWriter) {
     for (int i = 0; i < copies.size(); i++) {
       merged = ReplacedOriginals.removeCopies(merged, copies.get(i).state());
     }
-    return merged;
+    if (keepsWriter) {
+      return merged;
+    }
+    KeyState flags = RestartFlags.createFlags(merged, ReplicaCopy.getWatermarkMs(copies));
+    return flags.isEmpty() ? merged : merged.merge(flags);
   }
 
   private static KeyState joinCopies(List<ReplicaCopy> copies, int skippedIndex) {

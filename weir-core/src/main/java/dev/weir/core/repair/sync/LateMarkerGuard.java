@@ -7,6 +7,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.LateMarkers.Source;
 import dev.weir.core.version.ReplacedOriginals;
+import dev.weir.core.version.RestartFlags;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,18 +37,21 @@ final class LateMarkerGuard {
   /**
    * Returns {@code deltas}, each with the local values that its late markers would remove, and with
    * the flags of its late values. It completes at once unless one has a marker below this node's
-   * write horizon.
+   * write horizon, or a member runs an earlier release.
    */
   CompletableFuture<List<KeyEntry>> addPreservedValues(
       int partitionIndex, NodeId sourceId, List<KeyEntry> deltas) {
     long completeMs = context.partitions().getCompleteTimeMs(partitionIndex);
     long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
     long horizonMs = context.node().stamps().getWriteTime().horizonMs();
+    long watermarkMs = context.store().getWatermarkMs(partitionIndex);
+    boolean isUpgraded = context.node().protocol7Features().isOpen();
     List<Integer> oldIndexes =
         IntStream.range(0, deltas.size())
             .filter(
                 index ->
-                    LateMarkers.hasMarkerBefore(deltas.get(index).state(), horizonMs)
+                    !isUpgraded
+                        || LateMarkers.hasMarkerBefore(deltas.get(index).state(), horizonMs)
                         || !LateMarkers.flagLateValues(
                                 KeyState.EMPTY, purgeTimeMs, deltas.get(index).state())
                             .isEmpty())
@@ -69,9 +73,11 @@ final class LateMarkerGuard {
               int index = oldIndexes.get(i);
               KeyState remote = deltas.get(index).state();
               KeyState added = LateMarkers.flagLateValues(local, purgeTimeMs, remote);
-              if (context.node().protocol7Features().isOpen()) {
-                added = added.merge(ReplacedOriginals.preserveMarkers(local, completeMs, remote));
-              }
+              added =
+                  added.merge(
+                      isUpgraded
+                          ? ReplacedOriginals.preserveMarkers(local, completeMs, remote)
+                          : RestartFlags.createFlags(local.merge(remote), watermarkMs));
               if (!added.isEmpty()) {
                 extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(added)));
               }
