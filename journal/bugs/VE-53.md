@@ -26,6 +26,14 @@ The new seeds from 800,000,000 found it in 800000003 of `PURGES`. A writer's wri
 A longer bound for lagging writes, by the measured jump, by wall time or by `node.absence_timeout_ms` as in 0.4.0, therefore loses sequence 8 in history 2. A wall-clock error would then decide which write wins.
 Refusing writes with a TTL on an unconfirmed clock would stop a vehicle's plain writes after every reboot with a member down. The sibling is the smallest error, so `KeyOracle.mayLagBeyondItsBound` keeps its excuse.
 
+Three of 9,000 seeds on a3569f6e reached a lag that the oracle did not derive. It now counts each of them, and the three pass on that build.
+
+| Seed | The lag | Result |
+|---|---|---|
+| 820003475 | 15 s, from a disk that was rolled back across a reboot, beside a resumed node | A lower sequence outlasted a delete of 0.2.0, whose period was 5 s. |
+| 9202120 | 17 s, which a new node took from a resumed pair | The same |
+| 9203971 | About 10 s, on an unacknowledged delete that returned with an old disk | The delete passed for an earlier write, and the value was preserved. No answer was wrong. |
+
 **A late retry.** After the period, a retry and the first write of a restarted writer with the same sequence and value are the same request, and meet the same state. 0.4.0 answered `OK` during an outage, and hid both.
 That hides an acknowledged value in the second history. A refusal by the replicas that still hold the first attempt was rejected by reasoning: it refuses that writer until the outage ends, and a fallback would store the request anyway.
 

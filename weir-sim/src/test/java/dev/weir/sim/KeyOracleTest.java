@@ -267,6 +267,22 @@ class KeyOracleTest {
     assertThat(checkRead("merged", "later")).isPresent();
   }
 
+  @ParameterizedTest
+  @CsvSource({"11, true, true", "9, true, false", "11, false, false"})
+  void acceptsValueThatIsPreservedFromALaterOrphanOnlyIfItsStampMayBeEarlier(
+      long downtimeSeconds, boolean isOrphan, boolean isAccepted) {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    nowNanos += 10 * SECOND_NANOS;
+    RequestInterval interval = RequestInterval.ofInstant(++nowNanos);
+    interval.recordPairDowntime(downtimeSeconds * SECOND_NANOS);
+    oracle.addAttempt(new WriteRecord("b", false, "first", 0, 2, false, Set.of(), 0), interval);
+    if (isOrphan) {
+      oracle.recordOldDisk(Set.of("b"));
+    }
+
+    assertThat(oracle.checkPreservedValue("a").isEmpty()).isEqualTo(isAccepted);
+  }
+
   @Test
   void rejectsEarlierReadThatLackedAValueWhichRemains() {
     acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.HINTED);

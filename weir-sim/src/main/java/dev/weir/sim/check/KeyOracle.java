@@ -123,7 +123,7 @@ public final class KeyOracle {
     WriteAttempt last = sends.get(sends.size() - 1);
     if (attempts.stream()
         .filter(it -> it.write.followsInSequence(last.write))
-        .filter(it -> it.interval.startNanos < last.interval.endNanos)
+        .filter(it -> getEarliestStampNanos(it) < last.interval.endNanos)
         .noneMatch(
             it ->
                 orphanCandidates.contains(it.write.name())
@@ -133,6 +133,14 @@ public final class KeyOracle {
     }
     preservedValues.add(value);
     return Optional.empty();
+  }
+
+  /** An old disk's unacknowledged write with a lagging stamp equals an earlier one (VE-53). */
+  private long getEarliestStampNanos(WriteAttempt attempt) {
+    return attempt.interval.startNanos
+        - (orphanCandidates.contains(attempt.write.name())
+            ? attempt.interval.pairDowntimeNanos
+            : 0);
   }
 
   /**

@@ -61,6 +61,9 @@ final class ClockHistory {
 
   private final Map<SimulatedHost, Long> previousSkewsMs = new LinkedHashMap<>();
 
+  /** The new hosts that have reached no member yet. They take the lag of any peer. */
+  private final Set<SimulatedHost> unsynchronizedHosts = new HashSet<>();
+
   private final Set<SimulatedHost> knownHosts;
   private final Map<SimulatedHost, Integer> clockLossCounts = new LinkedHashMap<>();
   private final Set<SimulatedHost> interruptedHosts = new HashSet<>();
@@ -92,6 +95,7 @@ final class ClockHistory {
   /** Must run whenever a fault begins or ends, after {@link HealthHistory#recordState}. */
   void recordState() {
     List<SimulatedHost> hosts = cluster.getHosts();
+    hosts.stream().filter(host -> !knownHosts.contains(host)).forEach(unsynchronizedHosts::add);
     cluster.getHostsAndClones().stream()
         .filter(host -> host.isRunning() && (knownHosts.add(host) || !hosts.contains(host)))
         .forEach(this::recordResumption);
@@ -147,6 +151,9 @@ final class ClockHistory {
       return;
     }
     for (SimulatedHost member : health.listConnectedMembers(host)) {
+      if (member != host && unsynchronizedHosts.remove(host)) {
+        downtimeNanos.put(host, getDowntimeNanos(member));
+      }
       stopEndNanos.merge(host, stopEndNanos.getOrDefault(member, -1L), Math::min);
       downtimeNanos.computeIfPresent(
           host, (key, nanos) -> Math.min(nanos, getDowntimeNanos(member)));
@@ -175,15 +182,22 @@ final class ClockHistory {
     }
   }
 
+  /** Records time that the stamp clock of {@code host} lacks although the host was not down. */
+  void recordMissedTime(SimulatedHost host, long missedNanos) {
+    downtimeNanos.merge(host, missedNanos, Long::sum);
+  }
+
   private long getDowntimeNanos(SimulatedHost host) {
     return downtimeNanos.getOrDefault(host, 0L);
   }
 
   /** Returns the longest uncorrected downtime of both {@code coordinator} and a running peer. */
   private long getPairDowntimeNanos(SimulatedHost coordinator) {
+    long ownNanos =
+        unsynchronizedHosts.contains(coordinator) ? Long.MAX_VALUE : getDowntimeNanos(coordinator);
     return cluster.getHosts().stream()
         .filter(peer -> peer != coordinator && peer.isResponsive())
-        .mapToLong(peer -> Math.min(getDowntimeNanos(coordinator), getDowntimeNanos(peer)))
+        .mapToLong(peer -> Math.min(ownNanos, getDowntimeNanos(peer)))
         .max()
         .orElse(0);
   }

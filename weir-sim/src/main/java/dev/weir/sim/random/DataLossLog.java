@@ -8,11 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** When each host last lost durable data. A reply that it sent before then was still truthful. */
 final class DataLossLog {
   private final Map<NodeId, Long> lossNanos = new HashMap<>();
   private final List<Consumer<DiskImage>> oldDiskListeners = new ArrayList<>();
+  private ObjLongConsumer<SimulatedHost> clockRollbackListener = (host, ageNanos) -> {};
 
   void recordLoss(SimulatedHost host, long nowNanos) {
     lossNanos.put(host.getAddress(), nowNanos);
@@ -25,6 +27,15 @@ final class DataLossLog {
   /** Reports that {@code image} returns to service after its node has run on another disk. */
   void recordOldDisk(DiskImage image) {
     oldDiskListeners.forEach(listener -> listener.accept(image));
+  }
+
+  void setClockRollbackListener(ObjLongConsumer<SimulatedHost> listener) {
+    clockRollbackListener = listener;
+  }
+
+  /** Reports that {@code host} will resume its stamp clock from an image of an earlier boot. */
+  void recordClockRollback(SimulatedHost host, long ageNanos) {
+    clockRollbackListener.accept(host, ageNanos);
   }
 
   /** Returns -1 if the host has lost nothing. */

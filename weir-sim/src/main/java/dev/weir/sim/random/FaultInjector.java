@@ -74,6 +74,7 @@ final class FaultInjector {
     networkFaults = new NetworkFaults(cluster);
     health = new HealthHistory(cluster, networkFaults);
     clocks = new ClockHistory(cluster, health, countsDowntime);
+    dataLosses.setClockRollbackListener(clocks::recordMissedTime);
     hostFaults = new HostFaults(cluster, undos, faults.counters(), clocks);
     dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
     exclusionFaults =
