@@ -484,6 +484,34 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "VE-70: the jump of an old disk's clock counts as a lag of its unconfirmed writes",
+      withExceptions = AssertionError.class)
+  void oldDiskWithUnconfirmedWritesRevivesNoExpiredValue() {
+    rebootAllHostsExceptOneFallback();
+    putSequence(first, 1, 2).getResult();
+    fixture.runSeconds(0.5);
+    DiskImage oldImage = first.getDisk().getImage().copy();
+    fixture.runSeconds(20);
+    first.cutPower();
+    for (int rebootCount = 0; rebootCount < 2; rebootCount++) {
+      for (SimulatedHost host : List.of(second, third, fallbacks.get(1))) {
+        host.cutPower();
+        host.start();
+      }
+      fixture.runSeconds(1);
+    }
+
+    first.replaceDisk(oldImage);
+    first.start();
+
+    for (int seconds = 0; seconds < 8; seconds++) {
+      fixture.runSeconds(1);
+      assertThat(readStaleValues(third)).isEmpty();
+    }
+  }
+
+  @Test
   void queuedFramesOfRunningNodesEraseNoKernelSuspension() {
     putSequence(first, 1, TTL_SECONDS).getResult();
     writeKey(third, "other", 1, "other:1", null, OUTAGE_SECONDS + 10).getResult();
