@@ -12,4 +12,4 @@ Status: fixed
 
 **Tests.** `HostLayoutTest.nodeGetsNoDirectoryBelowTheBareMountPointOfItsDisk`, and `unmounted_disk_fills_parent_file_system.py`.
 
-**Cost.** One more file per disk. A host that starts with none of its disks mounted has no record, and looks like one with new disks.
+**Cost.** One more file per disk. A host that starts with none of its disks mounted has no record, and relies on `/etc/fstab` ([ME-64](ME-64.md)).

@@ -133,7 +133,8 @@ public final class WeirServer implements AutoCloseable {
     }
     NodeReport report = queryNode(node -> node.getAdmin().getNodeReport());
     worker.execute(() -> ClusterAdmin.warmUpCodec(report));
-    ProcessRoutes.registerRoutes(services.router, options::checkRestart, worker);
+    ProcessRoutes.registerRoutes(
+        services.router, options.dataDirectory, options::checkRestart, worker);
     var guard = new RequestGuard(credentials.getAuthenticator(), self.host());
     var httpServer =
         new HttpServer(settings, services.router, guard, loop, serializer, services.valueBudget);

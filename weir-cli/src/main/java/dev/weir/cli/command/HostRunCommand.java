@@ -1,5 +1,6 @@
 package dev.weir.cli.command;
 
+import dev.weir.cli.host.FileSystemTables;
 import dev.weir.cli.host.HostLayout;
 import dev.weir.cli.host.HostResources;
 import dev.weir.cli.host.NodeTemplate;
@@ -96,7 +97,7 @@ final class HostRunCommand implements Callable<Integer> {
       commands.put(
           node.name(),
           () -> {
-            layout.mountPoints().requireMountedDisk(node);
+            layout.mountPoints().requireMountedDisk(node, FileSystemTables.SYSTEM);
             return template.createProcessBuilder(node, layout.nodes().size());
           });
     }

@@ -49,8 +49,12 @@ public final class HostRestart {
   }
 
   private static Optional<String> findStartObstacle(AdminClient node, JsonNode oldProcess) {
+    // Release 0.4.0 does not report its directory.
+    String directory = oldProcess.path("data_directory").asText("its --data-dir");
     return node.getIfAvailable("/v1/process").orElse(oldProcess).equals(oldProcess)
-        ? Optional.of("the node at " + node.address() + " has not restarted")
+        ? Optional.of(
+            "the node at %s has not restarted; if that lasts, check the disk of %s and the log of `weir host run`"
+                .formatted(node.address(), directory))
         : Optional.empty();
   }
 

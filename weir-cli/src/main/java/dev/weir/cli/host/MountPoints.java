@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -56,12 +57,20 @@ public record MountPoints(Map<String, String> byDataDirectory) {
   }
 
   /** Throws {@link IOException} if {@code node} must not start. */
-  public void requireMountedDisk(HostNode node) throws IOException {
+  public void requireMountedDisk(HostNode node, FileSystemTables tables) throws IOException {
+    if (Files.exists(node.dataDirectory())) {
+      return;
+    }
     Path disk = Objects.requireNonNull(node.dataDirectory().getParent());
-    if (!Files.exists(node.dataDirectory()) && isUnmounted(disk, findMountPoint(disk))) {
+    // If no disk of the host is mounted, none has supplied the saved mount points.
+    Optional<String> bareMountPoint =
+        isUnmounted(disk, findMountPoint(disk))
+            ? Optional.ofNullable(byDataDirectory.get(disk.toString()))
+            : tables.findBareMountPoint(disk).map(Path::toString);
+    if (bareMountPoint.isPresent()) {
       throw new IOException(
           "no disk is mounted at %s; mount one, or create %s to use the parent file system"
-              .formatted(byDataDirectory.get(disk.toString()), node.dataDirectory()));
+              .formatted(bareMountPoint.get(), node.dataDirectory()));
     }
   }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostLayoutTest {
   @TempDir Path root;
@@ -105,12 +106,36 @@ class HostLayoutTest {
                 node -> {})
             .mountPoints();
 
-    mountPoints.requireMountedDisk(nodes.get(0));
-    assertThatThrownBy(() -> mountPoints.requireMountedDisk(nodes.get(1)))
+    mountPoints.requireMountedDisk(nodes.get(0), getTables());
+    assertThatThrownBy(() -> mountPoints.requireMountedDisk(nodes.get(1), getTables()))
         .hasMessageContaining("no disk is mounted");
 
     Files.createDirectory(nodes.get(1).dataDirectory());
-    mountPoints.requireMountedDisk(nodes.get(1));
+    mountPoints.requireMountedDisk(nodes.get(1), getTables());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disk 0/weir", "disk 0", "link/weir"})
+  void nodeGetsNoDirectoryBelowABareMountPointOfFstab(String dataDirectory) throws IOException {
+    Path mountPoint = Files.createDirectory(root.resolve("disk 0")).toRealPath();
+    Files.createSymbolicLink(root.resolve("link"), mountPoint);
+    String entry = "/dev/sdb %s/disk\\0400 xfs nofail 0 2".formatted(root.toRealPath());
+    Files.write(
+        getTables().configuredFile(),
+        List.of("# comment", "", "/dev/sda / xfs defaults", "/swapfile none swap sw", entry));
+    Files.write(getTables().mountedFile(), List.of("/dev/sdc /other xfs rw 0 0"));
+    HostNode node = openLayout(null, 1, dataDirectory).get(0);
+
+    assertThatThrownBy(() -> MountPoints.NONE.requireMountedDisk(node, getTables()))
+        .hasMessageContaining("no disk is mounted at " + mountPoint);
+    MountPoints.NONE.requireMountedDisk(openLayout(null, 1, "disk 01").get(0), getTables());
+
+    Files.write(getTables().mountedFile(), List.of(entry));
+    MountPoints.NONE.requireMountedDisk(node, getTables());
+  }
+
+  private FileSystemTables getTables() {
+    return new FileSystemTables(root.resolve("fstab"), root.resolve("mounts"));
   }
 
   @Test

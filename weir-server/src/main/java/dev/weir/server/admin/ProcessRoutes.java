@@ -4,6 +4,7 @@ import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.Router;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -14,13 +15,16 @@ public final class ProcessRoutes {
   /** Lets the reply leave before the ports close. */
   private static final long EXIT_DELAY_MS = 200;
 
-  private record ProcessIdentity(long pid, long startTimeMillis) {}
+  private record ProcessIdentity(long pid, long startTimeMillis, String dataDirectory) {}
 
   private ProcessRoutes() {}
 
   /** {@code checkRestart} runs on {@code worker}, and throws if the node would not start again */
-  public static void registerRoutes(Router router, Runnable checkRestart, Executor worker) {
-    var identity = new ProcessIdentity(ProcessHandle.current().pid(), System.currentTimeMillis());
+  public static void registerRoutes(
+      Router router, Path dataDirectory, Runnable checkRestart, Executor worker) {
+    var identity =
+        new ProcessIdentity(
+            ProcessHandle.current().pid(), System.currentTimeMillis(), dataDirectory.toString());
     var operatorRouter = new OperatorRouter(router);
     operatorRouter.addQuery("/v1/process", call -> CompletableFuture.completedFuture(identity));
     operatorRouter.addAction(
