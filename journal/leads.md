@@ -37,3 +37,4 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 All come from independent testers (models) or from seeds, and none is confirmed.
 
 - Three released Java clients had failures in a heavy `multiGet`, with no control on 0.4.0 nodes. The client of 0.2.0 still gets CL-64's unknown outcome.
+- In `SaturatedLoopTest`, hints are not deleted while two of their owners stay cooled down, although all owners confirm offers ([CK-11](bugs/CK-11.md)).

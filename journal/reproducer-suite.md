@@ -33,7 +33,7 @@ All ran beside other work, at load averages of 40 to 180 on 32 cores. A case tha
 | Case | On busy cores | On reserved cores, once |
 |---|---|---|
 | `burst_beside_isolated_node.py` | Found [a bug](bugs/CL-41.md#bursts-beyond-the-budget). After its fix, it failed again, with `OVERLOADED` and `UNAVAILABLE`. | Passed after the fix |
-| `node_removal_fails_java_writes.py` | 13, 54 and 24 writes failed, always in the first removal. | Passed |
+| `node_removal_fails_java_writes.py` | 13, 54 and 24 writes failed, always in the first removal, which is [the cold start](bugs/CK-12.md). | Passed |
 | `multi_get_retries_overload_client.py` | Failed | Passed |
 | `multi_get_fails_beside_isolated_node.py` | Inconclusive three times | Passed |
 | `large_multi_get_fails_keys.py --many-tags` | Inconclusive | Not run |

@@ -245,7 +245,7 @@ class DiskSpaceTest extends StoreTestBase {
       for (int first = 0; first < 10_000; first += 100) {
         fixture.writeKeysInBursts(
             first, first + 100, 100, number -> number % 10 == 0 ? PUT : delta);
-        // Until it is measured, a write is charged three times its size.
+        // Until it is measured, a write is charged an upper bound for its metadata.
         measureDisk(1);
       }
     }
@@ -283,6 +283,20 @@ class DiskSpaceTest extends StoreTestBase {
                     .mapToLong(it -> it.fileBytes() - it.liveBytes())
                     .sum());
     assertThat(garbageBytes).isLessThan(1 << 20);
+  }
+
+  /** The bursts of {@link #reclaimsGarbageThatExceedsTheRoomForValuesBeforeTheDiskIsLow}. */
+  @Test
+  @ExpectedToFail("ST-42: until a measurement, a small write is charged far more than it takes")
+  void burstsOfSmallWritesNeedNoMeasurement() {
+    measureDisk(2);
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.fileThread, 2);
+    try {
+      fixture.writeKeysInBursts(0, 10_000, 100, number -> PUT);
+      fixture.writeKeysInBursts(0, 10_000, 100, number -> number % 10 == 0 ? PUT : DELETE);
+    } finally {
+      release.complete(null);
+    }
   }
 
   @Test

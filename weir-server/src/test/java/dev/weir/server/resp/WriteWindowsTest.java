@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Endless pipelines write to a FIFO server, whose replies take a fixed further delay. */
 class WriteWindowsTest {
-  private static final long PROMISED_LATENCY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_LATENCY_NANOS = MILLISECONDS.toNanos(30);
 
   private record Write(Pipeline pipeline, long startNanos, long endNanos) {}
 
@@ -72,7 +72,7 @@ class WriteWindowsTest {
     runForOneSecond(pipelines);
 
     assertThat(runForOneSecond(pipelines)).isGreaterThan(980_000 / serviceMicros);
-    assertThat(maxLatencyNanos).isLessThan(PROMISED_LATENCY_NANOS);
+    assertThat(maxLatencyNanos).isLessThan(MAX_LATENCY_NANOS);
   }
 
   @Test
@@ -83,7 +83,7 @@ class WriteWindowsTest {
     runForOneSecond(pipelines);
 
     runForOneSecond(pipelines);
-    assertThat(maxLatencyNanos).isLessThan(PROMISED_LATENCY_NANOS);
+    assertThat(maxLatencyNanos).isLessThan(MAX_LATENCY_NANOS);
   }
 
   @Test

@@ -68,6 +68,8 @@ public final class SimulatedLoop implements EventLoop {
   private long kernelSuspendedNanos;
 
   private final Queue<Timer> deferredTimers = new ArrayDeque<>();
+  private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+  private boolean isSaturated;
   private long clockSkewMs;
   private long pauseCount;
   private boolean isPaused;
@@ -118,6 +120,37 @@ public final class SimulatedLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     schedule(0, task);
+  }
+
+  @Override
+  public void executeBackground(Runnable task) {
+    if (isSaturated) {
+      backgroundTasks.add(task);
+    } else {
+      execute(task);
+    }
+  }
+
+  /**
+   * From now on, each pass defers all tasks for {@code foregroundNanos}, and then starts one
+   * background task per {@code backgroundTaskNanos} for {@code sliceNanos}.
+   */
+  public void saturate(long foregroundNanos, long sliceNanos, long backgroundTaskNanos) {
+    isSaturated = true;
+    pause();
+    simulator.schedule(foregroundNanos, this::resume);
+    for (long offsetNanos = 0; offsetNanos < sliceNanos; offsetNanos += backgroundTaskNanos) {
+      schedule(foregroundNanos + offsetNanos, this::runBackgroundTask);
+    }
+    schedule(
+        foregroundNanos + sliceNanos,
+        () -> saturate(foregroundNanos, sliceNanos, backgroundTaskNanos));
+  }
+
+  private void runBackgroundTask() {
+    if (!backgroundTasks.isEmpty()) {
+      backgroundTasks.remove().run();
+    }
   }
 
   @Override
