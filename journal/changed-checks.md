@@ -44,8 +44,34 @@ A verdict rests on the diff alone unless its row names a run.
 - **Stricter:** the rest of `KeyOracle`, `Workload`, `ConvergenceChecker`, `HealthHistory`, `MemoryStore`, the promise check, `ReachablePairTest`, `SlowWitnessTest`, `WriteHorizonTest`, `ClonedDiskTest`, `HealthRulesTest`, `BackupIT`, `RespCommandsTest`, `ReleaseArchiveIT` and the wait of `StandbyTest`.
 - **The same assertions:** `ChangeFeedTest`, `ClientFaultTest`, `ClientTestBase`, `RequestFailureTest`, `WriteWindowsTest`, `rolling_upgrade.py`, `slow_disk_is_never_overdue.py` (on smaller nodes), and the fixtures that follow a new signature.
 
-`generate_release_archives.py` checks nothing, and was not reviewed.
 - **As strict:** `two_disk_loss_revives_replaced_values.py` ([CK-9](bugs/CK-9.md)), by a second independent reviewer (a model). Its assertions, workload and control are unchanged, and the pause selects the only outcome that was conclusive before. The loss is now always found without a metadata quorum. The review did not run the new script on a build with the bug.
+
+## A later review
+
+By a third independent reviewer (a model), who wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| `generate_release_archives.py` | As strict. It now writes the archives of 0.4.0. Those of 0.3.0 are unchanged, and their `expected.json` still has the discarded values, so `ReleaseArchiveIT` still restores them. 0.4.0 discards none. Expected values still come from the writes. Only 0.3.0's backup has values with a lagging stamp, because BK-49 stops such a backup on 0.4.0. The generator was not run again. |
+| c7925663 ([CK-10](bugs/CK-10.md)) | Stricter. It only turns exit status 2 into 4, which no case expects or repeats, and runs more cases. Faults through `/v1/faults`, `weir host` or `umount` are not recorded. The `ci` scripts with the first two have no precondition between such a fault and a recorded one. |
+
+That reviewer made these changes, which have had no second reading:
+
+| Check | Change |
+|---|---|
+| `WriteWindowsTest`, `SaturatedLoopTest` | The limit is 30 ms again, and the new test replaces `BackgroundSliceTest` ([CK-11](bugs/CK-11.md)). |
+| `DiskSpaceTest` | The unmeasured bursts are back, as an expected failure ([ST-42](bugs/ST-42.md)). |
+| `refused_writes_enter_with_slow_replica.py` | Stricter. It excused one sibling per `UNAVAILABLE`. In four of six runs all 100 refusals had that code, as in one run of 0.4.0, so that check could not fail. A reply that reports a refusal now excuses none. Both cases passed once. |
+
+Three scripts that check a state stay in `timing`:
+
+| Script | Reason |
+|---|---|
+| `refused_siblings_appear_with_one_node_down.py`, `refused_writes_enter_with_slow_replica.py` | They passed 3 of 3 and 6 of 6 runs on 2 shared cores at load averages of 52 to 78. But their state holds only while no replica pauses for 100 or 200 ms ([VE-5](bugs/VE-5.md)), and the first has failed on a busy host. `RefusedWriteTest` and `ContextTest` check it in simulated time. |
+| `hidden_pause_prolongs_history.py` | It takes over 3 minutes, and aborts unless two restarts end within a TTL. It was not run. |
+
+**The late replies of `SlowHostIT`** (2,048 to 2,175 ms, in one CI run before 25ac8589) break promise 5, and did not repeat. In one run on 4 cores at a load average of about 60, all 100 writes through the stalled node were acknowledged, and no reply took over 301 ms.
+Before that commit such writes waited for their 1.5 s deadline. The test's time also includes opening 100 HTTP connections at once, which may explain the rest, but that was not measured. The default run still skips this limit.
 
 ## Narrower promises in the manual
 

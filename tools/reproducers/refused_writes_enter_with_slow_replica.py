@@ -33,16 +33,18 @@ def run_scenario():
             )
             time.sleep(0.02)
         log_message({node["name"]: node["state"] for node in cluster.get_status(replicas[0])["nodes"]})
-        codes = collections.Counter(
+        replies = [
             cluster.execute_command(
                 replicas[0],
                 "KV.PUT",
                 KEY,
                 f"refused{index}",
                 *(("WRITER", f"writer{index}", "SEQ", 1) if HAS_WRITER else ()),
-            ).split()[0]
+            )
             for index in range(100)
-        )
+        ]
+        # A refusal that no peer has confirmed has the code UNAVAILABLE, but must not enter either.
+        codes = collections.Counter("refused" if "a node refused the write" in it else it.split()[0] for it in replies)
         cluster.call_api(replicas[1], "/v1/faults/clear", "POST")
         cluster.start_node(replicas[2])
         require_precondition(cluster.wait_until_healthy(90), "not HEALTHY 90 s after the restart")
