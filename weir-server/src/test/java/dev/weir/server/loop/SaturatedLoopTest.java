@@ -21,8 +21,6 @@ class SaturatedLoopTest {
   private static final int KEY_COUNT = 20_000;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final String VALUE = "v".repeat(1000);
-  private static final LongUnaryOperator SERVER_SLICE =
-      foregroundNanos -> NettyEventLoop.computeSliceNanos(foregroundNanos, 0);
 
   /** A step of 1 ms takes this long on a node that gets a fortieth of a core. */
   private static final long STARVED_STEP_MS = 40;
@@ -35,7 +33,7 @@ class SaturatedLoopTest {
   @ParameterizedTest
   @CsvSource({"40, 1", "800, 10"})
   void convergesWithinSixtySeconds(long foregroundMs, long stepMs) {
-    assertConvergence(foregroundMs, stepMs, SERVER_SLICE);
+    assertConvergence(foregroundMs, stepMs, SaturatedLoopTest::computeServerSlice);
   }
 
   @Test
@@ -46,7 +44,12 @@ class SaturatedLoopTest {
   @Test
   @ExpectedToFail("TI-3: background work gets a third of a pass, however late convergence is")
   void starvedNodesConvergeWithinSixtySeconds() {
-    assertConvergence(STARVED_FOREGROUND_MS, STARVED_STEP_MS, SERVER_SLICE);
+    assertConvergence(
+        STARVED_FOREGROUND_MS, STARVED_STEP_MS, SaturatedLoopTest::computeServerSlice);
+  }
+
+  private static long computeServerSlice(long foregroundNanos) {
+    return NettyEventLoop.computeSliceNanos(foregroundNanos, 0);
   }
 
   private void assertConvergence(long foregroundMs, long stepMs, LongUnaryOperator computeSlice) {
