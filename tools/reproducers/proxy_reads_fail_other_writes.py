@@ -6,12 +6,14 @@ each read values of 1 MiB in pipelines of 8. Another connection writes 1 KB with
 Every write must be acknowledged, as it is on a node's port (promises P11 and X6). Needs root and a tbf qdisc.
 Run it from the project root.
 
+--reads    checks the reads instead: those beyond the link's capacity must be refused, and few may time out.
 --control  sends the same load over the same link to a node's port instead of the proxy.
 """
 import collections
 import os
 import random
 import subprocess
+import sys
 import threading
 import time
 
@@ -23,10 +25,11 @@ APPLICATION_INDEX = 50
 LINK_RATE = "500mbit"
 READER_COUNT = 40
 PIPELINE_DEPTH = 8
+CHECKS_READS = "--reads" in sys.argv
 
 
 def run_load(open_connection, keys, reader_count, duration_s):
-    """Return the counts of the writes' reply codes."""
+    """Return the counts of the writes' reply codes, or of the reads' with --reads."""
     end_time = time.monotonic() + duration_s
     write_counts, latencies_s, error_texts = collections.Counter(), [], set()
 
@@ -57,7 +60,7 @@ def run_load(open_connection, keys, reader_count, duration_s):
         f"reader_count={reader_count}: reads={dict(read_counts)}, writes={dict(write_counts)}, write latency"
         f" median={latencies_s[len(latencies_s) // 2]:.3f} s, max={latencies_s[-1]:.3f} s {sorted(error_texts)[:3]}"
     )
-    return write_counts
+    return read_counts if CHECKS_READS and reader_count else write_counts
 
 
 def count_failures(counts):
@@ -86,6 +89,14 @@ def run_scenario():
                 count_failures(run_load(open_connection, keys, 0, 3)) == 0, "writes fail without readers"
             )
             counts = run_load(open_connection, keys, READER_COUNT, 20)
+    if CHECKS_READS:
+        timeout_count = counts["UNAVAILABLE"]
+        success_count = sum(counts.values()) - timeout_count - counts["OVERLOADED"]
+        return (
+            [f"{timeout_count} reads timed out, and {success_count} succeeded"]
+            if 2 * timeout_count > success_count
+            else []
+        )
     failure_count = count_failures(counts)
     return [f"{failure_count} of {sum(counts.values())} writes failed on a healthy cluster"] if failure_count else []
 

@@ -36,6 +36,11 @@ final class PendingRequests {
   /** A tick is scheduled exactly while this is not empty. It removes the finished requests. */
   private final ArrayDeque<Request<?>> requests = new ArrayDeque<>();
 
+  private final ResultWindow window = new ResultWindow();
+
+  /** Empty while the window is open. Each one is also in {@link #requests}. */
+  private final ArrayDeque<Request<?>> unsentRequests = new ArrayDeque<>();
+
   private int activeCount;
 
   PendingRequests(EventLoop loop, ValueBudget budget, long timeoutNanos) {
@@ -62,27 +67,27 @@ final class PendingRequests {
       ResultCallback<T> callback) {
     long nowNanos = loop.getNanos();
     if (isExpired(deadlineStartNanos, nowNanos)) {
-      callback.onFailure(
-          ErrorCode.OVERLOADED,
-          "the request waited "
-              + NANOSECONDS.toMillis(nowNanos - deadlineStartNanos)
-              + " ms to start");
+      callback.onFailure(ErrorCode.OVERLOADED, describeWait(nowNanos - deadlineStartNanos));
       return;
     }
     if (requests.isEmpty()) {
       loop.schedule(TICK_NANOS, this::runTick);
     }
-    var request = new Request<>(callback, nowNanos, deadlineStartNanos);
+    var request = new Request<>(sender, sizeEstimator, callback, deadlineStartNanos);
     requests.add(request);
     activeCount++;
-    Futures.startAction(sender)
-        .whenComplete(
-            (result, failure) ->
-                queueResult(
-                    request,
-                    result,
-                    failure,
-                    failure == null ? sizeEstimator.applyAsLong(result) : 0));
+    unsentRequests.add(request);
+    sendRequests();
+  }
+
+  private static String describeWait(long waitNanos) {
+    return "the request waited " + NANOSECONDS.toMillis(waitNanos) + " ms to start";
+  }
+
+  private void sendRequests() {
+    while (!unsentRequests.isEmpty() && window.isOpen()) {
+      unsentRequests.remove().sendRequest();
+    }
   }
 
   /** Runs on the client's thread, which can decode results faster than the loop encodes them. */
@@ -93,11 +98,21 @@ final class PendingRequests {
       loop.execute(
           () -> {
             reservation.release(); // The callback reserves what it keeps.
+            recordResult(resultBytes);
             request.finishRequest(result, failure);
           });
     } else {
-      loop.execute(request::refuseResult);
+      loop.execute(
+          () -> {
+            recordResult(resultBytes);
+            request.refuseResult();
+          });
     }
+  }
+
+  private void recordResult(long resultBytes) {
+    window.recordResult(resultBytes);
+    sendRequests();
   }
 
   private void runTick() {
@@ -109,23 +124,52 @@ final class PendingRequests {
         requests.add(request);
       }
     }
+    unsentRequests.removeIf(request -> request.callback == null);
     if (!requests.isEmpty()) {
       loop.schedule(TICK_NANOS, this::runTick);
     }
   }
 
   private final class Request<T> {
-    private final long startedNanos;
+    private final ToLongFunction<T> sizeEstimator;
     private final long deadlineStartNanos;
+    private long startedNanos;
+
+    /** Null once it is sent. */
+    private @Nullable Supplier<CompletableFuture<T>> sender;
+
     private boolean isStalled;
 
     /** Null once it has its result. */
     private @Nullable ResultCallback<T> callback;
 
-    Request(ResultCallback<T> callback, long startedNanos, long deadlineStartNanos) {
+    Request(
+        Supplier<CompletableFuture<T>> sender,
+        ToLongFunction<T> sizeEstimator,
+        ResultCallback<T> callback,
+        long deadlineStartNanos) {
+      this.sender = sender;
+      this.sizeEstimator = sizeEstimator;
       this.callback = callback;
-      this.startedNanos = startedNanos;
       this.deadlineStartNanos = deadlineStartNanos;
+    }
+
+    void sendRequest() {
+      Supplier<CompletableFuture<T>> action = sender;
+      if (action == null || callback == null) {
+        return;
+      }
+      sender = null;
+      startedNanos = loop.getNanos();
+      window.recordRequest();
+      Futures.startAction(action)
+          .whenComplete(
+              (result, failure) ->
+                  queueResult(
+                      this,
+                      result,
+                      failure,
+                      failure == null ? sizeEstimator.applyAsLong(result) : 0));
     }
 
     void checkDeadline(long nowNanos) {
@@ -133,7 +177,13 @@ final class PendingRequests {
       if (receiver == null) {
         return;
       }
-      if (nowNanos - deadlineStartNanos > timeoutNanos) {
+      if (sender != null) {
+        // What is sent has half of its timeout left, so that the link's capacity is not wasted.
+        if (nowNanos - deadlineStartNanos > timeoutNanos / 2) {
+          releaseCallback();
+          receiver.onFailure(ErrorCode.OVERLOADED, describeWait(nowNanos - deadlineStartNanos));
+        }
+      } else if (nowNanos - deadlineStartNanos > timeoutNanos) {
         releaseCallback();
         receiver.onFailure(
             ErrorCode.UNAVAILABLE,

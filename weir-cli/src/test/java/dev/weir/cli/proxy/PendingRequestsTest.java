@@ -34,6 +34,38 @@ class PendingRequestsTest {
       };
 
   @Test
+  void asksForNoMoreLargeResultsThanItsWindow() throws InterruptedException {
+    long resultBytes = 1 << 20;
+    int requestCount = 100;
+    var sentRequests = new LinkedBlockingQueue<CompletableFuture<String>>();
+    try (var loop = new NettyEventLoop("test", Settings.DEFAULTS)) {
+      var requests =
+          new PendingRequests(loop, new ValueBudget(1L << 40), TimeUnit.MINUTES.toNanos(2));
+      Runnable starter =
+          () -> {
+            for (int index = 0; index < requestCount; index++) {
+              var result = new CompletableFuture<String>();
+              requests.startRequest(
+                  () -> sentRequests.add(result) ? result : null,
+                  unused -> resultBytes,
+                  loop.getNanos(),
+                  callback);
+            }
+          };
+      // The first round shows the size of the results.
+      for (long maxSentCount : List.of(100L, 1 + ResultWindow.MAX_EXPECTED_BYTES / resultBytes)) {
+        CompletableFuture.runAsync(starter, loop).join();
+
+        for (int index = 0; index < requestCount; index++) {
+          assertThat(sentRequests).hasSizeLessThanOrEqualTo((int) maxSentCount);
+          sentRequests.take().complete("value");
+          assertThat(replies.take()).isEqualTo("value");
+        }
+      }
+    }
+  }
+
+  @Test
   void refusesTheResultsThatExceedTheBudgetWhileTheLoopIsBusy() throws InterruptedException {
     var budget = new ValueBudget(10 * RESULT_BYTES);
     try (var loop = new NettyEventLoop("test", Settings.DEFAULTS)) {
