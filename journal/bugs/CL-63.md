@@ -14,4 +14,10 @@ Displacing a reader at the accept would have let a client without any password c
 
 **Tests.** `HttpResourcesTest.writeDisplacesTheLeastRecentlyUsedReader` and `SecurityTest.onlyAConnectionThatMayWriteDisplacesAReadOnlyOne` fail without the fix. `idle_http_readers_lock_out_writes.py` passes, also with `--resp`.
 
-**Cost.** A displaced reader must reconnect, and can be refused. Connections that have written are never displaced, so they can still fill the limit. So can active RESP readers that have the write password, or need none.
+**Cost.** A displaced reader must reconnect, and can be refused. Connections that have written within 60 s are never displaced, so they can still fill the limit. So can active RESP readers that have the write password, or need none.
+
+## Connections that have written
+
+An idle RESP writer kept its slot for ever, while HTTP closes any connection after 60 s. At the limit, it is now displaced after that time too. `ConnectionIsolationTest.newConnectionDisplacesAWriterThatIsIdleForAMinute` failed before.
+
+Displacing a writer sooner, as the expected failure `HttpResourcesTest.writeIsAdmittedBesideIdleConnectionsThatHaveWritten` demands, was rejected without a trial. With more active writers than slots, each would close another between two of its requests, and turn clear refusals into unknown outcomes.
