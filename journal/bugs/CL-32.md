@@ -48,5 +48,9 @@ All three now take under 2 s. `pipeline_fails_keys_with_quorum.py --deadline` pa
 Replicas that answer but give no quorum, such as two with stalled disks, are not silent. Each serial read waits a whole timeout for them.
 `UnavailableKeyTest.serialReadsOfStalledDisksFailWithinOneDeadline` is an expected failure. The attempt to charge that wait to later requests was this bug.
 
-No fix keeps both promises. After the first read has used the deadline, the disks stay stalled in one history, and serve the second read after a second in the other. Until then the coordinator receives the same in both.
+Two later trials counted the whole wait since receipt. Over HTTP, that failed three cases of `HttpConnectionTest`, which refuse healthy writes again.
+Over RESP, refusing input after half a timeout made the expected failure pass, and failed `readsWithoutAQuorumSpendNoTimeOfAWriteBehindABarrier` and `sequenceChecksWithoutAQuorumNeitherFailNorDelayAPlainWrite`. Both were undone.
+Running an HTTP pipeline's requests concurrently would help there, but not behind RESP's barriers. It was not built.
+
+For requests that run one at a time, no fix keeps both promises. After the first read has used the deadline, the disks stay stalled in one history, and serve the second read after a second in the other. Until then the coordinator receives the same in both.
 It must fail that read at once in the first. In the second, the read has a quorum within its timeout and must succeed, as `ReadQuorumTest.retryAtFailingReplicaKeepsSlowRepliesOfOtherTwo` requires of such disks.

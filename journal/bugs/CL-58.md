@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It answers 403 unless `Host` names the loopback address.
 
-**Tests.** `example_map_serves_foreign_host_name.py` failed before, and passes. It needs ioredis, so it is not in the `ci` group.
+**Tests.** `example_map_serves_foreign_host_name.py` failed before, and passes. It needs ioredis, so it is not in the `ci` group. `ExamplesIT.mapRefusesAForeignHostName` fails without the fix.
 
 **Cost.** A reverse proxy in front of the example must send a loopback `Host`.

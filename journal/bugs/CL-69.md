@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `Dispatcher.getBlockedNanos` includes the time since the last tick.
 
-**Tests.** Only that test, which needs the race to fail.
+**Tests.** `ClientFaultTest.reportsBlockedTimeBeforeItsNextTick` fails without the fix.
 
 **Cost.** One volatile write per tick.

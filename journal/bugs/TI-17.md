@@ -9,6 +9,18 @@ In the examined run, all errors but one came from the starved generator, once it
 
 **Cause.** Not traced. It is unknown how much is the client and how much the benchmark. A related record: once a send queue overflows, the client uses coordinators, which cost more, so an overload can persist.
 
-**Fix.** None was tried. The run needs 32 idle cores.
+**Attempts.** None of four smaller runs showed it. Each had three nodes on a busy host, and one generator on one core that was stopped for 20 ms of each 40.
 
-**Tests.** Only that benchmark shows it.
+| Load, writes/s | Also | Failed writes | Slowest result, ms | Longest collection, ms |
+|---|---|---|---|---|
+| 100,000, then 1,000 | | 76%, and none from 3 s after the fall | 1,968 | 331 |
+| 15,000, then 1,000 | Three busy processes on its core | 0.4%, and none after the fall | 521 | 146 |
+| 5,000 | A convergence check | 0 | 484 | 142 |
+| 15,000 | That check, after a node was paused for 29 s | 0 | 696 | 72 |
+
+So a shortage of CPU time alone keeps the limit, and the client recovers when the load falls. The benchmark times a result from its actual send, so the generator's own lag of up to 2 s is not in the 3.9 s.
+A wall time of 3.9 s is 1.95 s of running time, but the timeout uses wall time, so the event loop must have missed its timer for 2 s. A long collection would fit, and the benchmark's runs have no collection log.
+
+**Fix.** None, since no cause is known. Staying direct after an overflow [failed earlier](../client-stalls.md#failed-staying-direct-in-a-sustained-overload).
+
+**Tests.** `starved_client_fails_late.py` is the first row, and passes. With `--benchmark` it runs the original case, as an expected failure. That option needs 32 idle cores, and has not been run.

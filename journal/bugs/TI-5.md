@@ -54,6 +54,10 @@ Its five nodes and its generator on 8 cores, two of them shared, still took 1.8 
 
 **Cost.** A starting node refuses connections for that time instead.
 
+A later trial refused every ordered connection's input after half a timeout, also without contention. With `--two-cores` on a busy host, the slowest replies took 7.7 to 12.1 s, against 14.1 to 21.1 s without it (1 run each).
+It still missed the limit, and it refused pipelines that succeed: `SheddingTest.runsOldCommandsIfFewConnectionsWait` and two cases of `UnavailableKeyTest` failed. It was undone.
+Refusing on a second thread was not built. That thread would have to own the sockets and the order of replies, and would share the same two cores.
+
 ## Why no fix is possible
 
 This holds for the paused node. A stock client sends a request on one TCP connection and waits for bytes on it. Only the paused process owns that socket, and it runs no instruction until it resumes.

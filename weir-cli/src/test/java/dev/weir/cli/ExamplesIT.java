@@ -159,6 +159,15 @@ class ExamplesIT {
   }
 
   @Test
+  void mapRefusesAForeignHostName() {
+    int mapPort = basePort + 36;
+    String request = "curl -s -m 30 -H 'Host: other.test' 127.0.0.1:" + mapPort + "/";
+
+    assertThat(runUntilFirstLine(getCommand("node", "map") + address + " " + mapPort, request))
+        .startsWith("Host must be localhost");
+  }
+
+  @Test
   void geofencePassesABinaryValueAndReportsAnExpiry() {
     String key = "vehicle:{92}:position";
     client

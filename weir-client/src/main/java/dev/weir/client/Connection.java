@@ -35,10 +35,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       QueryCommand.create(Replies::getText, "CLIENT", "SETINFO", Heartbeats.CLIENT_FIELD, "1");
   private static final Command<String> PING = QueryCommand.create(Replies::getText, "PING");
 
-  private static final RefusedException SUSPENSION_REFUSAL =
-      new RefusedException(
-          ErrorCode.UNAVAILABLE, "the host was suspended, or its clock was set, during this write");
-
   /** A live server answers every request within 2 s. */
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -243,7 +239,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         && dispatcher.suspensionDetector.wasSuspendedAfter(operation.startNanos)
         && (!isReady() || !dispatcher.suspensionDetector.wasSuspendedAfter(handshakeStartNanos))) {
       // Its age is unknown, and only a connection from before the suspension has missed heartbeats.
-      dispatcher.refuseUnsent(operation, SUSPENSION_REFUSAL);
+      dispatcher.refuseUnsent(
+          operation,
+          new RefusedException(
+              ErrorCode.UNAVAILABLE,
+              "the host was suspended, or its clock was set, during this write"));
       return true;
     }
     int batchKeyCount = inFlightBatchKeyCount + operation.command.getBatchKeyCount();

@@ -553,6 +553,27 @@ class ClientFaultTest extends ClientTestBase {
     assertThat(client.getNodeAddresses()).hasSize(4);
   }
 
+  /** A caller can see a timeout before the tick that follows the blocked time. */
+  @Test
+  void reportsBlockedTimeBeforeItsNextTick() {
+    client = new WeirClient(createConfig(Duration.ofSeconds(50).toNanos()));
+    Dispatcher dispatcher = client.writeDispatchers[0];
+
+    long blockedNanos =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  long previousNanos = dispatcher.getBlockedNanos();
+                  new CompletableFuture<Void>()
+                      .completeOnTimeout(null, 200, TimeUnit.MILLISECONDS)
+                      .join();
+                  return dispatcher.getBlockedNanos() - previousNanos;
+                },
+                dispatcher.eventLoop)
+            .join();
+
+    assertThat(Duration.ofNanos(blockedNanos)).isGreaterThan(Duration.ofMillis(100));
+  }
+
   /** Only the lower bound of the latency is asserted, which a slow machine cannot break. */
   @Test
   void resendsAReadOnlyAfterItsReplyHasStoppedArriving() {
