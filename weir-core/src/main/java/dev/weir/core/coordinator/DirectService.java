@@ -61,10 +61,17 @@ public final class DirectService {
     timeoutNanos = requestTimeoutNanos * 2 / 3;
   }
 
-  /** A client sends direct requests only to the nodes that have recently given it a sample. */
+  /**
+   * A client sends direct requests only to the nodes that have recently given it a sample, and a
+   * write gets the least of their horizons. That of a node without a view does not follow its stamp
+   * clock, so an ended marker would cover the write.
+   */
   public void sampleClock(ResultCallback<ClockSample> callback) {
     try {
       checkClocks();
+      if (coordinator.dispatcher.topology.getView() == null) {
+        throw createRefusal("it has no cluster view");
+      }
     } catch (RefusedException e) {
       callback.onFailure(e.code, e.reason);
       return;

@@ -3,13 +3,17 @@ package dev.weir.sim.repair;
 import static dev.weir.sim.repair.RepairFixture.DESCRIBE_MESSAGE_ID;
 import static dev.weir.sim.repair.RepairFixture.FETCH_MESSAGE_ID;
 import static dev.weir.sim.repair.RepairFixture.HINT_OFFER_MESSAGE_ID;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
@@ -111,6 +115,35 @@ class LateSequenceTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
 
     cluster.waitForResponse(write).getResult();
+    assertReplicasHold("writer:2");
+  }
+
+  /** A node without a view does not know that every member accepts a trailing horizon. */
+  @Test
+  void expiredHigherSequenceKeepsADirectWriteThatAlsoGoesToAnEmptyNode() {
+    writeHigherSequenceToFallbacks();
+    fixture.runSeconds(20);
+    third.replaceDisk(new DiskImage());
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) -> !to.equals(third.getId()) || id == GET_TIME_MESSAGE_ID + 128);
+    third.start();
+    fixture.runSeconds(5);
+    assertThat(getStamps(third).hasHeardFromPeer()).isTrue();
+    var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
+    client.pollClocks(replicas);
+    fixture.runSeconds(0.005);
+
+    var write = new Response<WriteOutcome>();
+    client.write(
+        replicas.stream().filter(client::hasCurrentClock).toList(),
+        new WriteRequest(
+            Key.of(KEY), "writer:2".getBytes(UTF_8), "writer".getBytes(UTF_8), 2, null, 0),
+        write);
+    assertThat(cluster.waitForResponse(write).getResult()).isEqualTo(WriteOutcome.OK);
+    cluster.getNetwork().heal();
+
     assertReplicasHold("writer:2");
   }
 
