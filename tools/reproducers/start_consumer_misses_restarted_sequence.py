@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A START consumer never gets an acknowledged write that quorum reads hid while its scan ran.
+"""A START consumer never gets an acknowledged restart that the watermark had not passed while its scan ran.
 
-A writer restarts its sequence after its old values have expired, while the replicas are paused, and gets HINTED. Quorum
-reads hide such a value until the watermark passes the old marker. Pages from the change logs therefore deliver it as
-STALE, but the initial scan omits it, and no log entry follows when KV.GET begins to return it.
+A writer restarts its sequence after its old values have expired, while the replicas are paused, and gets HINTED. In
+release 0.4.0, quorum reads and the initial scan hid such a value until the watermark passed the old marker, and no log
+entry followed when KV.GET began to return it.
 
 Promise: each acknowledged write is delivered, and the consumer ends with what KV.GET returns. tombstone.grace_ms=10000
 only shortens the run. --control starts the consumer before the restarted writes.
@@ -26,13 +26,21 @@ def list_visible_keys(cluster, node):
     }
 
 
+def get_max_watermark_ms(cluster, node):
+    """Ignore the members that are down."""
+    members = cluster.call_api(node, "/v1/repair/status")["nodes"]
+    return max(member["repair"]["oldest_watermark_millis"] for member in members if member.get("repair"))
+
+
 def run_scenario():
     with Cluster([f"tombstone.grace_ms={GRACE_S * 1000}"]) as cluster:
         nodes = cluster.form_cluster(5, 16, 90)
         replicas = sorted(cluster.locate_replicas("n0", KEYS[:1])[KEYS[0]])
         fallback = min(set(nodes) - set(replicas))
         consumer = Consumer(cluster, fallback, "START")
+        min_bounds_ms = {}
         for key in KEYS:  # The grace periods of some keys end just before the fault.
+            min_bounds_ms[key.encode()] = (time.time() + 1 + GRACE_S) * 1000
             require_writes(cluster, fallback, [("KV.PUT", key, "old", "WRITER", "w", "SEQ", 100, "TTL", 1)])
             time.sleep(0.2)
         if IS_CONTROL:
@@ -50,11 +58,14 @@ def run_scenario():
         require_precondition(consumer.read_until_caught_up(), f"the consumer did not start: {consumer.error}")
         earlier_keys = list_visible_keys(cluster, fallback)
         log_message(f"KV.GET shows {len(earlier_keys)} keys; the consumer has {len(consumer.values)}")
+        scan_watermark_ms = get_max_watermark_ms(cluster, fallback)
         cluster.start_nodes([replicas[2]])
         require_health(cluster)
         wait_for_watermark(cluster)
         visible_keys = list_visible_keys(cluster, fallback)
-        require_precondition(visible_keys - earlier_keys, "no write was hidden at first and visible later")
+        early_keys = {key for key in visible_keys if min_bounds_ms[key] > scan_watermark_ms}
+        log_message(f"during the scan, the watermark had not passed the old markers of {len(early_keys)} visible keys")
+        require_precondition(early_keys, "the watermark had passed the old marker of every visible key before the scan")
         require_precondition(consumer.read_until_caught_up(), f"the consumer did not catch up: {consumer.error}")
         log_message(f"KV.GET shows {len(visible_keys)} keys; the consumer has {len(consumer.values)}")
         missing_count = sum(consumer.values.get(key) != [b"new"] for key in visible_keys)
