@@ -1,6 +1,6 @@
 # ST-33: Read errors of one file destroy intact history
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the independent storage tester (a model). [ST-30](ST-30.md) had recorded the rule as a limit.
 
@@ -24,26 +24,34 @@ That proof does not depend on a control read, so it also works without direct I/
 | Refuse to start with an unreadable log | A power loss can tear a sector on several nodes at once, and the operator's remedy would destroy more. |
 
 **During a start.** A replay runs before the node has peers, and the first fix let it give a block up after the timeout. Its next checkpoint made that final.
-The replay now only skips the block, and the store keeps the next start able to repeat it, as after a crash:
 
-- It writes no checkpoint, runs no maintenance, imports no run and keeps the files that no replayed record refers to.
-- It logs no write as the first of its key, since a skipped run may hold that key.
-- It leaves a gap in the commit sequence. A later complete replay thus reports a loss too, and the node passes the recovered writes on as an old disk does.
+*An attempt that was undone.* The store wrote no checkpoint until the data loss check listed no risk, so that the next start could repeat the replay. The independent tester of the storage fixes (a model) showed two regressions:
 
-That ends when the data loss check lists no risk. The node tells a peer that has lost its disk that its own writes are not replicated, or that peer's catch-up from it would pass for the proof.
-A peer that has only rebooted is not told, so a sector that a power loss has torn on one node needs no operator. Neither is a peer of 0.4.0, whose query does not say why it asks.
-The proof of ST-46 does not apply, because no sync lists a skipped write.
+- `skipped_blocks_stop_all_writes.py`: two nodes that had each skipped a block waited for each other, and refused all writes once their state caches were full. So did one beside a node that was down.
+- `skipped_block_outlasts_forced_removal.py`: after a forced removal, the node waited for its own confirmation.
+
+The mistake was to make checkpoints, which every write needs, depend on other nodes.
+
+*The fix.* Invariant: nothing waits for a skipped block, and its bytes stay. `SkippedWrites` keeps a hard link of the log segment outside the manifest, with the addresses of its skipped blocks and refused deltas.
+Each later start reads those blocks once, and merges the writes that overlap them. If that changes a key, the start reports a loss, so the node passes the write on as an old disk does.
+A gap in the commit sequence makes a replay before the next checkpoint report it too. The link is deleted after that checkpoint.
+
+A write below its partition's watermark is ignored, since its successor may be forgotten. A `DATA_LOSS` stops the watermark, so a last copy stays above it until the operator acknowledges the loss.
+A hint has no watermark on its fallback, and neither has a copy that is catching up after a loss. Such a write can return a value whose successor is forgotten, as an old directory can ([ME-1](ME-1.md)).
 
 | Option for the start | Why not |
 |---|---|
 | Refuse all operations until the proof | After a power loss, the peers need a sync from this node before they can give it. |
-| Merge the block when it recovers, without a restart | It needs a second replay path for deltas, value segments and imports, and merges them out of order. |
-| Write checkpoints, and hold only the replay position | The skipped records would be merged after later ones, and the dropped entries of a run would be final. |
+| Give the block up once the state cache is full | Load would decide whether a last copy survives. |
+| Read the link while the node runs | Each failed read can stall the device for seconds, for as long as the sector is bad. |
+| Delete the link once the data loss check lists no risk | A peer's catch-up from this node would pass for the proof. |
+| Keep the entries of a run's unreadable block, and skip the delta that needs it | The replicas would differ in a key that this node cannot list, so catch-up and the proof could wait for each other. |
 
-`CorruptionTest.keepsLastCopyThatIsUnreadableDuringWholeStart` was the expected failure. It, `skippedBlockIsGivenUpOnlyOnceNoRiskRemains`, the two `…UnreadableDuringWholeStart` tests of runs and `IncompleteReplayTest` fail without the fix.
-In `unreadable_log_at_start_loses_last_copies.py`, 8 of 500 keys were missing until the restart, and none after it. With `--keep-disks`, the node gave the block up by itself (1 run each).
+`CorruptionTest.keepsLastCopyThatIsUnreadableDuringWholeStart` and `mergesSkippedWriteAfterCheckpointsAndRestarts` fail without the merge, and `ignoresSkippedWriteBelowTheWatermark` without the watermark's check.
+The script is `unreadable_log_at_start_loses_last_copies.py`. A sector that never recovers keeps one log segment on the disk until the operator deletes it.
 
-While a related node is down, failing or has lost its disk, such a node refuses writes once its state cache is full, and frees no log. Two related nodes that both skip a block wait for the operator.
+*What remains.* Only values in the log are recovered. A replay still drops the keys of a run's block that it cannot read, and the run or the value segment that only a skipped record refers to.
+`RunFaultTest.keepsRunThatIsUnreadableDuringWholeStart` and `RunShippingTest.keepsImportedRunWhoseRecordIsUnreadableDuringWholeStart` are the expected failures. The undone attempt passed both.
 
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
 `RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.

@@ -5,7 +5,8 @@ n0 and n1 acknowledge keys while n2 is down. n0 is killed, the disk of n1 is des
 returns EIO during its next start and for 30 s. The block then recovers, and n0 restarts. Every node must get every key.
 storage.read_error_timeout_ms is 2,000, and after the first start storage.checkpoint_interval_ms is 2,000.
 
---keep-disks  keeps the disk of n1, reboots all hosts, and never repairs the block. n0 must give it up by itself.
+--keep-disks  keeps the disk of n1, reboots all hosts, and never repairs the block. n0 must recover by itself.
+--short-grace sets tombstone.grace_ms to 5,000, so only DATA_LOSS keeps the watermark from passing the keys.
 --control     leaves the bad sector out.
 """
 import shutil
@@ -31,7 +32,8 @@ def find_log_block(cluster, key):
 
 
 def run_scenario():
-    with Cluster(["storage.read_error_timeout_ms=2000"]) as cluster:
+    grace_settings = ["tombstone.grace_ms=5000"] if "--short-grace" in sys.argv else []
+    with Cluster(["storage.read_error_timeout_ms=2000", *grace_settings]) as cluster:
         sector = BadSector(cluster, "n0")
         settings = cluster.settings
         cluster.settings = [*settings, "storage.checkpoint_interval_ms=3600000"]
@@ -51,6 +53,7 @@ def run_scenario():
         if not KEEPS_DISKS:
             time.sleep(30)
             log_message(f"before the block recovers: {read_keys(cluster.ports['n0'], KEYS, 'KV.LOCAL')}")
+            log_message(f"failed checks: {cluster.get_failed_checks()}")
             sector.clear_block()
             cluster.stop_node("n0")
             cluster.start_nodes(["n0"])

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,15 +28,10 @@ final class BadSectorCheck {
   private Supplier<CompletableFuture<Long>> copyLagMs =
       () -> CompletableFuture.completedFuture(Long.MAX_VALUE);
   private List<String> lastRisks = List.of();
-  private @Nullable UnreferencedValues unreferencedValues;
   private boolean isReading;
   private boolean isQuerying;
 
-  BadSectorCheck(
-      StoreResources resources,
-      DataLossTracker dataLoss,
-      @Nullable UnreferencedValues unreferencedValues) {
-    this.unreferencedValues = unreferencedValues;
+  BadSectorCheck(StoreResources resources, DataLossTracker dataLoss) {
     this.resources = resources;
     this.dataLoss = dataLoss;
     badSectors = resources.files.getBadSectors();
@@ -61,31 +55,13 @@ final class BadSectorCheck {
               .run(resources.files::retryBadSectors)
               .whenComplete((unused, failure) -> isReading = false));
     }
-    discardUnreferencedValues();
-    if (!isQuerying
-        && (resources.isReplayIncomplete()
-            || listSegmentIds().stream().anyMatch(badSectors::hasTimedOut))) {
+    if (!isQuerying && listSegmentIds().stream().anyMatch(badSectors::hasTimedOut)) {
       isQuerying = true;
       Futures.detachFuture(
           resources.loop,
           queryPeers()
               .thenAccept(this::markLostSegments)
               .whenComplete((unused, failure) -> isQuerying = false));
-    }
-  }
-
-  private void discardUnreferencedValues() {
-    UnreferencedValues values = unreferencedValues;
-    if (values != null && !resources.isReplayIncomplete()) {
-      unreferencedValues = null;
-      resources
-          .fileThread
-          .run(() -> values.discardValues(resources.files))
-          .exceptionally(
-              failure -> {
-                LOG.warn("unreferenced values stay until the next start: {}", failure.getMessage());
-                return null;
-              });
     }
   }
 
@@ -125,10 +101,7 @@ final class BadSectorCheck {
         .filter(id -> badSectors.isLost(id) && resources.segments.getLiveBytes(id) > 0)
         .mapToInt(Integer::intValue)
         .forEach(dataLoss.damagedSegmentIds::add);
-    List<Integer> keptIds =
-        listSegmentIds().stream()
-            .filter(id -> resources.isReplayIncomplete() || !badSectors.isLost(id))
-            .toList();
+    List<Integer> keptIds = listSegmentIds().stream().filter(id -> !badSectors.isLost(id)).toList();
     if (!risks.isEmpty() && !keptIds.isEmpty() && !risks.equals(lastRisks)) {
       LOG.error(
           "keeping the unreadable blocks of segmentIds={}, which may hold last copies: {}",

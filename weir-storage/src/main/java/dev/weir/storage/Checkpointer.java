@@ -219,7 +219,7 @@ final class Checkpointer {
   }
 
   private void startIfRoomIsReleased() {
-    if (!diskSpace.isCheckpointRoomUnreleased() && !resources.isReplayIncomplete()) {
+    if (!diskSpace.isCheckpointRoomUnreleased()) {
       startCheckpoint();
     }
   }
@@ -273,10 +273,6 @@ final class Checkpointer {
 
   /** Completes when a checkpoint of the present state is durable and its segments are removed. */
   CompletableFuture<Void> forceCheckpoint() {
-    if (resources.isReplayIncomplete()) {
-      return CompletableFuture.failedFuture(
-          new StoreException("a checkpoint would discard the writes that the replay has skipped"));
-    }
     return running == null ? startCheckpoint() : running.thenCompose(unused -> forceCheckpoint());
   }
 

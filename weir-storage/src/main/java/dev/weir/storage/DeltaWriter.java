@@ -129,13 +129,10 @@ final class DeltaWriter {
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {
+    // The next replay may read a skipped block of a run, and find the key there.
+    boolean isFirstDelta = isNewKey && !resources.files.hasSkippedBlock();
     KeyState located =
-        resources.records.appendDelta(
-            log,
-            key.partitionIndex(),
-            key.key(),
-            delta,
-            isNewKey && !resources.isReplayIncomplete());
+        resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isFirstDelta);
     // A value that stays loaded is copied to a value segment. Each of its frames repeats the key.
     diskSpace.chargeBytes(
         RecordFormat.getLoadedBytes(delta)

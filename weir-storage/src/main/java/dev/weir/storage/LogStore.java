@@ -131,7 +131,7 @@ public final class LogStore implements Store, AutoCloseable {
     collector = new TombstoneCollector(resources, index, checkpointer::getExpiryTime);
     var cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
     var fileCheck = new SegmentFileCheck(resources, dataLoss);
-    badSectorCheck = new BadSectorCheck(resources, dataLoss, recovery.unreferencedValues);
+    badSectorCheck = new BadSectorCheck(resources, dataLoss);
     var merger =
         new RunMerger(resources, checkpointer.mergePlanner, checkpointer, diskSpace, dataLoss);
     runCollector = new RunCollector(resources, index, dataLoss, checkpointer::getExpiryTime);
@@ -174,7 +174,8 @@ public final class LogStore implements Store, AutoCloseable {
             fileCheck,
             badSectorCheck,
             new DamagedSegmentsFile(resources, dataLoss),
-            unreadableValues);
+            unreadableValues,
+            recovery.skippedWrites);
     deferredDeletes =
         new DeferredDeletes(resources, writer, clientWrites, ticker::makeRoomForDeletes);
     health =
@@ -507,11 +508,7 @@ public final class LogStore implements Store, AutoCloseable {
   public CompletableFuture<Long> runMaintenance(long maxBytes) {
     checkpointer.startIfLarge();
     compactor.startIfDue();
-    return runner.runOperation(
-        () ->
-            resources.isReplayIncomplete()
-                ? CompletableFuture.completedFuture(0L)
-                : maintenance.runStep(maxBytes));
+    return runner.runOperation(() -> maintenance.runStep(maxBytes));
   }
 
   /** Completes when the index is durable as of this call, and unreferenced segments are removed. */
@@ -522,11 +519,6 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public LogPosition getRecoveredPosition() {
     return recoveredPosition;
-  }
-
-  @Override
-  public boolean isReplayIncomplete() {
-    return resources.isReplayIncomplete();
   }
 
   @Override

@@ -59,7 +59,7 @@ final class Recovery {
   private static final long MAX_UNWRITTEN_VALUE_BYTES = 8 << 20;
 
   /**
-   * Exceeds the commits that a replay can skip. A repeated replay thus reports a loss even if it
+   * Exceeds the commits that a replay can skip. A replay across this gap reports a loss even if it
    * reads every block, so the node passes the recovered writes on as an old disk would.
    */
   private static final long SKIPPED_COMMIT_GAP = 1L << 32;
@@ -69,6 +69,7 @@ final class Recovery {
   final Manifest manifest;
   final KeyIndex index;
   final DataLossTracker dataLoss;
+  final SkippedWrites skippedWrites;
   private final StoreResources resources;
   private final IntSet fileIds;
   private final Long2ObjectMap<byte[]> stagedValues = new Long2ObjectOpenHashMap<>();
@@ -83,9 +84,7 @@ final class Recovery {
   /** The room for copies of staged values. Without it, the index refers to them in the log. */
   private long stagingQuotaBytes;
 
-  /** Kept after an incomplete replay, because the skipped records may refer to them. */
-  @Nullable UnreferencedValues unreferencedValues;
-
+  private boolean hasMergedSkippedWrite;
   private long nextSequence;
   private int lastLogSegmentId;
   private long replayedBytes;
@@ -112,6 +111,7 @@ final class Recovery {
         resources.changeStore.getFirstUnlistedSequence(resources.identity.incarnation());
     manifest.segments().forEach(segment -> resources.runs.skipSegmentId(segment.id()));
     dataLoss = new DataLossTracker(index, resources.runs);
+    skippedWrites = new SkippedWrites(resources, manifest);
     resources.lossListener = dataLoss::dropEntries;
   }
 
@@ -140,15 +140,14 @@ final class Recovery {
         // It may have held the last commit, whose loss leaves no gap in the sequences.
         dataLoss.recordLoss();
         dataLoss.damagedSegmentIds.add(segmentId);
+        skippedWrites.retainSegment(segmentId, refusals);
       }
     }
-    UnreferencedValues values = findUnreferencedValues();
-    if (resources.isReplayIncomplete()) {
-      unreferencedValues = values;
+    discardUnreferencedValues();
+    skippedWrites.mergeWrites(this::mergeSkippedWrite);
+    if (hasMergedSkippedWrite || resources.files.hasSkippedBlock()) {
       dataLoss.recordLoss();
       nextSequence += SKIPPED_COMMIT_GAP;
-    } else {
-      values.discardValues(resources.files);
     }
     if (dataLoss.getCorruptionCount() > 0) {
       index.summaries.values().forEach(summary -> summary.setWatermarkMs(0));
@@ -219,20 +218,19 @@ final class Recovery {
     }
   }
 
-  private UnreferencedValues findUnreferencedValues() throws IOException {
-    var values = new UnreferencedValues();
+  /** Cuts the value segments back to what the checkpoint and the replayed log know of. */
+  private void discardUnreferencedValues() throws IOException {
     for (int segmentId : fileIds) {
       if (Addresses.isLogSegment(segmentId)) {
         continue;
       }
       long knownBytes = resources.segments.getFileBytes(segmentId);
       if (!resources.segments.hasSegment(segmentId)) {
-        values.addSegment(segmentId);
+        resources.files.removeSegment(segmentId, false);
       } else if (resources.files.getFileBytes(segmentId) > knownBytes) {
-        values.addTail(segmentId, knownBytes);
+        resources.files.truncateSegment(segmentId, knownBytes);
       }
     }
-    return values;
   }
 
   private void extendValueSegment(int segmentId, long fileBytes) throws IOException {
@@ -370,11 +368,7 @@ final class Recovery {
         if (nextSequence >= firstUnlistedSequence) {
           index.changeLog.addChange(key.partitionIndex(), key.key(), delta);
         }
-        if (Format1.isFormatOf(Wire.wrapBytes(body))) {
-          KeyState merged = index.getCurrentState(key, current);
-          index.pruneState(
-              key, merged, createConversion(key).convertMerge(merged, List.of(current, delta)));
-        }
+        convertFormat1Merge(key, current, delta, body);
       }
       case RecordFormat.FORMAT_1_COLLECTION -> {
         long watermarkMs = frame.body().getLong();
@@ -398,6 +392,52 @@ final class Recovery {
               "unknown log record: type=%d, segmentId=%d"
                   .formatted(frame.type(), Addresses.getSegmentId(address)));
     }
+  }
+
+  private void convertFormat1Merge(
+      PartitionKey key, KeyState previous, KeyState delta, byte[] body) {
+    if (Format1.isFormatOf(Wire.wrapBytes(body))) {
+      KeyState merged = index.getCurrentState(key, previous);
+      index.pruneState(
+          key, merged, createConversion(key).convertMerge(merged, List.of(previous, delta)));
+    }
+  }
+
+  /**
+   * Ignores a write below the watermark, whose successor may be forgotten: all replicas hold one of
+   * the two, or the operator has acknowledged their loss.
+   */
+  private boolean mergeSkippedWrite(SkippedWrites.Write write) throws IOException {
+    PartitionKey key = write.key();
+    KeyState delta = write.delta();
+    long horizonMs =
+        delta.versions().stream()
+            .mapToLong(
+                it -> it.dot().actor().origin().isForeign() ? it.timestampMs() : it.horizonMs())
+            .max()
+            .orElse(0);
+    if (horizonMs < index.getWatermarkMs(key.partitionIndex())) {
+      return true;
+    }
+    stagingQuotaBytes -= RecordFormat.getLoadedBytes(delta);
+    if (stagingQuotaBytes <= 0) {
+      return false;
+    }
+    KeyState current;
+    try {
+      current = loadState(key);
+    } catch (RuntimeException e) {
+      index.errors.recordReadError(e);
+      return false;
+    }
+    replayDelta(new LoggedDelta(key, delta, write.address()), current);
+    if (!index.getCurrentState(key, current).equals(current)) {
+      hasMergedSkippedWrite = true;
+      index.changeLog.addChange(key.partitionIndex(), key.key(), delta);
+      convertFormat1Merge(key, current, delta, write.body());
+    }
+    awaitValueWriter();
+    return true;
   }
 
   private void replayImport(ImportRecord imported) throws IOException {

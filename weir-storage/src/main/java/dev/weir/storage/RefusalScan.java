@@ -1,11 +1,13 @@
 package dev.weir.storage;
 
 import dev.weir.storage.RecordFormat.Frame;
+import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentReader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Finds the logged deltas that were refused, before a replay reaches them. The replay cannot repeat
@@ -24,6 +26,14 @@ final class RefusalScan {
         }
       }
     }
+  }
+
+  List<Long> listRefusedAddresses(int segmentId) {
+    return refusedAddresses
+        .longStream()
+        .filter(it -> Addresses.getSegmentId(it) == segmentId)
+        .boxed()
+        .toList();
   }
 
   boolean isRefused(long deltaAddress) {

@@ -117,7 +117,6 @@ final class RunImporter {
     pollCount = awaitsCheckpoint ? Math.min(MAX_POLL_COUNT, pollCount + 1) : 0;
     while (!queue.isEmpty()
         && (!writer.acceptsAnyRepair()
-            || resources.isReplayIncomplete()
             || checkpointer.getError() != null
             || pollCount == MAX_POLL_COUNT
             || !checkpointer.hasRoomForImport(queue.element().partitionIndex()))) {

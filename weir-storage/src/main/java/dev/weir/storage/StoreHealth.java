@@ -45,12 +45,6 @@ record StoreHealth(
     if (resources.hasReadOlderThan(nowNanos - TimeUnit.SECONDS.toNanos(READ_STALL_SECONDS))) {
       return "has waited over " + READ_STALL_SECONDS + " s for a disk read";
     }
-    String skippedBlock = resources.files.getBadSectors().getSkippedBlock();
-    if (skippedBlock != null) {
-      return ("has skipped writes at its start (%s), and writes no checkpoint while"
-              + " that may hold last copies; restart it once the block is readable")
-          .formatted(skippedBlock);
-    }
     if (!dataLoss.damagedSegmentIds.isEmpty()) {
       return "is checking the values of damagedSegmentCount=" + dataLoss.damagedSegmentIds.size();
     }

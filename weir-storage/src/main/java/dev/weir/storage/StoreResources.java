@@ -259,15 +259,6 @@ final class StoreResources implements AutoCloseable {
     return new StoreException("disk operation failed: " + cause);
   }
 
-  /**
-   * Returns whether the replay has skipped an unreadable block that may hold last copies. The next
-   * start must then be able to repeat the replay, as after a crash: no checkpoint is written, and
-   * no log record assumes that the skipped writes do not exist.
-   */
-  boolean isReplayIncomplete() {
-    return files.getBadSectors().getSkippedBlock() != null;
-  }
-
   /** If a thread is stuck in I/O, throws and leaves the files open for it. */
   @Override
   public void close() throws IOException {

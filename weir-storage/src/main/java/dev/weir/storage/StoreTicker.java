@@ -22,6 +22,7 @@ final class StoreTicker {
   private final BadSectorCheck badSectorCheck;
   private final DamagedSegmentsFile damagedSegments;
   private final UnreadableValues unreadableValues;
+  private final SkippedWrites skippedWrites;
   private volatile boolean isStopped;
 
   StoreTicker(
@@ -37,7 +38,8 @@ final class StoreTicker {
       SegmentFileCheck fileCheck,
       BadSectorCheck badSectorCheck,
       DamagedSegmentsFile damagedSegments,
-      UnreadableValues unreadableValues) {
+      UnreadableValues unreadableValues,
+      SkippedWrites skippedWrites) {
     this.resources = resources;
     this.index = index;
     this.log = log;
@@ -51,6 +53,7 @@ final class StoreTicker {
     this.badSectorCheck = badSectorCheck;
     this.damagedSegments = damagedSegments;
     this.unreadableValues = unreadableValues;
+    this.skippedWrites = skippedWrites;
   }
 
   void handleSealedCommit() {
@@ -85,6 +88,7 @@ final class StoreTicker {
       unreadableValues.startReplacement();
       badSectorCheck.startCheck();
       damagedSegments.saveIfChanged();
+      skippedWrites.deleteMergedSegments(checkpointer.getDurableManifest());
       fileCheck.startCheck(checkpointer.getDurableManifest().segments());
       startReclamation();
       resources.loop.scheduleMillis(

@@ -17,6 +17,7 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.storage.index.RowEditor;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.SegmentFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -689,7 +690,7 @@ class CorruptionTest extends StoreTestBase {
     fixture.writeKeys(5, 100, StoreTestBase::createFirstPut);
     fixture.loop.execute(fixture.store::confirmRepair); // It requests a checkpoint.
     fixture.runMaintenance();
-    fixture.loop.call(() -> fixture.store.writeCheckpoint().exceptionally(refusal -> null));
+    fixture.writeCheckpoint();
     fixture.disk.badSectorOffsets.clear();
 
     fixture.restart();
@@ -699,33 +700,79 @@ class CorruptionTest extends StoreTestBase {
     assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
   }
 
-  @Test
-  void skippedBlockIsGivenUpOnlyOnceNoRiskRemains() throws IOException {
+  /** Returns the retained link of the removed segment, whose block with key 4 is unreadable. */
+  private Path skipBlockAndRemoveSegment() throws IOException {
     writeSeparateCommits(5);
     fixture.isRedundant = false;
     Path file = makeValueUnreadable(4);
-    fixture.settings.put("storage.checkpoint_interval_ms", "10");
+    Path link = fixture.store.resources.files.getRetainedDirectory().resolve(file.getFileName());
+    fixture.disk.badSectorOffsets.put(link, fixture.disk.badSectorOffsets.get(file));
     fixture.restart();
-    var risks = new CopyOnWriteArrayList<>(List.of("n1 may have lost data"));
-    var queryCount = new AtomicInteger();
-    fixture.loop.execute(
-        () -> {
-          fixture.store.setCopyLagQuery(() -> CompletableFuture.completedFuture(0L));
-          fixture.store.setLossRisks(
-              () -> {
-                queryCount.incrementAndGet();
-                return CompletableFuture.completedFuture(List.copyOf(risks));
-              });
-        });
-    StoreFixture.waitUntil(() -> queryCount.get() >= 3);
-    assertThat(fixture.getStatus().fault()).contains(file.toString());
-    assertThatThrownBy(fixture::writeCheckpoint).hasStackTraceContaining("replay has skipped");
+    fixture.writeKeys(5, 100, StoreTestBase::createFirstPut);
+    fixture.loop.execute(fixture.store::confirmRepair);
+    fixture.writeCheckpoint();
+    fixture.isRedundant = true;
+    fixture.restart();
+    fixture.writeKeys(0, 4, number -> Writes.createPut("writer", 2));
+    assertThat(fixture.read(0, getKey(4))).isEqualTo(KeyState.EMPTY);
+    return link;
+  }
 
-    risks.clear();
+  @Test
+  void mergesSkippedWriteAfterCheckpointsAndRestarts() throws IOException {
+    Path link = skipBlockAndRemoveSegment();
+    fixture.disk.badSectorOffsets.clear();
 
-    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && Files.notExists(file));
+    fixture.restart();
+
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+    fixture.verifyKeys(4, 100, StoreTestBase::createFirstPut);
     fixture.restartAfterPowerLoss();
-    fixture.verifyKeys(0, 5, number -> number == 4 ? KeyState.EMPTY : createFirstPut(number));
+    fixture.writeCheckpoint();
+    StoreFixture.waitUntil(() -> Files.notExists(link));
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(4, 100, StoreTestBase::createFirstPut);
+    fixture.verifySummary(0);
+  }
+
+  @Test
+  void ignoresSkippedWriteBelowTheWatermark() throws IOException {
+    Path link = skipBlockAndRemoveSegment();
+    fixture.setWatermarkMs(createFirstPut(4).versions().get(0).timestampMs() + 1);
+    fixture.disk.badSectorOffsets.clear();
+
+    fixture.restart();
+
+    assertThat(fixture.read(0, getKey(4))).isEqualTo(KeyState.EMPTY);
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+    fixture.writeCheckpoint();
+    StoreFixture.waitUntil(() -> Files.notExists(link));
+  }
+
+  @Test
+  void skippedWriteThatRepairHasRestoredIsNoLoss() throws IOException {
+    skipBlockAndRemoveSegment();
+    fixture.writeKeys(4, 5, StoreTestBase::createFirstPut);
+    fixture.disk.badSectorOffsets.clear();
+
+    fixture.restart();
+
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+    fixture.verifyKeys(4, 100, StoreTestBase::createFirstPut);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removalOfRetainedSegmentLeavesItsBytes(boolean shouldRecycle) throws IOException {
+    Path link = skipBlockAndRemoveSegment();
+    byte[] expectedBytes = Files.readAllBytes(link);
+    SegmentFiles files = fixture.store.resources.files;
+    int segmentId = Integer.parseInt(link.getFileName().toString().replace(".log", ""));
+
+    files.removeExpiredSegment(segmentId, shouldRecycle);
+
+    assertThat(link).hasBinaryContent(expectedBytes);
+    assertThat(Files.getAttribute(link, "unix:nlink")).isEqualTo(1);
   }
 
   @Test

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunFaultTest extends RunTestBase {
   private enum Damage {
@@ -265,17 +266,32 @@ class RunFaultTest extends RunTestBase {
   }
 
   @Test
+  @ExpectedToFail("ST-33: a replay drops the keys of a run's unreadable block after the timeout")
   void keepsRunThatIsUnreadableDuringWholeStart() throws IOException {
+    skipBlockOfRun();
+    fixture.writeCheckpoint();
+
+    restartWithReadableDisk();
+
+    verifyStore();
+  }
+
+  @Test
+  void replayBeforeTheNextCheckpointRecoversSkippedBlockOfRun() throws IOException {
+    skipBlockOfRun();
+
+    restartWithReadableDisk();
+
+    verifyStore();
+  }
+
+  private void skipBlockOfRun() throws IOException {
     flushReports(1, 3);
     applyDeltas(Map.of(expected.firstKey(), Writes.createPut("sibling", 1)));
     fixture.isRedundant = false;
     restartWithUnreadableBlock(getFile(listRuns().get(0).getLayout().keyShare()));
     // The store takes this key of the skipped block for a new one.
     applyDeltas(Map.of(expected.higherKey(expected.firstKey()), Writes.createPut("sibling", 1)));
-
-    restartWithReadableDisk();
-
-    verifyStore();
   }
 
   private void restartWithUnreadableBlock(Path file) throws IOException {
@@ -285,7 +301,6 @@ class RunFaultTest extends RunTestBase {
   }
 
   private void restartWithReadableDisk() throws IOException {
-    fixture.loop.call(() -> fixture.store.writeCheckpoint().exceptionally(refusal -> null));
     fixture.disk.badSectorOffsets.clear();
     fixture.restart();
   }

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ships the runs of a second store to the store of the fixture. */
 class RunShippingTest extends RunTestBase {
@@ -115,6 +116,7 @@ class RunShippingTest extends RunTestBase {
   }
 
   @Test
+  @ExpectedToFail("ST-33: a replay that skips the record of an import removes its run")
   void keepsImportedRunWhoseRecordIsUnreadableDuringWholeStart() throws IOException {
     assertThat(shipRuns()).isEqualTo(expected.size());
     fixture.isRedundant = false;

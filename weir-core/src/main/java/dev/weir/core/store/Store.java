@@ -309,14 +309,6 @@ public interface Store {
    */
   LogPosition getRecoveredPosition();
 
-  /**
-   * Returns whether the start has skipped unreadable writes that a later start may still recover.
-   * That ends once {@link #setLossRisks} lists no risk.
-   */
-  default boolean isReplayIncomplete() {
-    return false;
-  }
-
   LogPosition getDurablePosition();
 
   /** Reads stored bytes from the device, past the store's caches. */

@@ -527,11 +527,6 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public boolean isReplayIncomplete() {
-    return disk.isReplayIncomplete;
-  }
-
-  @Override
   public LogPosition getDurablePosition() {
     return image.position;
   }

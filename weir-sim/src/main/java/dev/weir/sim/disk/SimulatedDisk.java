@@ -62,7 +62,6 @@ public final class SimulatedDisk {
   private KeyLimits keyLimits = KeyLimits.DEFAULT;
   private @Nullable String stalledBlobPrefix;
   @Nullable String fault;
-  boolean isReplayIncomplete;
   BadSector badSector = BadSector.NONE;
   Space space = Space.AMPLE;
   long usedBytes;
@@ -122,11 +121,6 @@ public final class SimulatedDisk {
 
   public void setBadSector(BadSector newBadSector) {
     badSector = newBadSector;
-  }
-
-  /** Sets what {@link MemoryStore#isReplayIncomplete} returns. No write is missing. */
-  public void setReplayIncomplete(boolean isIncomplete) {
-    isReplayIncomplete = isIncomplete;
   }
 
   /** Sets the fault that the store reports although appends succeed, or none if it is null. */

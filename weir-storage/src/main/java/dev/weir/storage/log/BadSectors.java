@@ -4,15 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks one unreadable block per segment, and decides when such blocks count as lost.
  *
  * <p>Invariant: a failed read proves nothing about the bytes. A running store gives them up only
- * after the timeout, and while the other nodes are known to hold all writes of their segment. A
- * replay has no other nodes to ask, so it skips such a block and must stay repeatable until they
- * answer. Thread-safe.
+ * after the timeout, and while the other nodes are known to hold all writes of their segment.
+ * Thread-safe.
  */
 public final class BadSectors {
   private record Block(long address, long firstFailureNanos) {}
@@ -33,8 +31,6 @@ public final class BadSectors {
   private volatile long redundantUntilNanos = startNanos;
   private volatile Copies copies = new Copies(startNanos, startNanos);
 
-  private volatile @Nullable String skippedBlock;
-
   BadSectors(long timeoutMs) {
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
   }
@@ -42,18 +38,6 @@ public final class BadSectors {
   void recordFailure(long address) {
     blocksBySegmentId.putIfAbsent(
         Addresses.getSegmentId(address), new Block(address, System.nanoTime()));
-  }
-
-  void recordSkippedBlock(String description) {
-    skippedBlock = description;
-  }
-
-  /**
-   * Describes a block that the replay has skipped, until {@link #confirmRedundancy}. {@link
-   * #confirmCopies} is no proof for it, because no sync from this store lists the skipped writes.
-   */
-  public @Nullable String getSkippedBlock() {
-    return skippedBlock;
   }
 
   void recordWrite(int segmentId) {
@@ -72,9 +56,6 @@ public final class BadSectors {
 
   /** Records that other nodes hold every write of this store, which is valid until the deadline. */
   public void confirmRedundancy(long deadlineNanos) {
-    if (deadlineNanos - System.nanoTime() > 0) {
-      skippedBlock = null;
-    }
     if (deadlineNanos - redundantUntilNanos > 0) {
       redundantUntilNanos = deadlineNanos;
     }

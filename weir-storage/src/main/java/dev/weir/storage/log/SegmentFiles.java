@@ -92,6 +92,7 @@ public final class SegmentFiles implements AutoCloseable {
   private final BadSectors badSectors;
   private final long lastRemovalBoundMs;
   private final Set<Integer> badSectorSegmentIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> skippedAddresses = ConcurrentHashMap.newKeySet();
   private final Set<Integer> expiredSegmentIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, CommitPathVerifier> createdFiles = new ConcurrentHashMap<>();
   private final ByteBuffer controlBuffer = allocateAligned(Addresses.BLOCK_BYTES);
@@ -332,7 +333,7 @@ public final class SegmentFiles implements AutoCloseable {
         block.put(0, new byte[Addresses.BLOCK_BYTES]);
         badSectorSegmentIds.add(segmentId);
         if (isReplay) {
-          badSectors.recordSkippedBlock(String.valueOf(failure.getMessage()));
+          skippedAddresses.add(address);
         }
         return;
       }
@@ -354,6 +355,47 @@ public final class SegmentFiles implements AutoCloseable {
     } finally {
       replayThread = null;
     }
+  }
+
+  /** Returns whether {@link #runReplay} has skipped a block of any segment. */
+  public boolean hasSkippedBlock() {
+    return !skippedAddresses.isEmpty();
+  }
+
+  /** Returns the addresses of the segment's blocks that {@link #runReplay} has skipped. */
+  public List<Long> listSkippedBlocks(int segmentId) {
+    return skippedAddresses.stream().filter(it -> Addresses.getSegmentId(it) == segmentId).toList();
+  }
+
+  public Path getRetainedDirectory() {
+    return directory.resolveSibling("skipped");
+  }
+
+  private Path getRetainedPath(int segmentId) {
+    return getRetainedDirectory().resolve(getPath(segmentId).getFileName());
+  }
+
+  /**
+   * Returns a hard link of the segment in {@link #getRetainedDirectory}, which the caller syncs.
+   * While it exists, the segment's file is neither recycled nor truncated.
+   */
+  public Path retainSegment(int segmentId) throws IOException {
+    DurableFiles.createDirectories(getRetainedDirectory());
+    Path link = getRetainedPath(segmentId);
+    return Files.exists(link) ? link : Files.createLink(link, getPath(segmentId));
+  }
+
+  private boolean isRetained(int segmentId) {
+    return Files.exists(getRetainedPath(segmentId));
+  }
+
+  /** A replay of the returned files skips an unreadable block without a timeout. */
+  public SegmentFiles openRetainedSegments() throws IOException {
+    return new SegmentFiles(getRetainedDirectory(), opener, faults);
+  }
+
+  public void deleteRetainedSegment(int segmentId) throws IOException {
+    Files.deleteIfExists(getRetainedPath(segmentId));
   }
 
   public BadSectors getBadSectors() {
@@ -443,8 +485,19 @@ public final class SegmentFiles implements AutoCloseable {
     try {
       int offset =
           isLastBlock ? Addresses.alignDown((int) Math.max(0, getFileBytes(segmentId) - 1)) : 0;
+      return isBlockReadable(Addresses.of(segmentId, offset));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Reads the block once, and reports no error. */
+  public boolean isBlockReadable(long address) {
+    try {
       // Nothing reads the buffer's content, so threads may share it.
-      return getChannel(segmentId).read(controlBuffer.duplicate(), offset) > 0;
+      return getChannel(Addresses.getSegmentId(address))
+              .read(controlBuffer.duplicate(), Addresses.getOffset(address))
+          > 0;
     } catch (IOException e) {
       return false;
     }
@@ -517,7 +570,7 @@ public final class SegmentFiles implements AutoCloseable {
   /** As {@link #removeSegment}, but the segment's bytes stay until its expiry marker is durable. */
   public void removeExpiredSegment(int segmentId, boolean shouldRecycle) throws IOException {
     Path marker = getPath(segmentId, EXPIRY_MARKER_EXTENSION);
-    if (shouldRecycle || Files.notExists(getPath(segmentId))) {
+    if (shouldRecycle || isRetained(segmentId) || Files.notExists(getPath(segmentId))) {
       Files.write(marker, new byte[0], CREATE);
     } else {
       Files.move(getPath(segmentId), marker, ATOMIC_MOVE); // A full disk may have no free inode.
@@ -550,7 +603,7 @@ public final class SegmentFiles implements AutoCloseable {
     createdFiles.remove(segmentId);
     boolean hasBadSector = badSectorSegmentIds.remove(segmentId) || badSectors.isTracked(segmentId);
     badSectors.removeSegment(segmentId);
-    if (shouldRecycle && !hasBadSector && Files.exists(file)) {
+    if (shouldRecycle && !hasBadSector && !isRetained(segmentId) && Files.exists(file)) {
       spareFiles.add(Files.move(file, createSparePath(), ATOMIC_MOVE));
     } else {
       Files.deleteIfExists(file);

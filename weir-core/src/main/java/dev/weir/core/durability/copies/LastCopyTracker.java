@@ -76,8 +76,7 @@ public final class LastCopyTracker implements DataLossCheck {
   /** The fields of a {@link Loss} that hold for every later process of {@code lineageId}. */
   record Progress(long lineageId, Set<NodeId> confirmedNodes, @Nullable Set<NodeId> relatedNodes) {}
 
-  /** {@code diskLost} is false after a mere reboot or move, and in a query of release 0.4.0. */
-  private record LossQuery(long lossId, NodeId node, boolean diskLost) {}
+  private record LossQuery(long lossId, NodeId node) {}
 
   private record Unreplicated(List<NodeId> nodes, long viewEpoch) {}
 
@@ -179,7 +178,13 @@ public final class LastCopyTracker implements DataLossCheck {
   public void start(Supplier<CompletableFuture<Long>> readCommittedEpoch) {
     hintAge.start();
     syncAge.start();
-    fanOut.registerCommand(LIST_UNREPLICATED, query -> completedFuture(answerLossQuery(query)));
+    fanOut.registerCommand(
+        LIST_UNREPLICATED,
+        query ->
+            completedFuture(
+                listUnreplicatedNodes(
+                    query.lossId(),
+                    requireView().getHolders().findListingPlacements(query.node()))));
     fanOut.registerCommand(
         LIST_ALL_UNREPLICATED,
         lossId -> completedFuture(listUnreplicatedNodes(lossId, requireView().getPlacements())));
@@ -446,18 +451,6 @@ public final class LastCopyTracker implements DataLossCheck {
     return new Risks((int) notCaughtUpCount, isUnconfirmed(node), !isDiskWorking);
   }
 
-  /** No sync or handoff has passed on the writes that an incomplete replay has skipped. */
-  private Unreplicated answerLossQuery(LossQuery query) {
-    Unreplicated answer =
-        listUnreplicatedNodes(
-            query.lossId(), requireView().getHolders().findListingPlacements(query.node()));
-    return query.diskLost() && context.store().isReplayIncomplete()
-        ? new Unreplicated(
-            Stream.concat(answer.nodes().stream(), Stream.of(context.selfId())).toList(),
-            answer.viewEpoch())
-        : answer;
-  }
-
   /** Counts from the first query: an age from another node's clock would ignore a suspension. */
   private Unreplicated listUnreplicatedNodes(long lossId, List<Placement> placements) {
     ClusterView view = requireView();
@@ -599,11 +592,7 @@ public final class LastCopyTracker implements DataLossCheck {
             .toList();
     CompletableFuture<FanOut.Result<Unreplicated>> query =
         view.getHolders().areBounded()
-            ? callMembers(
-                view,
-                nodes,
-                LIST_UNREPLICATED,
-                new LossQuery(tracked.id, selfId, !tracked.areDisksIntact))
+            ? callMembers(view, nodes, LIST_UNREPLICATED, new LossQuery(tracked.id, selfId))
             : callMembers(view, nodes, LIST_ALL_UNREPLICATED, tracked.id);
     return query.thenAccept(result -> recordResponses(view, tracked, result.responses()));
   }
