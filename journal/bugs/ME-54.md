@@ -14,6 +14,8 @@ If the other disks lack the space, nothing moves, and the [purge](../purge.md) a
 The restoration empties the disk. `FullDiskCheck` therefore keeps the node absent until its used and free space together have grown by a quarter, or it would fill again.
 Comparing the free space with the size of its former share was rejected: a small volume is full below 80% of its size.
 
+The independent tester of the storage fixes (a model) found that the status told the operator of such a node only to wait (`status_hides_restart_after_full_disk.py`). It now names the space and the restart.
+
 **Tests.** `FullDiskAbsenceTest.laggingNodeIsRestoredAndStaysAbsentUntilItsDiskGrows` fails without the fix. `full_disk_stops_collection_on_all_nodes.py` passes (1 run).
 
 **Cost.** A node that stays full for the absence timeout loses its partitions. If a passing burst had filled it, it returns only after a restart. A restart on a disk that is still too small repeats the cycle.

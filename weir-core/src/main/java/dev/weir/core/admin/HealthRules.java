@@ -204,7 +204,9 @@ final class HealthRules {
         state = NodeState.JOINING;
         addCheck(
             HealthCode.CATCHING_UP,
-            "%s has returned after its absence, and is not readmitted yet. Next: wait a few seconds",
+            "%s has returned after its absence, and is not readmitted yet. Next: wait a few seconds;"
+                + " if a full disk caused the absence, give it a quarter more space, or restart"
+                + " the node once its data fits",
             member.id());
       } else if (state == NodeState.HEALTHY && isJoining(member.id(), partitionCount)) {
         state = NodeState.JOINING;

@@ -45,6 +45,7 @@ class FullDiskAbsenceTest {
     full.getDisk().setSpace(0, CAPACITY_BYTES);
     cluster.runFor(OBSERVATION_TIME);
     assertThat(listOwnedPartitions(full)).isEmpty();
+    assertThat(fixture.getStatus().health().toString()).contains("full disk", "restart");
 
     full.getDisk().setSpace(0, 2 * CAPACITY_BYTES);
     cluster.runUntil(() -> !listOwnedPartitions(full).isEmpty(), ClusterDriver.TIMEOUT);
