@@ -52,6 +52,23 @@ The witnesses first had a new cursor format, which a proxy of 0.4.0 refused with
 **Cost.** A page takes one more round trip after a write-back, an oversized key or a restart. At first every page with keys did, which left a busy cluster too little of the deadline. A cursor has about 16 more bytes for each node, which need protocol 7. HTTP headers may therefore have 112 KiB, not 80.
 A cursor of 0.4.0 gets its witnesses with its first page, and until then only the clocks show a rollback.
 
-**What remains.** A rollback is missed if no two of the cursor's nodes are replicas of one partition in the restored ring. `expiresACursorAfterARollbackToOtherReplicas` is expected to fail.
-On paper, a witness of a node that the ring has never had would show it, but a coordinator with a stale view sees the same after a node is added.
-By reading, it is also missed if a peer's snapshot remembers one position but not the other, or if the second replica is silent and under a complete exclusion.
+## Rollbacks that one witness shows
+
+The rule above needed two unreported positions in one partition of the restored ring. Its author (a model) listed three other cases, and the simulator confirmed each.
+
+| Case | Fix |
+|---|---|
+| The snapshots precede the addition of the cursor's replicas. | A ring keeps the id of every former member, and a witness says whether its node was a replica. An unknown replica expires the cursor if a quorum of each partition counts in the coordinator's view. Otherwise that view may be stale, and the reply is `UNAVAILABLE`. |
+| A peer remembers one position but not the other. | A node tells whether it has detected the loss of that process at all. If not, it reports no `DATA_LOSS`, so a reported position of a second replica expires the cursor. So does the lack of any second witness. |
+| The second replica is silent and under a complete exclusion. | After an undetected loss, the cursor waits for it too. |
+
+**Tests.** In `ChangeFeedTest`, `expiresACursorAfterARollbackToOtherReplicas`, `expiresACursorOfOneSlotAfterARollbackToTwoFormerReplicas`, `expiresACursorAfterARollbackOfWhichAPeerRemembersOnePosition` and `waitsForAnExcludedReplicaAfterAnUndetectedRollback` fail without the fix.
+`staleCoordinatorDoesNotExpireACursorOfANewReplica` covers a stale view. None of these ran on real processes.
+
+**Cost.** A rollback of one node by less than its last report is undetected too. If another replica loses its disk before the cursor's next page, the cursor expires. If one is down, the cursor is not caught up until it returns or is removed.
+A coordinator that has not yet heard of a new replica refuses the cursor until it has.
+
+**What remains.** Each case has a test that is expected to fail.
+
+- A cursor has some of the slots, and all their replicas have moved to nodes that were already members. Asking those former owners for their witnesses was not built.
+- One replica has detected its rollback, and the other has not and is silent at the next page. Waiting for silent replicas after every detected loss would let one stopped node fail increments, so it was not built.

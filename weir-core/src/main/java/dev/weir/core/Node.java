@@ -205,7 +205,8 @@ public final class Node {
             context,
             createCopyGuard(),
             repair.getCatchUp().getLossRecords()::listLossPeriods,
-            repair.getCatchUp()::checkPosition)
+            repair.getCatchUp()::checkPosition,
+            repair.getCatchUp()::listPeerPositions)
         .start(repair.getCatchUp()::isCaughtUp);
     new ExpiryClock(context).start();
   }

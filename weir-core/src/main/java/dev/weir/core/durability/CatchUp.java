@@ -242,6 +242,13 @@ public final class CatchUp {
     return registry.findLatestPosition(peer);
   }
 
+  /** Returns, by peer, the highest reported position of each of its processes. */
+  public Map<NodeId, List<LogPosition>> listPeerPositions() {
+    Map<NodeId, List<LogPosition>> positions = new TreeMap<>();
+    context.getPeers().forEach(peer -> positions.put(peer, registry.listPositions(peer)));
+    return positions;
+  }
+
   public LossRecords getLossRecords() {
     return lossRecords;
   }

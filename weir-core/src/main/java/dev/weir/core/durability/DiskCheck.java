@@ -205,15 +205,24 @@ final class DiskCheck {
 
   /** See {@link CatchUp#checkPosition}. */
   PositionStatus checkPosition(LogPosition position, boolean hasDiverged) {
-    LogPosition durable = context.store().getDurablePosition();
-    boolean isPresent =
-        position.incarnation() == durable.incarnation()
-            ? position.offset() <= durable.offset() && !hasDiverged
-            : positions.includesPosition(position);
-    if (isPresent) {
+    if (hasPosition(position, hasDiverged)) {
       return PositionStatus.PRESENT;
     }
-    return predecessors.coversPosition(position) ? PositionStatus.REPORTED : PositionStatus.UNKNOWN;
+    if (predecessors.coversPosition(position)) {
+      return PositionStatus.REPORTED;
+    }
+    boolean isLossDetected =
+        positions.hasStartedEmptyAfter(position)
+            || predecessors.positions().stream()
+                .anyMatch(it -> position.coversPosition(it) && !hasPosition(it, hasDiverged));
+    return isLossDetected ? PositionStatus.UNKNOWN : PositionStatus.UNDETECTED;
+  }
+
+  private boolean hasPosition(LogPosition position, boolean hasDiverged) {
+    LogPosition durable = context.store().getDurablePosition();
+    return position.incarnation() == durable.incarnation()
+        ? position.offset() <= durable.offset() && !hasDiverged
+        : positions.includesPosition(position);
   }
 
   void addRollbackListener(Runnable listener) {

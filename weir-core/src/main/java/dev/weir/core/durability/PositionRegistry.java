@@ -149,6 +149,12 @@ final class PositionRegistry {
     return history == null ? null : history.latest();
   }
 
+  /** Returns the highest position of each process of {@code peer} that has been reported. */
+  List<LogPosition> listPositions(NodeId peer) {
+    PositionSet known = predecessors.getOrDefault(peer.name(), PositionSet.EMPTY);
+    return known.withPositions(Stream.ofNullable(findLatestPosition(peer)).toList()).positions();
+  }
+
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
     History history = recordPosition(sender, report.durablePosition());
     Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);

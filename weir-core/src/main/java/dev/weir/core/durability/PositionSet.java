@@ -30,8 +30,6 @@ record PositionSet(List<LogPosition> positions) {
   }
 
   boolean coversPosition(LogPosition position) {
-    return positions.stream()
-        .anyMatch(
-            it -> it.incarnation() == position.incarnation() && it.offset() >= position.offset());
+    return positions.stream().anyMatch(it -> it.coversPosition(position));
   }
 }

@@ -163,6 +163,10 @@ public record RecoveredPositions(
     return starts.get(starts.size() - 1).recovered();
   }
 
+  boolean hasStartedEmptyAfter(LogPosition position) {
+    return hasStartedEmpty() && starts.get(0).skipsPosition(position);
+  }
+
   boolean hasStartedEmpty() {
     return starts.get(0).recovered().equals(LogPosition.EMPTY);
   }

@@ -4,6 +4,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.ChangePosition;
@@ -36,8 +37,21 @@ final class ChangeProtocol {
    * @param status that of {@link ListRequest#witnessPosition}
    * @param refusesWrites whether the disk is full or failing. It is false unless {@link
    *     ListRequest#position} is null.
+   * @param peerPositions what the node remembers of its peers; empty unless {@code status} {@link
+   *     PositionStatus#isUnreported}
    */
-  record History(PositionStatus status, LogPosition durablePosition, boolean refusesWrites) {}
+  record History(
+      PositionStatus status,
+      LogPosition durablePosition,
+      boolean refusesWrites,
+      List<PeerPosition> peerPositions) {
+    boolean remembersPosition(NodeId peer, LogPosition position) {
+      return peerPositions.stream()
+          .anyMatch(it -> it.peer().equals(peer) && it.position().coversPosition(position));
+    }
+  }
+
+  record PeerPosition(NodeId peer, LogPosition position) {}
 
   /** A changed key, with a position after its entry that precedes an entry of every later key. */
   record Change(Key key, long stampMs, int valueBytes, ChangePosition position) {}
@@ -100,18 +114,31 @@ final class ChangeProtocol {
   private static final int LOSS_FLAG = 2;
   private static final int HISTORY_FLAG = 4;
 
+  private static final Codec<List<PeerPosition>> PEER_POSITIONS_CODEC =
+      Codec.listOf(
+          Codec.of(
+              (entry, output) -> {
+                NodeId.CODEC.encode(entry.peer(), output);
+                Witness.POSITION_CODEC.encode(entry.position(), output);
+              },
+              input ->
+                  new PeerPosition(
+                      NodeId.CODEC.decode(input), Witness.POSITION_CODEC.decode(input))));
+
   private static final Codec<History> HISTORY_CODEC =
       Codec.of(
           (history, output) -> {
             output.writeByte(history.status().ordinal());
             Witness.POSITION_CODEC.encode(history.durablePosition(), output);
             output.writeBoolean(history.refusesWrites());
+            PEER_POSITIONS_CODEC.encode(history.peerPositions(), output);
           },
           input ->
               new History(
                   Wire.readEnum(input, PositionStatus.values()),
                   Witness.POSITION_CODEC.decode(input),
-                  input.readBoolean()));
+                  input.readBoolean(),
+                  PEER_POSITIONS_CODEC.decode(input)));
 
   private static final Codec<List<Key>> KEYS_CODEC = Codec.listOf(Key.CODEC);
   private static final Codec<List<KeyState>> STATES_CODEC =

@@ -6,6 +6,7 @@ import dev.weir.core.feed.ChangeProtocol.ListRequest;
 import dev.weir.core.feed.ChangeProtocol.Listing;
 import dev.weir.core.feed.ChangeProtocol.PartitionReply;
 import dev.weir.core.feed.ChangeProtocol.PartitionRequest;
+import dev.weir.core.feed.ChangeProtocol.PeerPosition;
 import dev.weir.core.feed.ChangeProtocol.ReadReply;
 import dev.weir.core.feed.ChangeProtocol.SourceStatus;
 import dev.weir.core.migration.PinnedLosses;
@@ -29,12 +30,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,13 +66,16 @@ public final class ChangeSource {
   private final Replica replica;
   private final IntFunction<List<LossPeriod>> lossPeriods;
   private final PositionCheck positionCheck;
+  private final Supplier<Map<NodeId, List<LogPosition>>> peerPositions;
   private final ChangeLog log;
 
   public ChangeSource(
       NodeContext context,
       CopyGuard guard,
       IntFunction<List<LossPeriod>> lossPeriods,
-      PositionCheck positionCheck) {
+      PositionCheck positionCheck,
+      Supplier<Map<NodeId, List<LogPosition>>> peerPositions) {
+    this.peerPositions = peerPositions;
     this.positionCheck = positionCheck;
     this.lossPeriods = lossPeriods;
     this.context = context;
@@ -146,10 +152,25 @@ public final class ChangeSource {
       return null;
     }
     StoreStatus disk = request.position() == null ? context.store().getStatus() : null;
+    PositionStatus status = positionCheck.checkPosition(position, hasDiverged);
+    // After a memory snapshot, the peers may repeat their offsets too.
+    boolean includesPeers =
+        status.isUnreported()
+            && position.incarnation() != context.store().getDurablePosition().incarnation();
     return new History(
-        positionCheck.checkPosition(position, hasDiverged),
+        status,
         context.store().getDurablePosition(),
-        disk != null && (disk.error() != null || disk.diskLow()));
+        disk != null && (disk.error() != null || disk.diskLow()),
+        includesPeers ? listPeerPositions() : List.of());
+  }
+
+  private List<PeerPosition> listPeerPositions() {
+    List<PeerPosition> result = new ArrayList<>();
+    peerPositions
+        .get()
+        .forEach(
+            (peer, positions) -> positions.forEach(it -> result.add(new PeerPosition(peer, it))));
+    return result;
   }
 
   private CompletableFuture<ReadReply> readStates(NodeId sender, List<PartitionRequest> requests) {

@@ -17,6 +17,7 @@ import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,9 +77,13 @@ final class HistoryCheck {
    * @param listings answer requests with the witnesses of {@code cursor}
    */
   ChangeCursor advanceWitnesses(ChangeCursor cursor, Map<NodeId, Listing> listings) {
+    if (hasUnknownReplica(cursor)) {
+      throw createUnknownReplicaError(listings);
+    }
     SortedMap<Long, Witness> witnesses = new TreeMap<>();
-    Set<NodeId> lostNodes = new HashSet<>();
-    Set<NodeId> uncheckedNodes = new HashSet<>();
+    Map<NodeId, History> histories = new LinkedHashMap<>();
+    Set<NodeId> replicas = new HashSet<>();
+    rule.getPlacements().forEach(placement -> replicas.addAll(placement.replicas()));
     for (NodeId node : rule.getOwners()) {
       long nodeHash = ChangeCursor.hashNode(node);
       Witness previous = cursor.witnesses().get(nodeHash);
@@ -89,19 +95,22 @@ final class HistoryCheck {
       if (history == null) {
         if (previous != null) {
           witnesses.put(nodeHash, previous);
-          uncheckedNodes.add(node);
         }
         continue;
       }
-      if (previous != null && history.status() == PositionStatus.UNKNOWN) {
-        if (previous.isPeerLost()) {
+      if (previous != null) {
+        if (previous.isPeerLost() && history.status().isUnreported()) {
           throw createRollbackError(node);
         }
-        lostNodes.add(node);
+        histories.put(node, history);
       }
       witnesses.put(
           nodeHash,
-          new Witness(history.durablePosition(), soleCopyStampMs, /* isPeerLost= */ false));
+          new Witness(
+              history.durablePosition(),
+              soleCopyStampMs,
+              /* isPeerLost= */ false,
+              replicas.contains(node)));
     }
     cursor
         .witnesses()
@@ -111,8 +120,46 @@ final class HistoryCheck {
                 checkFormerHolder(nodeHash);
               }
             });
-    lostNodes.forEach(node -> checkPeers(node, lostNodes, uncheckedNodes, witnesses));
+    histories.forEach(
+        (node, history) -> {
+          if (history.status().isUnreported()) {
+            checkPeers(cursor, node, history, histories, witnesses);
+          }
+        });
     return cursor.withWitnesses(witnesses);
+  }
+
+  /** A ring keeps the id of every node that has ever been a member. */
+  private boolean hasUnknownReplica(ChangeCursor cursor) {
+    Map<Long, Witness> unknown = new HashMap<>(cursor.witnesses());
+    rule.getOwners().forEach(node -> unknown.remove(ChangeCursor.hashNode(node)));
+    if (!unknown.isEmpty()) {
+      ClusterView view = dependencies.view();
+      Stream.concat(view.getMembers().stream().map(Member::id), view.getBannedIds().stream())
+          .forEach(node -> unknown.remove(ChangeCursor.hashNode(node)));
+    }
+    return unknown.values().stream().anyMatch(Witness::isReplica);
+  }
+
+  /**
+   * A node becomes a replica only after a member of each earlier quorum has a view with it. Quorums
+   * that count in this view therefore show a rollback, and not a stale coordinator.
+   */
+  private RangeException createUnknownReplicaError(Map<NodeId, Listing> listings) {
+    Set<NodeId> nodes = new HashSet<>();
+    listings.forEach(
+        (node, listing) -> {
+          if (listing.status().countsForQuorums()
+              && listing.status().viewEpoch() == dependencies.view().getEpoch()) {
+            nodes.add(node);
+          }
+        });
+    return rule.hasAllQuorums(nodes)
+        ? createExpiryError("the ring was rolled back to before a replica of this cursor joined")
+        : new RangeException(
+            ErrorCode.UNAVAILABLE,
+            "the cursor has read a replica that is not in the ring of node %s"
+                .formatted(context.selfId()));
   }
 
   /** A transfer has copied the writes of a former owner, unless that was absent or removed. */
@@ -137,25 +184,52 @@ final class HistoryCheck {
       return null;
     }
     History history = listing.status().history();
-    boolean isUnknown = history != null && history.status() == PositionStatus.UNKNOWN;
+    boolean isUnknown = history != null && history.status().isUnreported();
     return isUnknown && !listing.status().countsForQuorums() ? null : history;
   }
 
-  /** Under a complete exclusion, the other two replicas have all writes of the excluded one. */
+  /**
+   * Looks for a second lost replica beside {@code lostNode}, whose position is unreported.
+   *
+   * @param histories the final answers of the nodes that have a witness in {@code cursor}
+   */
   private void checkPeers(
+      ChangeCursor cursor,
       NodeId lostNode,
-      Set<NodeId> lostNodes,
-      Set<NodeId> uncheckedNodes,
+      History lost,
+      Map<NodeId, History> histories,
       Map<Long, Witness> witnesses) {
+    // Only a node that has detected its loss reports a DATA_LOSS beside a second one.
+    boolean isUndetected = lost.status() == PositionStatus.UNDETECTED;
     for (Placement placement : rule.getPlacements()) {
+      if (!placement.isReplica(lostNode)) {
+        continue;
+      }
+      List<NodeId> peers =
+          placement.replicas().stream()
+              .filter(
+                  it ->
+                      !it.equals(lostNode)
+                          && cursor.witnesses().containsKey(ChangeCursor.hashNode(it)))
+              .toList();
+      if (isUndetected && peers.isEmpty()) {
+        throw createRollbackError(lostNode);
+      }
       InSyncState inSync = placement.inSync();
-      for (NodeId peer : placement.isReplica(lostNode) ? placement.replicas() : List.<NodeId>of()) {
-        if (lostNodes.contains(peer) && !peer.equals(lostNode)) {
+      for (NodeId peer : peers) {
+        History history = histories.get(peer);
+        if (history == null) {
+          boolean isExcluded =
+              !isUndetected && inSync.isExclusionComplete() && inSync.isExcluded(peer);
+          witnesses.computeIfPresent(
+              ChangeCursor.hashNode(peer),
+              (hash, it) ->
+                  isExcluded || lost.remembersPosition(peer, it.position())
+                      ? it
+                      : it.withLostPeer());
+        } else if (history.status().isUnreported()
+            || (isUndetected && history.status() == PositionStatus.REPORTED)) {
           throw createRollbackError(lostNode);
-        }
-        if (uncheckedNodes.contains(peer)
-            && !(inSync.isExclusionComplete() && inSync.isExcluded(peer))) {
-          witnesses.computeIfPresent(ChangeCursor.hashNode(peer), (hash, it) -> it.withLostPeer());
         }
       }
     }
@@ -183,7 +257,10 @@ final class HistoryCheck {
             .distinct()
             .map(dependencies.view()::getPlacement)
             .toList();
-    return listOwners(page.cursor(), placements, soleHolders)
+    return listOwners(
+            page.cursor(),
+            hasUnknownReplica(page.cursor()) ? rule.getPlacements() : placements,
+            soleHolders)
         .thenApply(
             listings -> {
               var witnesses = new TreeMap<>(advanceWitnesses(page.cursor(), listings).witnesses());
@@ -223,8 +300,7 @@ final class HistoryCheck {
           || witness.position().offset() > position.offset()) {
         return null;
       }
-      witnesses.put(
-          nodeHash, new Witness(position, witness.soleCopyStampMs(), witness.isPeerLost()));
+      witnesses.put(nodeHash, witness.withPosition(position));
     }
     return cursor.withWitnesses(witnesses);
   }

@@ -11,8 +11,11 @@ import dev.weir.core.store.LogPosition;
  * @param soleCopyStampMs when a write was delivered that only this node had, or 0
  * @param isPeerLost whether another replica of one of its partitions has had an unknown position
  *     since this node last answered
+ * @param isReplica whether the node was a replica of one of the slots, and not only a transfer
+ *     target
  */
-public record Witness(LogPosition position, long soleCopyStampMs, boolean isPeerLost) {
+public record Witness(
+    LogPosition position, long soleCopyStampMs, boolean isPeerLost, boolean isReplica) {
   static final Codec<LogPosition> POSITION_CODEC =
       Codec.of(
           (position, output) -> {
@@ -26,26 +29,35 @@ public record Witness(LogPosition position, long soleCopyStampMs, boolean isPeer
       Codec.of(
           (witness, output) -> {
             POSITION_CODEC.encode(witness.position, output);
-            Wire.writeVarLong(output, witness.soleCopyStampMs << 1 | (witness.isPeerLost ? 1 : 0));
+            Wire.writeVarLong(
+                output,
+                witness.soleCopyStampMs << 2
+                    | (witness.isReplica ? 2 : 0)
+                    | (witness.isPeerLost ? 1 : 0));
           },
           input -> {
             LogPosition position = POSITION_CODEC.decode(input);
-            long stampAndFlag = Wire.readVarLong(input);
-            return new Witness(position, stampAndFlag >>> 1, (stampAndFlag & 1) != 0);
+            long stampAndFlags = Wire.readVarLong(input);
+            return new Witness(
+                position, stampAndFlags >>> 2, (stampAndFlags & 1) != 0, (stampAndFlags & 2) != 0);
           });
 
+  Witness withPosition(LogPosition nextPosition) {
+    return new Witness(nextPosition, soleCopyStampMs, isPeerLost, isReplica);
+  }
+
   Witness withSoleCopy(long stampMs) {
-    return new Witness(position, Math.max(soleCopyStampMs, stampMs), isPeerLost);
+    return new Witness(position, Math.max(soleCopyStampMs, stampMs), isPeerLost, isReplica);
   }
 
   /**
    * Every replica has the writes below {@code resolvedMs}, if the node has not lost them before.
    */
   Witness resolveSoleCopy(long resolvedMs) {
-    return soleCopyStampMs < resolvedMs ? new Witness(position, 0, isPeerLost) : this;
+    return soleCopyStampMs < resolvedMs ? new Witness(position, 0, isPeerLost, isReplica) : this;
   }
 
   Witness withLostPeer() {
-    return new Witness(position, soleCopyStampMs, /* isPeerLost= */ true);
+    return new Witness(position, soleCopyStampMs, /* isPeerLost= */ true, isReplica);
   }
 }

@@ -17,6 +17,11 @@ public record LogPosition(long incarnation, long offset) implements Comparable<L
     return wallMs > previous ? wallMs : previous + random.nextLong(1, 1 << 24);
   }
 
+  /** Returns whether {@code other} is this position, or an earlier one of the same process. */
+  public boolean coversPosition(LogPosition other) {
+    return incarnation == other.incarnation && offset >= other.offset;
+  }
+
   @Override
   public int compareTo(LogPosition other) {
     int order = Long.compare(incarnation, other.incarnation);

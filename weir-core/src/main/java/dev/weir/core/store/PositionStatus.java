@@ -6,6 +6,15 @@ public enum PositionStatus {
   PRESENT,
   /** The directory lacks it, and a peer remembers it, so the loss detection covers that loss. */
   REPORTED,
-  /** The directory lacks it, and no peer that has answered remembers it. */
-  UNKNOWN
+  /**
+   * The directory lacks it, and no peer that has answered remembers it. The directory began empty
+   * after it, or lacks a lower position of that process, which a peer remembers.
+   */
+  UNKNOWN,
+  /** As {@link #UNKNOWN}, but nothing else shows a loss, so the loss detection has missed it. */
+  UNDETECTED;
+
+  public boolean isUnreported() {
+    return this == UNKNOWN || this == UNDETECTED;
+  }
 }

@@ -74,6 +74,22 @@ class ChangeLogHistoryTest implements ChangeBlockStore {
     assertThat(hasOtherHistory()).isTrue();
   }
 
+  @Test
+  void onlyAnUntrimmedPositionOfThisProcessShowsAMemorySnapshot() {
+    startLog(60_000);
+    ChangePosition end = log.getEndPosition();
+    var undone = new ChangePosition(end.runId(), end.blockNumber() + 1, 0, 0);
+    assertThat(log.readEntries(undone).join()).isEmpty();
+
+    assertThat(log.hasDivergedInMemory(undone)).isTrue();
+    assertThat(log.hasDivergedInMemory(LOST_POSITION)).as("an earlier process").isFalse();
+
+    sealChange(60_001);
+    sealChange(60_002);
+    log.trimBlocksBefore(end.blockNumber() + 1);
+    assertThat(log.hasDivergedInMemory(end)).as("a trimmed position").isFalse();
+  }
+
   @Override
   public void appendBlock(ChangeBlock block, byte[] content) {}
 

@@ -9,6 +9,7 @@ import dev.weir.core.feed.ChangeCursor;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.feed.ProbeCursors;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.Glob;
 import dev.weir.core.store.Origin;
@@ -44,6 +45,7 @@ class ChangeFeedTest {
   static final ScanFilter ALL_KEYS = new ScanFilter(0, 16_383, new Glob(new byte[] {'*'}), false);
 
   private static final int BACKLOG_KEY_COUNT = 5_000;
+  private static final int POSITION_MESSAGE_ID = 60;
   private static final int LIST_MESSAGE_ID = 120;
   private static final int READ_MESSAGE_ID = 121;
 
@@ -221,7 +223,6 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail("BK-36: a cursor has witnesses only of the nodes that own its slots")
   void expiresACursorAfterARollbackToOtherReplicas() {
     startCluster(RepairFixture.configureThreeNodes());
     List<DiskImage> snapshots =
@@ -240,6 +241,73 @@ class ChangeFeedTest {
     fixture.runSeconds(20);
 
     assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void expiresACursorOfOneSlotAfterARollbackToTwoFormerReplicas() {
+    rollBackReplicaRemovals(2);
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail("BK-36: only the present owners of a cursor's slots check their witnesses")
+  void expiresACursorOfOneSlotAfterARollbackToThreeFormerReplicas() {
+    rollBackReplicaRemovals(3);
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  /** The new replicas of the cursor's slot were already members when the snapshots were taken. */
+  private void rollBackReplicaRemovals(int removedCount) {
+    selectSlotOf("undone");
+    startCluster(SimulatedCluster.builder().nodeCount(6).partitionCount(8));
+    coordinator = cluster.getFallbacks("undone").get(0);
+    List<DiskImage> snapshots =
+        cluster.getHosts().stream().map(host -> host.getDisk().getImage().copy()).toList();
+    for (SimulatedHost old : cluster.getReplicas("undone").subList(0, removedCount)) {
+      cluster.callNode(
+          coordinator, node -> node.getOperations().removeNode(old.getId(), false, false));
+      fixture.waitUntil(() -> cluster.getView().isBanned(old.getId()), Duration.ofSeconds(60));
+      old.crash();
+      cluster.waitUntilConverged();
+    }
+    cluster.writeValue(coordinator, "undone", "1");
+    assertThat(readEntries()).containsOnly("undone=[1]");
+
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    for (int index = 0; index < snapshots.size(); index++) {
+      cluster.getHost(index).replaceDisk(snapshots.get(index));
+    }
+    cluster.forgetLostViews();
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+  }
+
+  @Test
+  void staleCoordinatorDoesNotExpireACursorOfANewReplica() {
+    startCluster(SimulatedCluster.builder().nodeCount(4).partitionCount(2));
+    SimulatedHost stale = cluster.getFallbacks("k").get(0);
+    SimulatedHost old = cluster.getReplicas("k").get(0);
+    SimulatedHost added = cluster.addHost();
+    fixture.runSeconds(3);
+    stale.crash();
+    coordinator = cluster.getReplicas("k").get(1);
+    cluster.callNode(
+        coordinator, node -> node.getOperations().replaceNode(old.getId(), added.getId(), false));
+    fixture.waitUntil(() -> cluster.getReplicas("k").contains(added), Duration.ofSeconds(60));
+    fixture.runSeconds(3);
+    assertThat(readEntries()).isEmpty();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> !sender.equals(stale.getId()) || id == LIST_MESSAGE_ID);
+    stale.start();
+    fixture.runSeconds(1);
+    coordinator = stale;
+
+    assertThat(stale.getView().getMember(added.getId())).isNull();
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   private void replaceAllNodes() {
@@ -788,6 +856,103 @@ class ChangeFeedTest {
     }
 
     assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void expiresACursorAfterARollbackOfWhichAPeerRemembersOnePosition() {
+    rollBackTwoReplicas(/* nodeCount= */ 3, /* isFirstReported= */ true);
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void waitsForAnExcludedReplicaAfterAnUndetectedRollback() {
+    SimulatedHost second = rollBackTwoReplicas(/* nodeCount= */ 5, /* isFirstReported= */ false);
+    second.crash();
+    fixture.waitUntil(
+        () -> cluster.getPlacement("undone").inSync().isExclusionComplete(), Duration.ofMinutes(2));
+    fixture.runSeconds(3);
+    readEntries();
+    assertThat(cursor.isCaughtUp()).isFalse();
+    second.start();
+    fixture.waitUntil(
+        () -> !cluster.getPlacement("undone").inSync().isExcluded(second.getId()),
+        Duration.ofMinutes(2));
+    fixture.runSeconds(3);
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail("BK-36: a reported position is left to the loss detection, which needs both")
+  void expiresACursorAfterARollbackWhoseUndetectedReplicaAnswersLater() {
+    SimulatedHost second = rollBackTwoReplicas(/* nodeCount= */ 3, /* isFirstReported= */ true);
+    second.crash();
+    fixture.runSeconds(3);
+    readEntries();
+    second.start();
+    cluster.waitUntilConverged();
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  /**
+   * Undoes a delivered write that only two replicas had. Returns the second, whose position after
+   * that write no peer remembers.
+   */
+  private SimulatedHost rollBackTwoReplicas(int nodeCount, boolean isFirstReported) {
+    selectSlotOf("undone");
+    startCluster(SimulatedCluster.builder().nodeCount(nodeCount).partitionCount(8));
+    fixture.runSeconds(10);
+    List<SimulatedHost> hosts = cluster.getReplicas("undone").subList(0, 2);
+    List<NodeId> ids = hosts.stream().map(SimulatedHost::getId).toList();
+    List<DiskImage> snapshots = hosts.stream().map(it -> it.getDisk().getImage().copy()).toList();
+    coordinator = hosts.get(0);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                ids.contains(sender) == ids.contains(receiver)
+                    || (isFirstReported && id == POSITION_MESSAGE_ID && sender.equals(ids.get(0))));
+    cluster.writeValue(coordinator, "undone", "1");
+    assertThat(readEntries()).containsOnly("undone=[1]");
+    fixture.runSeconds(3);
+    hosts.forEach(SimulatedHost::cutPower);
+    for (int index = 0; index < hosts.size(); index++) {
+      hosts.get(index).replaceDisk(snapshots.get(index));
+    }
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    hosts.forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    fixture.runSeconds(10);
+    assertThat(cluster.readValues(coordinator, "undone")).isEmpty();
+    return hosts.get(1);
+  }
+
+  private void selectSlotOf(String key) {
+    int slot = Key.of(key).getSlot();
+    filter = new ScanFilter(slot, slot, new Glob(new byte[] {'*'}), false);
+  }
+
+  /** The first disk is lost before it has reported the position of the cursor to a peer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void catchesUpBesideAStoppedNodeAfterADiskReplacement(boolean hasPowerLoss) {
+    startCluster(RepairFixture.configureThreeNodes());
+    cluster.writeValue(coordinator, "read", "1");
+    assertThat(readEntries()).containsOnly("read=[1]");
+    if (hasPowerLoss) {
+      fixture.second.cutPower();
+      fixture.second.start();
+    }
+    replaceDisk(fixture.third, new DiskImage());
+    cluster.writeValue(coordinator, "unread", "2");
+    fixture.runSeconds(3);
+    fixture.second.crash();
+    fixture.runSeconds(5);
+
+    assertThat(readEntries()).contains("unread=[2]");
+    assertThat(cursor.isCaughtUp()).isTrue();
   }
 
   /** Each process stops before it has reported the position of the cursor to a peer. */
