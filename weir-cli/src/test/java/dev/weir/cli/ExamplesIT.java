@@ -202,22 +202,26 @@ class ExamplesIT {
     assertThat(runScript(0, command)).doesNotContain("unread-line");
   }
 
-  /** The first reader closes the socket only after the command has ended. */
-  @Test
-  void changesRepeatsTheLinesThatWaitInASocket() {
-    putValue("socket-line", "1", WriteOptions.ofWriter("writer", 1));
+  /** The first reader takes no line, and closes the socket after or before the command's end. */
+  @ParameterizedTest
+  @CsvSource({
+    "socket-line, pass",
+    "closed-line, 'reader.recv(1, socket.MSG_PEEK); reader.close()'"
+  })
+  void changesRepeatsTheLinesThatWaitInASocket(String key, String firstReader) {
+    putValue(key, "1", WriteOptions.ofWriter("writer", 1));
     String command =
-        "bin/weir changes --host %s --match socket-line --cursor START --cursor-file socket.cursor --until-caught-up"
-            .formatted(address);
+        "bin/weir changes --host %s --match %2$s --cursor START --cursor-file %2$s.cursor --until-caught-up"
+            .formatted(address, key);
     String launcher =
         "python3 -c 'import socket, subprocess, sys; reader, writer = socket.socketpair();"
             + " child = subprocess.Popen(sys.argv[1:], stdout=writer); writer.close();"
             + " %s; sys.exit(child.wait())' %s";
-    runScript(0, launcher.formatted("pass", command));
+    runScript(0, launcher.formatted(firstReader, command));
 
     String reading = launcher.formatted("print(reader.makefile().read())", command);
-    assertThat(runScript(0, reading)).contains("socket-line");
-    assertThat(runScript(0, reading)).doesNotContain("socket-line");
+    assertThat(runScript(0, reading)).contains(key);
+    assertThat(runScript(0, reading)).doesNotContain(key);
   }
 
   @Test

@@ -14,6 +14,8 @@ final class SocketSendQueue implements CursorFile.Output {
   private static final long SIOCOUTQ = 0x5411;
 
   interface CLibrary extends Library {
+    int poll(int[] descriptors, NativeLong count, int timeoutMs) throws LastErrorException;
+
     void ioctl(int descriptor, NativeLong request, IntByReference result) throws LastErrorException;
   }
 
@@ -41,9 +43,15 @@ final class SocketSendQueue implements CursorFile.Output {
     var byteCount = new IntByReference();
     try {
       library.ioctl(descriptor, new NativeLong(SIOCOUTQ), byteCount);
+      // A peer's close empties the queue, read or not. The kernel reports the close first.
+      return isClosed() ? Long.MAX_VALUE : byteCount.getValue();
     } catch (LastErrorException e) {
-      throw new IOException("ioctl(SIOCOUTQ) failed for descriptor=" + descriptor, e);
+      throw new IOException("cannot measure the socket with descriptor=" + descriptor, e);
     }
-    return byteCount.getValue();
+  }
+
+  /** A {@code pollfd} that requests no event gets only POLLHUP, POLLERR and POLLNVAL. */
+  private boolean isClosed() {
+    return library.poll(new int[] {descriptor, 0}, new NativeLong(1), 0) > 0;
   }
 }
