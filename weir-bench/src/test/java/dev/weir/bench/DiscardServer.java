@@ -70,19 +70,22 @@ final class DiscardServer implements AutoCloseable {
     ByteBuf input = Unpooled.directBuffer(BUFFER_BYTES);
     ByteBuf output = Unpooled.directBuffer(BUFFER_BYTES);
     // The replies of the handshake, up to KV.UNORDERED, have no header.
-    long commandIndex = -4;
+    long commandIndex = -1;
     try (connection) {
       connection.socket().setTcpNoDelay(true);
       while (input.clear().writeBytes(connection, BUFFER_BYTES) >= 0) {
-        for (Request request; (request = decoder.decode(input)) != null; commandIndex++) {
+        for (Request request; (request = decoder.decode(input)) != null; ) {
           byte[][] arguments = ((Request.Command) request).arguments();
-          if (ignoredCommands.test(new String(arguments[0], UTF_8))) {
-            continue;
+          String name = new String(arguments[0], UTF_8);
+          if (!ignoredCommands.test(name)) {
+            if (commandIndex >= 0) {
+              RespWriter.writeUnorderedHeader(output, commandIndex);
+            }
+            writeReply(output, arguments, nodeIndex);
           }
-          if (commandIndex >= 0) {
-            RespWriter.writeUnorderedHeader(output, commandIndex);
+          if (commandIndex >= 0 || name.equals("KV.UNORDERED")) {
+            commandIndex++;
           }
-          writeReply(output, arguments, nodeIndex);
         }
         while (output.isReadable()) {
           output.readBytes(connection, output.readableBytes());
