@@ -61,8 +61,8 @@ final class ClockHistory {
 
   private final Map<SimulatedHost, Long> previousSkewsMs = new LinkedHashMap<>();
 
-  /** The new hosts that have reached no member yet. They take the lag of any peer. */
-  private final Set<SimulatedHost> unsynchronizedHosts = new HashSet<>();
+  /** For each new host that has reached no member yet, the largest lag that it may have adopted. */
+  private final Map<SimulatedHost, Long> adoptedLagNanos = new LinkedHashMap<>();
 
   private final Set<SimulatedHost> knownHosts;
   private final Map<SimulatedHost, Integer> clockLossCounts = new LinkedHashMap<>();
@@ -95,7 +95,9 @@ final class ClockHistory {
   /** Must run whenever a fault begins or ends, after {@link HealthHistory#recordState}. */
   void recordState() {
     List<SimulatedHost> hosts = cluster.getHosts();
-    hosts.stream().filter(host -> !knownHosts.contains(host)).forEach(unsynchronizedHosts::add);
+    hosts.stream()
+        .filter(host -> !knownHosts.contains(host))
+        .forEach(host -> adoptedLagNanos.putIfAbsent(host, 0L));
     cluster.getHostsAndClones().stream()
         .filter(host -> host.isRunning() && (knownHosts.add(host) || !hosts.contains(host)))
         .forEach(this::recordResumption);
@@ -112,6 +114,7 @@ final class ClockHistory {
       }
     }
     hosts.forEach(this::adoptPeerClocks);
+    adoptedLagNanos.replaceAll((host, nanos) -> Math.max(nanos, computeMaxPeerLagNanos(host)));
     hadWrongWallTime |= countWrongClocks() > 1;
     suspensionEndNanos =
         updateEnd(
@@ -151,7 +154,7 @@ final class ClockHistory {
       return;
     }
     for (SimulatedHost member : health.listConnectedMembers(host)) {
-      if (member != host && unsynchronizedHosts.remove(host)) {
+      if (member != host && adoptedLagNanos.remove(host) != null) {
         downtimeNanos.put(host, getDowntimeNanos(member));
       }
       stopEndNanos.merge(host, stopEndNanos.getOrDefault(member, -1L), Math::min);
@@ -191,10 +194,23 @@ final class ClockHistory {
     return downtimeNanos.getOrDefault(host, 0L);
   }
 
+  private long getMaxLagNanos(SimulatedHost host) {
+    return Math.max(getDowntimeNanos(host), adoptedLagNanos.getOrDefault(host, 0L));
+  }
+
+  /** Returns the largest lag of the running peers whose frames can reach {@code host}. */
+  private long computeMaxPeerLagNanos(SimulatedHost host) {
+    return cluster.getHosts().stream()
+        .filter(peer -> peer != host && peer.isRunning())
+        .filter(peer -> !cluster.getNetwork().isBlocked(peer.getAddress(), host.getAddress()))
+        .mapToLong(this::getMaxLagNanos)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the longest uncorrected downtime of both {@code coordinator} and a running peer. */
   private long getPairDowntimeNanos(SimulatedHost coordinator) {
-    long ownNanos =
-        unsynchronizedHosts.contains(coordinator) ? Long.MAX_VALUE : getDowntimeNanos(coordinator);
+    long ownNanos = getMaxLagNanos(coordinator);
     return cluster.getHosts().stream()
         .filter(peer -> peer != coordinator && peer.isResponsive())
         .mapToLong(peer -> Math.min(ownNanos, getDowntimeNanos(peer)))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.weir.core.feed.ChangeCursor;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
+import dev.weir.core.feed.Witness;
 import dev.weir.core.store.Glob;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
@@ -13,6 +14,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Slots;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.random.RequestSender.Request;
 import dev.weir.sim.runtime.Simulator;
 import java.util.HashMap;
@@ -32,10 +34,14 @@ final class FeedConsumer {
   private final SplittableRandom random;
   private final RequestSender sender;
   private final Counters counters;
+  private final DataLossLog dataLosses;
   private final List<Workload> workloads;
   private final long maxPauseMs;
   private final Map<Key, List<Version>> siblingsByKey = new HashMap<>();
   private @Nullable ChangeCursor cursor;
+
+  /** For each host with a sole copy in {@link #cursor}, the start of the request that added it. */
+  private final Map<SimulatedHost, Long> soleCopyNanos = new HashMap<>();
 
   /** Rises with each request and reply, which voids earlier timers and replies. */
   private int generation;
@@ -47,6 +53,7 @@ final class FeedConsumer {
       SimulatedCluster cluster,
       RequestSender sender,
       Counters counters,
+      DataLossLog dataLosses,
       List<Workload> workloads,
       long maxPauseMs) {
     this.cluster = cluster;
@@ -54,6 +61,7 @@ final class FeedConsumer {
     this.random = simulator.getRandom().split();
     this.sender = sender;
     this.counters = counters;
+    this.dataLosses = dataLosses;
     this.workloads = workloads;
     this.maxPauseMs = maxPauseMs;
   }
@@ -117,6 +125,7 @@ final class FeedConsumer {
       counters.increment("feed restart after the loss of a sole copy");
       cursor = null;
       siblingsByKey.clear();
+      soleCopyNanos.clear();
     } else if (response.getErrorCode() == ErrorCode.CURSOREXPIRED
         || response.getErrorCode() == ErrorCode.ERR) {
       simulator.fail("a cursor within the retention got " + response.getErrorMessage(), null);
@@ -125,23 +134,34 @@ final class FeedConsumer {
     scheduleRead(random.nextLong(100) + (pauses ? random.nextLong(maxPauseMs + 1) : 0));
   }
 
-  /** Returns whether refusing disks have left a delivered write on a disk that is now lost. */
+  /** Returns whether a disk was lost or removed after the delivery of a write that only it had. */
   private boolean hasLostSoleCopy() {
-    ChangeCursor expired = cursor;
-    if (expired == null
-        || cluster.getHosts().stream().noneMatch(host -> host.getDisk().hasRefusedWrites())) {
-      return false;
+    return soleCopyNanos.entrySet().stream()
+        .anyMatch(
+            entry ->
+                cluster.getView().isBanned(entry.getKey().getId())
+                    || (!entry.getKey().hasOriginalDisk()
+                        && dataLosses.getLastLossNanos(entry.getKey()) >= entry.getValue()));
+  }
+
+  /** A sole copy excuses an expiry only if another disk had refused writes before its delivery. */
+  private void recordSoleCopies(ChangeCursor next, long startNanos) {
+    for (SimulatedHost host : cluster.getHosts()) {
+      Witness witness = next.witnesses().get(ChangeCursor.hashNode(host.getId()));
+      if (witness == null || witness.soleCopyStampMs() == 0) {
+        soleCopyNanos.remove(host);
+      } else if (cluster.getHosts().stream()
+          .anyMatch(peer -> peer != host && peer.getDisk().hasRefusedWrites())) {
+        soleCopyNanos.putIfAbsent(host, startNanos);
+      }
     }
-    return cluster.getHosts().stream()
-        .filter(host -> !host.hasOriginalDisk() || cluster.getView().isBanned(host.getId()))
-        .map(host -> expired.witnesses().get(ChangeCursor.hashNode(host.getId())))
-        .anyMatch(witness -> witness != null && witness.soleCopyStampMs() != 0);
   }
 
   private void applyPage(Request request, long startNanos, ChangeResult page) {
     ChangeCursor next =
         ChangeCursor.parseToken(page.cursor().encodeToken().getBytes(US_ASCII), ALL_KEYS);
     cursor = next;
+    recordSoleCopies(next, startNanos);
     counters.add("feed entries", page.entries().size());
     if (next.components().values().stream().anyMatch(it -> it.gapStampMs() >= 0)) {
       counters.increment("feed page with a gap");

@@ -123,7 +123,12 @@ public final class RandomSimulation {
       for (long maxPauseMs : new long[] {0, 40_000}) {
         consumers.add(
             new FeedConsumer(
-                cluster, sender, counters, List.of(workload, healingWorkload), maxPauseMs));
+                cluster,
+                sender,
+                counters,
+                injector.dataLosses,
+                List.of(workload, healingWorkload),
+                maxPauseMs));
       }
     }
   }
