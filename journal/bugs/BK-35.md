@@ -1,6 +1,6 @@
 # BK-35: A backup keeps deletes that a crash undoes
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Found by.** The independent backup tester (a model).
 
@@ -29,4 +29,4 @@ The backup is right when it is taken, and only a later increment could be wrong.
 **Tests.** `BackupFaultTest.incrementFailsOnlyAfterTheLossOfAnExportedSoleCopy` replaces the expected failure, which demanded the omission and so contradicted `lastCopyIsExportedBesideFullAndDeadReplica`. `CompletenessTest.fullBackupSavesCursorThatCoversItsExport` covers the command.
 
 **Cost.** One more request for each partition. The confirmation goes by the disks' state, not by the exported writes. After a backup beside two full disks, the loss or removal of the third therefore always needs a new full backup, and that of any replica if all three were full.
-By reading, it misses disks that get space during the export if the third is lost before repair has copied its writes.
+It misses disks that get space during the export if the third is lost before repair has copied its writes. `incrementFailsAfterTheLossOfASoleCopyIfDisksGotSpaceDuringTheExport` is expected to fail.

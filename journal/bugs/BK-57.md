@@ -34,4 +34,4 @@ A marker that was imported while a member ran 0.4.0 has no copy time until its k
 `standby_drops_restart_after_rollback.py` failed before, and passes. `restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp` is expected to fail.
 
 **Cost.** An imported marker takes 6 more bytes on disk and in a context, behind the gate of protocol 7. Every marker takes 8 more bytes of heap. Exports omit the time, so the backup format is unchanged.
-Two separate backups around a backward step of the wall clocks can return a replaced value as a sibling, if the older is restored last.
+Two separate backups around a backward step of the wall clocks can return a replaced value as a sibling, if the older is restored last. `backupUnderFastClocksRevivesNoReplacedSequence` passes on 0.4.0, and is expected to fail.

@@ -1,6 +1,6 @@
 # VE-63: A retry during a partition brought back a value that its writer had deleted
 
-Status: fixed, except where two histories are indistinguishable
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Found by** the independent versions tester (a model). It came with the fix of [VE-55](VE-55.md).
 
@@ -35,6 +35,7 @@ A and C have the same states in both, and B's disk may never return. A quorum re
 Promise 2 decides for removal: promise 1 allows a higher sequence to replace a lower one that was acknowledged during a fault. The alternative is to show no such restart, which was [VE-55](VE-55.md).
 
 If B is a fallback that answers with an empty disk, history 1 equals one in which sequence 5 was never acknowledged, and the retry stays.
+That is a bug: B's loss is known, so its answer could count as missing. `hintedDeleteRemovesTheRetryAfterTheLossOfOneOfItsDisks` passes on 0.4.0, and is expected to fail.
 
 **Tests.** `EndedSequenceTest`: four of its tests failed with the first fix. It and `CopyMergerTest` each have an expected failure for history 2. The script is `retry_in_partition_revives_deleted_value.py`.
 

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorruptionTest extends StoreTestBase {
   private record ValuePosition(Path file, int offset) {}
@@ -358,6 +359,19 @@ class CorruptionTest extends StoreTestBase {
   void reportsLostSegmentOfFormat2WhenWallClockIsFast() throws IOException {
     long expiresAtMs = System.currentTimeMillis() - 86_400_000;
     Files.delete(stopFormat2Store(expiresAtMs, expiresAtMs - 120_000));
+
+    fixture.restart();
+
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST-3: a copy under a fast clock has the file times of a removal after the expiry",
+      withExceptions = AssertionError.class)
+  void reportsLostSegmentOfFormat2InADirectoryThatWasCopiedUnderAFastClock() throws IOException {
+    long nowMs = System.currentTimeMillis();
+    Files.delete(stopFormat2Store(nowMs - 86_400_000, nowMs));
 
     fixture.restart();
 

@@ -395,6 +395,23 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(2L);
   }
 
+  @Test
+  @ExpectedToFail("BK-57: a value that was backed up under fast clocks passes for a later restart")
+  void backupUnderFastClocksRevivesNoReplacedSequence() {
+    primary.writeSequence(1, NO_TTL);
+    Backup earlier = primary.createBackup();
+    wallMs -= TTL_MS;
+    primary.offsetMs += TTL_MS;
+    primary.writeSequence(2, NO_TTL);
+    Backup later = primary.createBackup();
+    wallMs += 2 * TTL_MS;
+
+    standby.restoreBackup(later);
+    standby.restoreBackup(earlier);
+
+    assertThat(standby.readSequences()).containsExactly(2L);
+  }
+
   /** The standby copies sequence 100 after 300 s, and the primary then returns to a snapshot. */
   private void rollBackAfterCopy(long ttlMs, boolean isDeleted, long rollbackMs) {
     primary.writeSequence(100, ttlMs);

@@ -242,6 +242,23 @@ class RestoreRuleTest {
   }
 
   @Test
+  @ExpectedToFail("BK-58: an outage of all nodes shortens the lead that dates a marker of 0.3.0")
+  void ownMarkerWithoutExpiryTimeSparesImportedRestartAfterAnOutage() {
+    long outageMs = 3 * HOUR_MS;
+    var target = new Cluster(2, 24 * HOUR_MS - outageMs);
+    long writtenAtMs = NOW_MS - outageMs - HOUR_MS;
+    long stampMs = writtenAtMs + 24 * HOUR_MS;
+    Version higher =
+        createValue(WRITER, 3, writtenAtMs, writtenAtMs + 1_000).withStamp(stampMs, stampMs);
+    KeyState current = deleteValues(KeyState.ofWrite(higher, VersionVector.EMPTY));
+    Version restarted = createValue(WRITER, 1, NOW_MS - 2 * HOUR_MS, NEVER);
+
+    KeyState state = restoreBackup(PRIMARY, NOW_MS, createWrite(restarted), target, current);
+
+    assertThat(listLiveDots(state)).containsExactly(restarted.dot());
+  }
+
+  @Test
   void ownMarkerWithoutExpiryTimeAndWithLeadingStampHidesEarlierImport() {
     var target = new Cluster(2, 24 * HOUR_MS);
     long stampMs = START_MS + target.offsetMs();

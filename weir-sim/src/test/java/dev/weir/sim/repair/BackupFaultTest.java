@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a backup exports during faults, and whether it waits for a node that it does not need. */
 class BackupFaultTest {
@@ -104,6 +105,35 @@ class BackupFaultTest {
       assertThat(increment.getErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
     } else {
       assertThat(increment.getResult().states()).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "BK-35: the confirmation goes by the disks' state after the export",
+      withExceptions = AssertionError.class)
+  void incrementFailsAfterTheLossOfASoleCopyIfDisksGotSpaceDuringTheExport() {
+    var source = new RepairFixture(configureThreeNodes());
+    source.disableExchange();
+    List<SimulatedHost> peers = List.of(source.second, source.third);
+    ChangeQuery query = new ChangeQuery(ChangeFeedTest.ALL_KEYS, null, false, 1, 0).toBackupQuery();
+    query = query.withCursor(readChanges(source, query).getResult().cursor(), 0);
+    peers.forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.FULL));
+    source.storeState(KEY, createWrite("writer", 1, source.getNowMs()), source.first);
+    source.runSeconds(0.01);
+    List<String> exportedValues = exportValues(source, /* readsPart= */ true);
+    peers.forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY));
+    query =
+        query.withCursor(readChanges(source, query.toConfirmationQuery()).getResult().cursor(), 0);
+
+    source.first.cutPower();
+    source.first.replaceDisk(new DiskImage());
+    source.first.start();
+    source.cluster.getNetwork().heal();
+    source.cluster.waitUntilConverged();
+
+    if (readChanges(source, query).isSuccess()) {
+      assertThat(exportedValues).isEqualTo(source.cluster.readValues(source.second, KEY));
     }
   }
 

@@ -71,6 +71,26 @@ class EndedSequenceTest extends SingleKeyScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "VE-63: the empty disk of a fallback counts as proof that it never had the delete",
+      withExceptions = AssertionError.class)
+  void hintedDeleteRemovesTheRetryAfterTheLossOfOneOfItsDisks() {
+    separateFallbacks();
+    writeKey(fallback, "writer", 5, null, null, 0).getResult();
+    storeAfterEndedSequence(first, second, third);
+    otherFallback.replaceDisk(new DiskImage());
+    otherFallback.start();
+
+    cluster.getNetwork().heal();
+    cluster.isolateHost(fallback);
+    fixture.runSeconds(10);
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
   void deleteThatGotOkRemovesTheRetryAfterTheLossOfOneOfItsDisks() {
     cluster.isolateHost(first);
     fixture.storeState(KEY, createHigherSequence(), second, third);
