@@ -14,3 +14,15 @@ Keys that were written since the increment began cost nothing, because an increm
 **Tests.** `StandbyTest.incrementIsAdmittedAsBackgroundWork` failed before.
 
 **Cost.** An increment takes longer under load, and must still reach each partition within `changes.retention_ms`.
+
+## The fix let chains expire
+
+The independent feed tester (a model) slowed every sync by 25 ms under 8 MB/s of writes. The budget fell below the clients' rate, and an increment expired after about 40 s that took 5 s without yielding.
+
+**Fix.** A page yields only while the start of the previous backup is in the newer half of what the serving node's log retains, by time or by its size limit.
+
+**Tried.** The cursor's resolved stamp as its age. It lags with the watermark, and an increment in a new cluster did not yield.
+
+**Tests.** `BackupFaultTest.incrementYieldsOnlyInTheFirstHalfOfTheRetention` fails without the limit. The script is `increment_expires_under_steady_load.py`.
+
+**Cost.** A late increment reads in the foreground, as in 0.4.0. An increment that needs over half of the retention without yielding can still expire where 0.4.0's would not, and the size limit counts only once the log has reached it.

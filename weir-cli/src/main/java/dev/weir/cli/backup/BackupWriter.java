@@ -170,7 +170,7 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
   private PartitionFileWriter.PageSource openSource(PartitionFile file, @Nullable Shard previous) {
     int partitionIndex = file.partitionIndex();
     if (previous != null) {
-      return new IncrementSource(cluster, file, previous.getFile(partitionIndex).readCursor());
+      return new IncrementSource(cluster, file, previous.getFile(partitionIndex));
     }
     var source = new PartitionSource(cluster, partitionIndex);
     if (!cluster.hasChangeFeed()) {

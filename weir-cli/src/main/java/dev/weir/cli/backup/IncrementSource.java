@@ -25,19 +25,21 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
 
   private final PageClient cluster;
   private final PartitionFile file;
+  private final PartitionFile previous;
   private final Queue<LargeKeySource> largeKeys = new ArrayDeque<>();
   private String cursor;
   private boolean hasRead;
   private boolean hasLargeKey;
   private long progressNanos = System.nanoTime();
 
-  IncrementSource(PageClient cluster, PartitionFile file, String cursor) {
+  IncrementSource(PageClient cluster, PartitionFile file, PartitionFile previous) {
     this.cluster = cluster;
     this.file = file;
-    this.cursor = cursor;
+    this.previous = previous;
+    this.cursor = previous.readCursor();
   }
 
-  private long getStartStampMs() {
+  private static long getStartStampMs(PartitionFile file) {
     BackupSource source = file.manifest().toSource(/* isFormat1= */ false);
     return source.startedAtMs()
         + (source.stampOffsetMs() == BackupSource.NO_OFFSET ? 0 : source.stampOffsetMs());
@@ -60,7 +62,12 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
               .formatted(file.partitionIndex()));
     }
     ChangedStates changes =
-        cluster.readIncrementPage(slots, cursor, hasRead ? BLOCK_MS : 0, getStartStampMs());
+        cluster.readIncrementPage(
+            slots,
+            cursor,
+            hasRead ? BLOCK_MS : 0,
+            getStartStampMs(file),
+            getStartStampMs(previous));
     hasRead = true;
     cursor = changes.cursor();
     if (CursorFlags.hasBacklog(cursor)) {

@@ -244,10 +244,12 @@ public class PageClient {
    * As {@link #readChanges}, but the changes before {@code startStampMs} yield to clients, from
    * release 0.4.1 on.
    */
-  ChangedStates readIncrementPage(SlotRange slots, String cursor, long blockMs, long startStampMs) {
+  ChangedStates readIncrementPage(
+      SlotRange slots, String cursor, long blockMs, long startStampMs, long previousStampMs) {
     Map<String, Object> options = new HashMap<>(blockMs > 0 ? Map.of("block", blockMs) : Map.of());
     if (hasCompletenessChecks) {
       options.put("yield_before", startStampMs);
+      options.put("previous_stamp", previousStampMs);
     }
     return readChanges(slots, cursor, options);
   }

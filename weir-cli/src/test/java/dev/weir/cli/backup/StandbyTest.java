@@ -46,12 +46,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Moves changes between two clusters, by incremental backups and by replication. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StandbyTest {
   private static final SlotRange ALL_SLOTS = new SlotRange(0, 16_383);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -217,7 +221,9 @@ class StandbyTest {
         .hasMessageContaining("holds another backup");
   }
 
+  /** Other tests trim the change logs, which shortens the time for which an increment yields. */
   @Test
+  @Order(1)
   void incrementIsAdmittedAsBackgroundWork(@TempDir Path directory) {
     writeBackup(directory.resolve("full"), null);
     primary.putValue("admitted", "x".repeat(100_000), "w", 1);

@@ -9,6 +9,7 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Key;
@@ -94,8 +95,20 @@ public final class BackupCoordinator {
    * Completes once the scheduler has admitted a page of an increment, as it does a full backup's.
    * The keys that were written from {@code startStampMs} on cost nothing, or an increment might
    * never catch up with the clients.
+   *
+   * <p>The budget can be below the clients' rate, so an increment yields only in the first half of
+   * the time for which the change log keeps its entries.
+   *
+   * @param previousStampMs the start of the backup that the increment continues
    */
-  public CompletableFuture<Void> awaitAdmission(BackupPage page, long startStampMs) {
+  public CompletableFuture<Void> awaitAdmission(
+      BackupPage page, long startStampMs, long previousStampMs) {
+    long nowMs = getStampMs();
+    long retainedMs =
+        Math.min(
+            context.settings().get(ChangeLog.RETENTION_MS),
+            nowMs - context.store().getChangeLog().getTrimmedStampMs());
+    long timeoutMs = Math.min(MAX_YIELD_MS, previousStampMs + retainedMs / 2 - nowMs);
     List<KeyEntry> earlierEntries =
         page.entries().stream()
             .filter(
@@ -103,14 +116,14 @@ public final class BackupCoordinator {
                     it.state().versions().stream()
                         .allMatch(version -> version.timestampMs() < startStampMs))
             .toList();
-    if (earlierEntries.isEmpty()) {
+    if (earlierEntries.isEmpty() || timeoutMs <= 0) {
       return CompletableFuture.completedFuture(null);
     }
     return scheduler
         .<Void>submitWithTimeout(
             WorkClass.BACKUP,
             new BackupPage(earlierEntries, null).getCostBytes(),
-            MAX_YIELD_MS,
+            timeoutMs,
             () -> CompletableFuture.completedFuture(null))
         .exceptionally(timeout -> null);
   }

@@ -90,7 +90,15 @@ final class BackupRoutes {
     router.addBulkRoute(
         "GET",
         "/v1/backup/changes",
-        Set.of("cluster_id", "slots", "cursor", "block", "probe", "yield_before", "confirm"),
+        Set.of(
+            "cluster_id",
+            "slots",
+            "cursor",
+            "block",
+            "probe",
+            "yield_before",
+            "previous_stamp",
+            "confirm"),
         0,
         this::readChanges);
     router.addBulkRoute(
@@ -150,15 +158,19 @@ final class BackupRoutes {
                         : failure));
   }
 
+  /** Returns 0 if {@code call} lacks the parameter. */
+  private static long parseStampMs(HttpCall call, String name) {
+    return call.parameters().containsKey(name)
+        ? parseInput(name, () -> Long.parseLong(call.requireParameter(name)))
+        : 0;
+  }
+
   private CompletableFuture<HttpReply> readChanges(HttpCall call) {
     ClusterView view = requireCluster(call);
     boolean isProbe = call.getFlag("probe");
     long startStampMs = coordinator.getStampMs();
-    long incrementStampMs =
-        call.parameters().containsKey("yield_before")
-            ? parseInput(
-                "yield_before", () -> Long.parseLong(call.requireParameter("yield_before")))
-            : 0;
+    long incrementStampMs = parseStampMs(call, "yield_before");
+    long previousStampMs = parseStampMs(call, "previous_stamp");
     ScanArguments selection = DataRoutes.parseScanArguments(call, null);
     var arguments =
         new ChangeArguments(
@@ -200,7 +212,8 @@ final class BackupRoutes {
             body ->
                 (incrementStampMs == 0
                         ? CompletableFuture.<Void>completedFuture(null)
-                        : coordinator.awaitAdmission(body.page(), incrementStampMs))
+                        : coordinator.awaitAdmission(
+                            body.page(), incrementStampMs, previousStampMs))
                     .thenApply(
                         admitted ->
                             new HttpReply(

@@ -15,6 +15,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -135,6 +136,24 @@ class BackupFaultTest {
     if (readChanges(source, query).isSuccess()) {
       assertThat(exportedValues).isEqualTo(source.cluster.readValues(source.second, KEY));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, true", "31000, false"})
+  void incrementYieldsOnlyInTheFirstHalfOfTheRetention(long previousAgeMs, boolean expectsYield) {
+    var source = new RepairFixture(configureThreeNodes().setting("changes.retention_ms", "60000"));
+    source.runSeconds(35);
+    long nowMs = source.first.getNode().getBackup().getStampMs();
+    var entry = new KeyEntry(Key.of(KEY), createWrite("writer", 1, nowMs - 1));
+    var page = new BackupPage(List.of(entry), null);
+
+    source.cluster.callNode(
+        source.first, node -> node.getBackup().awaitAdmission(page, nowMs, nowMs - previousAgeMs));
+
+    assertThat(source.first.getNode().getScheduler().getStatus().classes())
+        .filteredOn(it -> it.workClass() == WorkClass.BACKUP)
+        .singleElement()
+        .matches(it -> it.admittedBytes() > 0 == expectsYield);
   }
 
   private static Response<ChangeResult> readChanges(RepairFixture source, ChangeQuery query) {
