@@ -15,3 +15,13 @@ Status: fixed
 **Tests.** Both cases of `RestartedWriterTest.continuedRestartOutlivesTheMarkerOfItsPredecessor` and `standby_drops_restart_after_rollback.py --failover` failed before, and pass.
 
 **Cost.** Such a key keeps one more marker. A member of 0.4.0 still collects it.
+
+## A race with the collection
+
+The same fixer (a model) suspected it, and a unit test confirmed it. Replicas whose watermarks lagged accepted sequence 2 after the marker's bound. One that had collected the marker then got that write as a hint, and freed it for all.
+
+**Fix.** A write continues a restart only if the marker lasts until the write's horizon, so every replica has the write before it collects the marker.
+
+**Tests.** `RestartedWriterTest.restartDoesNotContinueAfterAnotherReplicaMayHaveCollectedItsMarker` failed before. It was not run on real processes.
+
+**Cost.** Such a write gets `SUPERSEDED` earlier by the lag of the watermarks.

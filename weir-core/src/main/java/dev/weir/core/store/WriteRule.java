@@ -145,6 +145,10 @@ public final class WriteRule {
   private static @Nullable ApplyResult findCrossOriginRefusal(
       KeyState current, KeyState joined, Version version) {
     Marker marker = CrossOriginRule.findHidingMarker(joined, version);
+    if (marker == null && WriterBranches.continuesRestart(current, version)) {
+      // A replica with a later watermark may have collected the restart, and would free the write.
+      marker = CrossOriginRule.findHidingMarker(current.collect(version.horizonMs()), version);
+    }
     if (marker == null) {
       Marker remembered = CrossOriginRule.findRememberedMarker(current, version);
       return remembered == null

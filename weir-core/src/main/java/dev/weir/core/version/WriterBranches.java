@@ -126,6 +126,13 @@ public final class WriterBranches {
     return isRestart(marker, version.dot(), getWriteStampMs(state, version), version.horizonMs());
   }
 
+  /** Returns whether {@code write} continues a restart that another cluster has accepted. */
+  public static boolean continuesRestart(KeyState state, Version write) {
+    return !state.vector().hasOnlyActor(write.dot().actor())
+        && CrossOriginRule.listOtherMarkers(state, write.dot()).stream()
+            .anyMatch(it -> findContinuedRestart(state, it, write).isPresent());
+  }
+
   /** Returns a restart below {@code marker} that {@code version} continues in another cluster. */
   private static Optional<Marker> findContinuedRestart(
       KeyState state, Marker marker, Version version) {

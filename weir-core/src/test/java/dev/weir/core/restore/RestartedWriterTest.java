@@ -340,6 +340,30 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(2L, 100L);
   }
 
+  /** Only a replica whose watermark lags still has the restart's marker. */
+  @Test
+  void restartDoesNotContinueAfterAnotherReplicaMayHaveCollectedItsMarker() {
+    primary.writeSequence(100, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+    primary.state = KeyState.EMPTY;
+    primary.writeSequence(1, TTL_MS);
+    standby.restoreBackup(primary.createBackup());
+    long laggingWatermarkMs = standby.getTime().horizonMs();
+    wallMs += 2 * TTL_MS;
+    var otherReplica = new Cluster(standby.id);
+    otherReplica.mergeRepair(standby.state);
+    KeyState write = standby.createWrite(2, NO_TTL, VersionVector.EMPTY);
+
+    otherReplica.mergeRepair(write);
+    WriteRule.Decision decision =
+        WriteRule.decideWrite(standby.state, write, Origin.CLIENT, laggingWatermarkMs);
+
+    assertThat(otherReplica.state.merge(decision.state()).hasVersion(new Dot(WRITER, 2, 0)))
+        .as("a hint's delivery removes the write")
+        .isFalse();
+    assertThat(decision.result().status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {200_000, 500_000})
   void oppositeLinksBecomeIdleAfterRollback(long rollbackMs) {
@@ -379,6 +403,40 @@ class RestartedWriterTest {
     standby.restoreBackup(earlier);
 
     assertThat(standby.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @Test
+  @ExpectedToFail("BK-57: a replica that has missed the restart cannot spare it")
+  void restartAfterRollbackSurvivesLaterRestoreOnStaleReplica() {
+    primary.writeSequence(100, NO_TTL);
+    Backup earlier = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+    primary.writeSequence(1, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+    var staleReplica = new Cluster(standby.id);
+
+    standby.restoreBackup(earlier);
+    staleReplica.restoreBackup(earlier);
+    standby.mergeRepair(staleReplica.state);
+
+    assertThat(standby.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @Test
+  @ExpectedToFail("BK-57: the same states follow from a rollback of all disks")
+  void backupsAroundBackwardStepOfWallClocksKeepNoReplacedSequenceNewestFirst() {
+    primary.writeSequence(1, NO_TTL);
+    Backup earlier = primary.createBackup();
+    wallMs -= TTL_MS;
+    primary.offsetMs += TTL_MS;
+    standby.offsetMs += TTL_MS;
+    primary.writeSequence(2, NO_TTL);
+    standby.restoreBackup(primary.createBackup());
+
+    standby.restoreBackup(earlier);
+
+    assertThat(standby.readSequences()).containsExactly(2L);
   }
 
   @Test
