@@ -27,11 +27,26 @@ Deriving the time from a marker's expiry was rejected by reasoning: it is exact 
 | Sequence 100 is backed up, all disks are rolled back, and sequence 1 is written. That is copied, and then the backup is restored. | Both stay. |
 | Sequence 1 is written and copied by a link. The wall clocks step back, and sequence 100 is written and copied. | Only 100 stays. |
 
-Sparing would leave replaced values in every standby after any backward step of over 4 s, so the higher sequence wins. A flag that tells a link from a restore would separate most cases, and was not built.
+Sparing would leave replaced values in every standby after any backward step of over 4 s, so the higher sequence wins.
+
+A flag that tells a restore from a link was tried as its effect, with every import treated as a restore. A held version cannot be moved, because a merge keeps the lower horizon, so the attempt lowered the imported cover bound below it.
+That passed the first history, and was undone for two reasons:
+
+- A replica that has missed the restart imports the whole bound, and repair then removes the restart: `restartAfterRollbackSurvivesLaterRestoreOnStaleReplica`.
+- Two backups around a backward step then return a replaced value even if they are restored in order: `backwardStepOfWallClocksKeepsNoReplacedSequenceInTheStandby`.
+
+The fix above has the opposite pair of histories, which release 0.4.0 resolved the other way. It stays, because a sibling is better than a lost write.
+
+| Higher sequence first, then the lower one with a lower stamp and a later wall time | Right result |
+|---|---|
+| A rollback of all disks lies between two backups, which are restored in order. | Both stay. |
+| A backward step lies between two separate backups, which are restored newest first. | Only the higher stays. |
+
+A key's states cannot separate either pair. The sources could, if each backup recorded the highest wall time of its history. That needs a new manifest field and a replicated record, and was not built.
 A marker that was imported while a member ran 0.4.0 has no copy time until its key is copied again.
 
 **Tests.** `RestartedWriterTest.restartAfterRollbackSurvivesLaterCopyOfDeletedSequence`, all cases of `standbyFollowsWriterThatRestartedAfterRollback` and `ChainRestoreTest.hintReplacesLowerSequenceInEarlierPageOfOneIncrement` failed before.
-`standby_drops_restart_after_rollback.py` failed before, and passes. `restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp` is expected to fail.
+`standby_drops_restart_after_rollback.py` failed before, and passes. `restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp` and `restartAfterRollbackSurvivesLaterRestoreOnStaleReplica` are expected to fail.
 
 **Cost.** An imported marker takes 6 more bytes on disk and in a context, behind the gate of protocol 7. Every marker takes 8 more bytes of heap. Exports omit the time, so the backup format is unchanged.
 Two separate backups around a backward step of the wall clocks can return a replaced value as a sibling, if the older is restored last. `backupUnderFastClocksRevivesNoReplacedSequence` passes on 0.4.0, and is expected to fail.

@@ -23,6 +23,6 @@ The independent feed tester (a model) slowed every sync by 25 ms under 8 MB/s of
 
 **Tried.** The cursor's resolved stamp as its age. It lags with the watermark, and an increment in a new cluster did not yield.
 
-**Tests.** `BackupFaultTest.incrementYieldsOnlyInTheFirstHalfOfTheRetention` fails without the limit. The script is `increment_expires_under_steady_load.py`.
+**Tests.** `BackupFaultTest.incrementYieldsOnlyInTheFirstHalfOfTheRetention` fails without the limit. `increment_expires_under_steady_load.py` passes (one run). `StandbyTest.incrementIsAdmittedAsBackgroundWork` now runs first, because other tests trim the logs of its cluster.
 
 **Cost.** A late increment reads in the foreground, as in 0.4.0. An increment that needs over half of the retention without yielding can still expire where 0.4.0's would not, and the size limit counts only once the log has reached it.

@@ -424,22 +424,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-57: the same states follow from a rollback of all disks")
-  void backupsAroundBackwardStepOfWallClocksKeepNoReplacedSequenceNewestFirst() {
-    primary.writeSequence(1, NO_TTL);
-    Backup earlier = primary.createBackup();
-    wallMs -= TTL_MS;
-    primary.offsetMs += TTL_MS;
-    standby.offsetMs += TTL_MS;
-    primary.writeSequence(2, NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-
-    standby.restoreBackup(earlier);
-
-    assertThat(standby.readSequences()).containsExactly(2L);
-  }
-
-  @Test
   void backwardStepOfWallClocksKeepsNoReplacedSequenceInTheStandby() {
     primary.writeSequence(1, NO_TTL);
     standby.restoreBackup(primary.createBackup());
