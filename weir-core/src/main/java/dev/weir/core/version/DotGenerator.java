@@ -48,7 +48,7 @@ public final class DotGenerator {
    */
   private static final long MAX_SHARED_TTL_MS = (1 << 18) - 1;
 
-  /** Per key and coordinator, within the period for which a key remembers a short-lived value. */
+  /** Per key and coordinator, within the grace period plus the TTL of a short-lived value. */
   private static final int MAX_SINGLE_DOT_COUNT = 8;
 
   /** Each run of writes with an unknown outcome may leave a gap that no write may cover. */
@@ -124,7 +124,7 @@ public final class DotGenerator {
   /** By the scope plus the number of leading zeros of the TTL. */
   private final Map<Long, ActorState> sharedActors = new LinkedHashMap<>(16, 0.75f, true);
 
-  /** By key hash, the monotonic time from which a short-lived value may take a single dot. */
+  /** By key hash, the monotonic time from which a write may take a single dot. */
   private final Map<Long, Long> nextSingleDotTimesMs = new LinkedHashMap<>(16, 0.75f, true);
 
   private long stampOffsetMs;
@@ -212,19 +212,18 @@ public final class DotGenerator {
   }
 
   /**
-   * Returns whether a write may call {@link #generateSingleDot}. No later write covers such a dot
-   * once it has expired, so a stream of short-lived values would reach the key's metadata limit.
+   * Returns whether a write may call {@link #generateSingleDot}. The actor of such a dot outlasts
+   * its value, whether that expires or is replaced, so a stream of them would reach the key's
+   * metadata limit.
    *
    * @param ttlMs as for {@link #generateDot}
    */
   public boolean tryReserveSingleDot(Key key, long ttlMs, long graceMs, long monotonicMs) {
-    if (ttlMs == 0 || ttlMs > MAX_SHARED_TTL_MS) {
-      return true;
-    }
     if (monotonicMs < nextSingleDotTimesMs.getOrDefault(key.getHash(), Long.MIN_VALUE)) {
       return false;
     }
-    nextSingleDotTimesMs.put(key.getHash(), monotonicMs + (ttlMs + graceMs) / MAX_SINGLE_DOT_COUNT);
+    long periodMs = Math.min(ttlMs, MAX_SHARED_TTL_MS) + graceMs;
+    nextSingleDotTimesMs.put(key.getHash(), monotonicMs + periodMs / MAX_SINGLE_DOT_COUNT);
     evictExcessEntry(nextSingleDotTimesMs);
     return true;
   }
