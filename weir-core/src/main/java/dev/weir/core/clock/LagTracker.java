@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,22 +125,28 @@ final class LagTracker {
    * range gets no lag, because other nodes' writes have those stamps.
    */
   void recordJump(
-      long jumpMs, long maxUsedMs, long peerTimelineId, long peerPreviousId, long newTimelineId) {
+      long jumpMs, long maxUsedMs, Timeline peer, long peerPreviousId, long newTimelineId) {
+    long peerTimelineId = peer.id();
+    long endedTimelineId = timelineId;
+    // A peer's clock is not ahead of the timelines of its unconfirmed writes, however often it has
+    // stopped. A jump from such a timeline itself may follow a hidden pause.
+    LongPredicate isContinuedByPeer =
+        id ->
+            id == peerTimelineId
+                || id == peerPreviousId
+                || (id != endedTimelineId && peer.hasUnconfirmedWritesOf(id));
     startMeasurement();
     jumpsMsByTimelineId.replaceAll((id, sumMs) -> sumMs + jumpMs);
     previousTimelineId = previousTimelineId == peerTimelineId ? peerTimelineId : peerPreviousId;
     timelineId = newTimelineId;
     if (unconfirmed != null
         && unconfirmed.hasWrites()
-        && unconfirmed.timelineId() != peerTimelineId
-        && unconfirmed.timelineId() != peerPreviousId) {
+        && !isContinuedByPeer.test(unconfirmed.timelineId())) {
       long lagMs = unconfirmed.earlierLagMs() + jumpMs;
       long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
       long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;
       long originId = unconfirmed.getOldestTimelineId();
-      boolean returnsToOrigin =
-          unconfirmed.origin() != null
-              && (originId == peerTimelineId || originId == peerPreviousId);
+      boolean returnsToOrigin = unconfirmed.origin() != null && isContinuedByPeer.test(originId);
       WriteRange writes =
           (returnsToOrigin ? unconfirmed.excludeOrigin() : unconfirmed.writes())
               .limitStamps(maxUsedMs);

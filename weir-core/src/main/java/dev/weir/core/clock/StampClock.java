@@ -478,7 +478,7 @@ public final class StampClock {
     // A write does not name its timeline, so it cannot show whether the unconfirmed writes lag.
     if (isStarted()
         && (!lags.hasUnconfirmedWrites() || lagJumps.computeJumpMs(leadMs, loop.getNanos()) == 0)) {
-      raiseClock(writeStampMs, leadMs, Timeline.INITIAL.id(), /* peerPreviousId= */ 0);
+      raiseClock(writeStampMs, leadMs, Timeline.INITIAL, /* peerPreviousId= */ 0);
       raiseWriteHorizon(versionHorizonMs);
     }
     return true;
@@ -547,8 +547,7 @@ public final class StampClock {
     if (state.horizonMs() > getMillis()) {
       lags.dropUnconfirmedWrites();
     }
-    raiseClock(
-        state.stampMs(), leadMs, state.timeline().id(), state.extension().previousTimelineId());
+    raiseClock(state.stampMs(), leadMs, state.timeline(), state.extension().previousTimelineId());
     StampLag previousLag = getLag();
     raiseHorizon(state.horizonMs());
     raiseWriteHorizon(state.horizonFloorMs());
@@ -722,10 +721,11 @@ public final class StampClock {
     }
   }
 
-  private void raiseClock(long timeMs, long leadMs, long peerTimelineId, long peerPreviousId) {
+  private void raiseClock(long timeMs, long leadMs, Timeline peer, long peerPreviousId) {
     if (leadMs <= 0) {
       return;
     }
+    long peerTimelineId = peer.id();
     setMillis(timeMs);
     long jumpMs = lagJumps.recordLead(leadMs, baseNanos);
     if (jumpMs > 0) {
@@ -735,7 +735,7 @@ public final class StampClock {
           lags.isConfirmed()
               || peerTimelineId == lags.getTimeline().id()
               || (peerTimelineId == joinedTimelineId && hiddenPauses.hasReport());
-      lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, peerPreviousId, createTimelineId());
+      lags.recordJump(jumpMs, maxUsedMs, peer, peerPreviousId, createTimelineId());
       downtimes.discardMeasurement();
       startPeriod(jumpMs);
       if (isUnexplained) {

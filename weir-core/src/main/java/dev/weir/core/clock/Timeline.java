@@ -97,6 +97,13 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
     return unconfirmed != null && unconfirmed.hasWrites();
   }
 
+  boolean hasUnconfirmedWritesOf(long timelineId) {
+    return unconfirmed != null
+        && unconfirmed.hasWrites()
+        && (unconfirmed.timelineId == timelineId
+            || unconfirmed.getOldestTimelineId() == timelineId);
+  }
+
   /** Returns this timeline without its lag and its unconfirmed writes. */
   Timeline dropWrites() {
     return new Timeline(id, unconfirmed == null ? null : Unconfirmed.EMPTY, StampLag.NONE);

@@ -484,12 +484,25 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "VE-70: the jump of an old disk's clock counts as a lag of its unconfirmed writes",
-      withExceptions = AssertionError.class)
   void oldDiskWithUnconfirmedWritesRevivesNoExpiredValue() {
     rebootAllHostsExceptOneFallback();
-    putSequence(first, 1, 2).getResult();
+    checkOldDiskRevivesNoExpiredValue(/* ttlSeconds= */ 2, () -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-70: a node remembers only the first and the last timeline of unconfirmed writes",
+      withExceptions = AssertionError.class)
+  void oldDiskWithWritesOfAMiddleTimelineRevivesNoExpiredValue() {
+    rebootAllHostsExceptOneFallback();
+    writeKey(first, "other", 2, "other:2", null, 1).getResult();
+    rebootAllHostsExceptOneFallback();
+    checkOldDiskRevivesNoExpiredValue(
+        /* ttlSeconds= */ 15, () -> writeKey(second, "other", 3, "other:3", null, 1).getResult());
+  }
+
+  private void checkOldDiskRevivesNoExpiredValue(long ttlSeconds, Runnable afterReboot) {
+    putSequence(first, 1, ttlSeconds).getResult();
     fixture.runSeconds(0.5);
     DiskImage oldImage = first.getDisk().getImage().copy();
     fixture.runSeconds(20);
@@ -500,6 +513,7 @@ class LaggingStampTest extends SingleKeyScenario {
         host.start();
       }
       fixture.runSeconds(1);
+      afterReboot.run();
     }
 
     first.replaceDisk(oldImage);
@@ -507,8 +521,53 @@ class LaggingStampTest extends SingleKeyScenario {
 
     for (int seconds = 0; seconds < 8; seconds++) {
       fixture.runSeconds(1);
-      assertThat(readStaleValues(third)).isEmpty();
+      assertThat(readStaleValues(third)).doesNotContain("writer:1");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-72: a lag below the tolerance of a clock comparison is not recorded",
+      withExceptions = AssertionError.class)
+  void valueLastsForItsTtlAfterAShortHiddenPause() {
+    long writeTimeMs = writeAroundShortHiddenPause(/* isWrittenFirst= */ false);
+    fixture.runSeconds((writeTimeMs - fixture.getNowMs()) / 1_000.0 + TTL_SECONDS - 0.4);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  /** The first history needs the value for 0.9 s longer than the second. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeHasTheSameTimesBeforeAndAfterAShortHiddenPause(boolean isWrittenFirst) {
+    long startStampMs = getStamps(first).getMillis();
+    long startWallMs = fixture.getNowMs();
+    writeAroundShortHiddenPause(isWrittenFirst);
+
+    Version write = getState(third).versions().get(0);
+    assertThat(write.timestampMs() - startStampMs).isBetween(0L, 50L);
+    assertThat(write.writtenAtMs() - startWallMs).isBetween(0L, 50L);
+    assertThat(getStamps(third).getLag().getLagMs(write)).isZero();
+  }
+
+  /** Returns the true time of the write. */
+  private long writeAroundShortHiddenPause(boolean isWrittenFirst) {
+    separateHosts(pair);
+    long writeTimeMs = fixture.getNowMs();
+    if (isWrittenFirst) {
+      putSequence(first, 1, TTL_SECONDS).getResult();
+    }
+    pair.forEach(host -> host.getLoop().suspend());
+    fixture.runSeconds(0.9);
+    pair.forEach(host -> host.setClockSkewMs(-900));
+    pair.forEach(host -> host.getLoop().resume());
+    if (!isWrittenFirst) {
+      writeTimeMs = fixture.getNowMs();
+      putSequence(first, 1, TTL_SECONDS).getResult();
+    }
+    healFaults();
+    fixture.runSeconds(10);
+    return writeTimeMs;
   }
 
   @Test
