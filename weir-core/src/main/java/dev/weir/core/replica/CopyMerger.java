@@ -39,7 +39,7 @@ public record CopyMerger(long nowMs, boolean keepsWriter) {
       if (keepsWriter) {
         preserved =
             preserved.merge(
-                ReplacedOriginals.preserveMarkers(copy.state(), copy.watermarkMs(), others));
+                ReplacedOriginals.preserveMarkers(copy.state(), copy.watermarkMs(), nowMs, others));
       }
       if (!preserved.isEmpty()) {
         merged = StateParts.attachValues(merged.merge(preserved), preserved::findVersion);

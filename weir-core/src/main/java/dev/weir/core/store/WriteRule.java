@@ -50,6 +50,12 @@ public final class WriteRule {
     if (origin == Origin.REPAIR) {
       return acceptDelta(current, delta, mergeUnchecked(current, delta));
     }
+    Version version = delta.versions().get(0);
+    if (!isBelowWatermark(delta, watermarkMs)
+        && LateMarkers.hasPreservedCopy(current, version, version.timestampMs())) {
+      // A retry, which the late marker would refuse although its value stays.
+      return new Decision(ApplyResult.DURABLE, current, null);
+    }
     KeyState write =
         ReplacedOriginals.extendContext(current, WriterBranches.routeWrite(current, delta));
     return decideClientWrite(current, write, origin, watermarkMs, limits, readTime);
@@ -133,6 +139,9 @@ public final class WriteRule {
 
   /** Returns the refusal of {@code write} if {@code state} has replaced it, or else null. */
   public static @Nullable ApplyResult findRefusal(KeyState state, Version write) {
+    if (LateMarkers.hasPreservedCopy(state, write, write.timestampMs())) {
+      return null;
+    }
     Version version = WriterBranches.routeVersion(state, write);
     Dot coveringDot =
         state.findVersion(version.dot()) == null ? state.vector().findCoveringDot(version) : null;

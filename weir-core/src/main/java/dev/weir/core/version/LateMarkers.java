@@ -118,6 +118,14 @@ public final class LateMarkers {
         && !copy.merge(other).hasVersion(version.dot());
   }
 
+  /** Returns whether {@code state} holds a preserved copy of {@code write} that nothing hides. */
+  public static boolean hasPreservedCopy(KeyState state, Version write, long watermarkMs) {
+    return state.vector().hasSharedActorId()
+        && write.dot().actor().isWriter()
+        && write.dot().actor().origin().isLocal()
+        && state.selectVisibleVersions(watermarkMs).hasVersion(moveDot(write.dot()));
+  }
+
   private static boolean isCoveredOnlyByLateMarkers(
       KeyState copy, Version version, long completeMs, long nowMs, KeyState other, Source source) {
     Dot dot = version.dot();

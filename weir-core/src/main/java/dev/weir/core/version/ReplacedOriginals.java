@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A state <em>has replaced</em> an original if it has its marker, but neither its version nor a
  * higher sequence. Only a context leaves that, unless the state has collected the higher sequence.
- * That is impossible if the higher marker outlasts the original's, because it then prunes it.
+ * That is impossible if the higher marker outlasts the original's, because it then prunes it, and
+ * before the higher marker's bound.
  *
  * <p>Invariant: only a key with a late marker gets an entry in another branch.
  */
@@ -94,10 +95,14 @@ public final class ReplacedOriginals {
 
   /**
    * Returns, in the branch of the copies, the markers of the originals that {@code copy} has
-   * replaced and that a late marker of {@code other} prunes. A replica that missed the context
+   * replaced and that a late marker of {@code other} covers. A replica that missed the context
    * would otherwise bring its value back as a copy.
+   *
+   * @param completeMs the time to which {@code copy} is complete, or 0 if that is unknown
+   * @param nowMs the stamp clock's time, which no watermark has passed
    */
-  public static KeyState preserveMarkers(KeyState copy, long completeMs, KeyState other) {
+  public static KeyState preserveMarkers(
+      KeyState copy, long completeMs, long nowMs, KeyState other) {
     List<WriterCoverage> moved = new ArrayList<>(0);
     for (Coverage coverage : copy.vector().coverages) {
       if (coverage instanceof WriterCoverage writer
@@ -108,8 +113,8 @@ public final class ReplacedOriginals {
           if (isReplaced(copy, marker)
               && !marker.hasLimitedCoverBound()
               && copy.vector().listOtherOrigins(writer.actor()).isEmpty()
-              && otherWriter.markers.stream()
-                  .anyMatch(it -> isLatePruner(it, marker, completeMs))) {
+              && listLateMarkers(otherWriter, marker, completeMs, other).stream()
+                  .anyMatch(it -> provesContext(copy, marker, it, nowMs))) {
             moved.add(
                 WriterCoverage.of(
                     new Marker(
@@ -127,10 +132,25 @@ public final class ReplacedOriginals {
         : new KeyState(VersionVector.of(moved, Floors.NONE), List.of());
   }
 
-  private static boolean isLatePruner(Marker higher, Marker marker, long completeMs) {
-    return higher.dot().comparePosition(marker.dot()) > 0
-        && higher.timestampMs() < Math.min(completeMs, marker.timestampMs())
-        && !marker.outlasts(higher);
+  /** A copy of the original in {@code other} also shows that its earlier markers were late. */
+  private static List<Marker> listLateMarkers(
+      WriterCoverage otherWriter, Marker original, long completeMs, KeyState other) {
+    long endMs =
+        other.hasVersion(LateMarkers.moveDot(original.dot()))
+            ? original.timestampMs()
+            : Math.min(completeMs, original.timestampMs());
+    return otherWriter.markers.stream()
+        .filter(it -> it.dot().comparePosition(original.dot()) > 0 && it.timestampMs() < endMs)
+        .toList();
+  }
+
+  /**
+   * Returns false if {@code copy} may have dropped the original for {@code late} and collected it.
+   */
+  private static boolean provesContext(KeyState copy, Marker original, Marker late, long nowMs) {
+    return !original.outlasts(late)
+        || (nowMs < Math.min(late.coverBoundMs(), late.localBoundMs())
+            && copy.versions().stream().anyMatch(it -> it.timestampMs() > original.timestampMs()));
   }
 
   /** Returns the marker of the original of {@code copy}, if {@code state} has replaced it. */

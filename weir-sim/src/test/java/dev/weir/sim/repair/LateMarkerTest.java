@@ -1,12 +1,20 @@
 package dev.weir.sim.repair;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.repair.sync.SyncSource;
+import dev.weir.core.replica.CopyMerger;
+import dev.weir.core.replica.ReplicaCopy;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
@@ -188,23 +196,96 @@ class LateMarkerTest extends SingleKeyScenario {
   }
 
   @Test
+  void hintedContextReplacesARestartThatOutlastsTheOrphan() {
+    hintContextThatPrecedesTheOrphan(/* orphanTtlSeconds= */ 600, /* waitSeconds= */ 0);
+
+    assertReplicasHold("merged", "writer:50");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "VE-64: a hint with the original's marker may have collected the higher sequence",
       withExceptions = AssertionError.class)
-  void hintedContextReplacesARestartThatOutlastsTheOrphan() {
+  void hintedContextReplacesARestartAfterThePeriodOfTheOrphan() {
+    hintContextThatPrecedesTheOrphan(/* orphanTtlSeconds= */ 60, /* waitSeconds= */ 90);
+
+    assertReplicasHold("merged");
+  }
+
+  /** A replica drops the restart for the orphan, and collects the orphan at its bound. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 90})
+  void stateThatDroppedTheRestartForTheOrphanRemovesNoCopy(int waitSeconds) {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE, /* ttlSeconds= */ 60);
+    putSequence(second, 1, 0).getResult();
+    writeKey(second, "other", 1, "other:1", null, 0).getResult();
+    KeyState dropped =
+        getState(second).merge(oldImage.getState(fixture.getPartitionIndex(KEY), Key.of(KEY)));
+    restored.replaceDisk(oldImage);
+    restored.start();
+    cluster.waitUntilConverged();
+    fixture.runSeconds(waitSeconds);
+    long nowMs = getStamps(second).getMillis();
+
+    KeyState merged =
+        new CopyMerger(nowMs, /* keepsWriter= */ true)
+            .mergeCopies(
+                List.of(
+                    new ReplicaCopy(first.getId(), dropped.collect(nowMs), nowMs),
+                    new ReplicaCopy(second.getId(), getState(second), nowMs)));
+
+    assertThat(merged.versions()).anyMatch(it -> it.dot().actor().origin().branch() == 1);
+  }
+
+  /** Two replicas get the context, and the third the orphan, before any repair. */
+  @Test
+  void orphanWithATtlRevivesNoRestartWhoseDeleteOneReplicaMissed() {
     SimulatedHost restored = fallbacks.get(0);
     DiskImage oldImage = createOrphan(restored, Orphan.VALUE, /* ttlSeconds= */ 600);
+    putSequence(second, 1, 0).getResult();
+    byte[] context = readContext(second);
+    separateHosts(List.of(third, restored));
+    assertThat(writeKey(second, null, 0, null, context, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    restored.replaceDisk(oldImage);
+    restored.start();
+    fixture.waitUntil(() -> fixture.getValues(third, KEY).contains("writer:50"), TIMEOUT);
+
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:50");
+  }
+
+  private void hintContextThatPrecedesTheOrphan(long orphanTtlSeconds, int waitSeconds) {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE, orphanTtlSeconds);
     putSequence(second, 1, 0).getResult();
     byte[] context = readContext(second);
     restored.replaceDisk(oldImage);
     restored.start();
     cluster.waitUntilConverged();
+    fixture.runSeconds(waitSeconds);
     separateFallbacks();
 
     writeKey(restored, null, 0, "merged", context, 0).getResult();
     cluster.getNetwork().heal();
+  }
 
-    assertReplicasHold("merged", "writer:50");
+  @Test
+  void retryOfAPreservedValueGetsOk() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    putSequence(second, 1, 0).getResult();
+    restored.replaceDisk(oldImage);
+    restored.start();
+    cluster.waitUntilConverged();
+
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    assertReplicasHold("writer:1", "writer:50");
+
+    putSequence(second, 51, 0).getResult();
+    assertThat(putSequence(second, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertReplicasHold("writer:51");
   }
 
   /** The third replica stores the lower sequence, and preserves it when the orphan arrives. */
@@ -322,6 +403,9 @@ class LateMarkerTest extends SingleKeyScenario {
     String value = orphan == Orphan.DELETE ? null : "writer:50";
     assertThat(writeKey(host, "writer", 50, value, null, ttlSeconds).getErrorCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
+    if (ttlSeconds != 0) {
+      storeExpiringOrphan(host, ttlSeconds);
+    }
     if (orphan == Orphan.MARKER) {
       fixture.storeExpiringDelete(KEY, 60, List.of(host));
       fixture.runSeconds(0.1);
@@ -331,5 +415,18 @@ class LateMarkerTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     host.start();
     return oldImage;
+  }
+
+  /** An isolated coordinator keeps no copy of a write with a TTL, unlike a replica that got it. */
+  private void storeExpiringOrphan(SimulatedHost host, long ttlSeconds) {
+    WriteTime time = getStamps(host).getWriteTime();
+    var dot = new Dot(new Actor(true, "writer".getBytes(UTF_8)), 50, 0);
+    Version value =
+        Version.ofValue(
+                dot, time.wallMs(), time.wallMs() + ttlSeconds * 1_000, "writer:50".getBytes(UTF_8))
+            .withStamp(time.stampMs(), time.horizonMs());
+    long boundMs = Bounds.computeBoundMs(value, time.stampMs(), RepairFixture.GRACE_MS);
+    fixture.storeState(KEY, KeyState.ofDatedWrite(value, boundMs, VersionVector.EMPTY), host);
+    fixture.runSeconds(0.1);
   }
 }

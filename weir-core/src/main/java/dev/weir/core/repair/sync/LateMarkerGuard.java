@@ -76,7 +76,10 @@ final class LateMarkerGuard {
               added =
                   added.merge(
                       isUpgraded
-                          ? ReplacedOriginals.preserveMarkers(local, completeMs, remote)
+                          ? ReplacedOriginals.preserveMarkers(local, completeMs, nowMs, remote)
+                              .merge(
+                                  ReplacedOriginals.preserveMarkers(
+                                      remote, /* completeMs= */ 0, nowMs, local))
                           : RestartFlags.createFlags(local.merge(remote), watermarkMs));
               if (!added.isEmpty()) {
                 extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(added)));
