@@ -55,7 +55,7 @@ final class PartRead extends QuorumExport<KeyState> {
 
   @Override
   KeyState mergeCopies() {
-    KeyState merged = CopyMerger.of(context).mergeCopies(copies);
+    KeyState merged = CopyMerger.of(context).mergeDecidedCopies(copies);
     for (ReplicaCopy copy : copies) {
       merged = StateParts.attachValues(merged, copy.state()::findVersion);
     }

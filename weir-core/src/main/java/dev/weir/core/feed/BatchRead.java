@@ -103,7 +103,7 @@ final class BatchRead {
     }
   }
 
-  /** The result omits the keys without a quorum. */
+  /** The result omits the keys without a quorum, and those whose merge awaits repair. */
   CompletableFuture<Map<Key, Merged>> readKeys(boolean needsAllValues, boolean isBackup) {
     Map<NodeId, List<PartitionRequest>> requests = new LinkedHashMap<>();
     for (Partition partition : partitions.values()) {
@@ -234,10 +234,12 @@ final class BatchRead {
         }
       }
       if (hasQuorum(partition.placement, replies, i + 1)) {
-        KeyState state =
-            mergeCopies(
-                counted.size() == copies.size() ? copies : selectCopies(copies, counted), copies);
-        results.put(partition.keys.get(i), new Merged(state, maxWatermarkMs, copies, counted));
+        List<ReplicaCopy> selected =
+            counted.size() == copies.size() ? copies : selectCopies(copies, counted);
+        if (CopyMerger.of(scope.context()).findUndecidedCopy(selected) == null) {
+          KeyState state = mergeCopies(selected, copies);
+          results.put(partition.keys.get(i), new Merged(state, maxWatermarkMs, copies, counted));
+        }
       }
     }
   }

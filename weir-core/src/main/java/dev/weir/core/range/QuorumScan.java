@@ -7,6 +7,7 @@ import dev.weir.core.range.RangeProtocol.Request;
 import dev.weir.core.range.RangeProtocol.Response;
 import dev.weir.core.replica.CopyMerger;
 import dev.weir.core.replica.ReplicaPage;
+import dev.weir.core.replica.UndecidedKeyException;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
@@ -247,9 +248,16 @@ final class QuorumScan {
                 it ->
                     new ReplicaPage(it.getKey(), it.getValue().page(), it.getValue().watermarkMs()))
             .toList();
-    KeyPage page =
-        values.attachValues(
-            CopyMerger.of(dependencies.context()).mergePages(pages, range.getScanOrder()));
+    KeyPage page;
+    try {
+      page =
+          values.attachValues(
+              CopyMerger.of(dependencies.context()).mergePages(pages, range.getScanOrder()));
+    } catch (UndecidedKeyException e) {
+      result.completeExceptionally(
+          new RangeException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage())));
+      return;
+    }
     if (!limit.loadsValues() || ReceivedValues.hasAllValues(page)) {
       result.complete(createResult(page));
       return;

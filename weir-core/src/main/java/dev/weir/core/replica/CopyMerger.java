@@ -6,14 +6,18 @@ import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.LateMarkers.Source;
 import dev.weir.core.version.ReplacedOriginals;
 import dev.weir.core.version.RestartFlags;
 import dev.weir.core.version.StateParts;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines replicas' copies into the state that a quorum read shows. Every read path uses it,
@@ -55,6 +59,46 @@ public record CopyMerger(long nowMs, boolean keepsWriter) {
     return flags.isEmpty() ? merged : merged.merge(flags);
   }
 
+  /**
+   * Returns the one copy that would remove a version which repair keeps if no other holder has that
+   * copy's marker, or null. A read must not merge it: only repair asks all holders.
+   */
+  public @Nullable ReplicaCopy findUndecidedCopy(List<ReplicaCopy> copies) {
+    for (int i = 0; i < copies.size(); i++) {
+      ReplicaCopy copy = copies.get(i);
+      if (!LateMarkers.hasSeveralMarkersOfOneWriter(copy.state())) {
+        continue;
+      }
+      KeyState others = joinCopies(copies, i);
+      Function<Source, KeyState> selectCovered =
+          source ->
+              LateMarkers.selectCoveredValues(
+                  copy.state(), copy.watermarkMs(), nowMs, others, source);
+      KeyState preserved = selectCovered.apply(Source.ANY_HOLDER);
+      for (Version version : selectCovered.apply(Source.ONLY_HOLDER).versions()) {
+        List<ReplicaCopy> removers =
+            copies.stream()
+                .filter(it -> LateMarkers.removesVersion(copy.state(), version, it.state()))
+                .toList();
+        if (removers.size() == 1
+            && !preserved.hasVersion(version.dot())
+            && LateMarkers.removesVersion(copy.state(), version, others)) {
+          return removers.get(0);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** As {@link #mergeCopies}. Throws {@link UndecidedKeyException} for an undecided copy. */
+  public KeyState mergeDecidedCopies(List<ReplicaCopy> copies) {
+    ReplicaCopy undecided = findUndecidedCopy(copies);
+    if (undecided != null) {
+      throw new UndecidedKeyException(undecided.node());
+    }
+    return mergeCopies(copies);
+  }
+
   private static KeyState joinCopies(List<ReplicaCopy> copies, int skippedIndex) {
     KeyState joined = KeyState.EMPTY;
     for (int i = 0; i < copies.size(); i++) {
@@ -65,7 +109,7 @@ public record CopyMerger(long nowMs, boolean keepsWriter) {
 
   /**
    * Merges pages that start at one position. The result ends where the shortest does, because only
-   * so far has every replica reported.
+   * so far has every replica reported. Throws as {@link #mergeDecidedCopies} does.
    */
   public KeyPage mergePages(List<ReplicaPage> pages, Comparator<Key> scanOrder) {
     Key lastKey =
@@ -85,7 +129,8 @@ public record CopyMerger(long nowMs, boolean keepsWriter) {
       }
     }
     List<KeyEntry> entries = new ArrayList<>(copiesByKey.size());
-    copiesByKey.forEach((key, copies) -> entries.add(new KeyEntry(key, mergeCopies(copies))));
+    copiesByKey.forEach(
+        (key, copies) -> entries.add(new KeyEntry(key, mergeDecidedCopies(copies))));
     return new KeyPage(entries, lastKey);
   }
 }

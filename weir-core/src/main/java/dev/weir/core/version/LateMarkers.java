@@ -52,6 +52,17 @@ public final class LateMarkers {
     return false;
   }
 
+  /** Returns false if the {@link Source} of a marker matters for no version of {@code state}. */
+  public static boolean hasSeveralMarkersOfOneWriter(KeyState state) {
+    List<Coverage> coverages = state.vector().coverages;
+    for (int i = 0; i < coverages.size(); i++) {
+      if (coverages.get(i) instanceof WriterCoverage writer && writer.markers.size() > 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Returns the writes that keep the versions of {@code copy}, which is complete to {@code
    * completeMs}, from the late markers of {@code other}. They are loaded where {@code copy} is.

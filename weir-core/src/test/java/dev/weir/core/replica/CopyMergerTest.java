@@ -1,6 +1,7 @@
 package dev.weir.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.store.KeyEntry;
@@ -13,6 +14,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.LateMarkers.Source;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import io.netty.buffer.ByteBuf;
@@ -49,9 +51,18 @@ class CopyMergerTest {
       KeyStateCodec.WITH_VALUES.encode(merged, encoded);
 
       assertThat(MERGER.mergeCopies(List.of(second, first))).as("seed=" + seed).isEqualTo(merged);
-      assertThat(MERGER.mergePages(pages, Comparator.naturalOrder()).entries())
-          .as("seed=" + seed)
-          .containsExactly(new KeyEntry(KEY, merged));
+      KeyState repairedFromOnlyHolder =
+          pullCopy(first, second.state(), Source.ONLY_HOLDER)
+              .merge(pullCopy(second, first.state(), Source.ONLY_HOLDER));
+      if (repairedFromOnlyHolder.equals(repaired)) {
+        assertThat(MERGER.mergePages(pages, Comparator.naturalOrder()).entries())
+            .as("seed=" + seed)
+            .containsExactly(new KeyEntry(KEY, merged));
+      } else {
+        assertThatThrownBy(
+                () -> MERGER.mergePages(pages, Comparator.naturalOrder()), "seed=" + seed)
+            .isInstanceOf(UndecidedKeyException.class);
+      }
       assertThat(listValues(repaired)).as("seed=" + seed).isEqualTo(listValues(merged));
       assertThat(KeyStateCodec.WITH_VALUES.decode(encoded)).as("seed=" + seed).isEqualTo(merged);
       preservingSeedCount += merged.vector().hasOrigins() ? 1 : 0;
@@ -167,9 +178,18 @@ class CopyMergerTest {
   }
 
   private static KeyState pullCopy(ReplicaCopy target, KeyState source) {
+    return pullCopy(target, source, Source.ANY_HOLDER);
+  }
+
+  private static KeyState pullCopy(ReplicaCopy target, KeyState source, Source sourceKind) {
     KeyState preserved =
         LateMarkers.preserveValues(
-            target.state(), target.watermarkMs(), NOW_MS, source, /* keepsWriter= */ true);
+            target.state(),
+            target.watermarkMs(),
+            NOW_MS,
+            source,
+            sourceKind,
+            /* keepsWriter= */ true);
     return WriteRule.mergeUnchecked(target.state(), source.merge(preserved));
   }
 

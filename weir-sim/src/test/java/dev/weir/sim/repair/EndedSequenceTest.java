@@ -3,15 +3,22 @@ package dev.weir.sim.repair;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -124,6 +131,59 @@ class EndedSequenceTest extends SingleKeyScenario {
     fixture.runSeconds(20);
 
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
+  }
+
+  /** Only repair asks all holders, so no read may decide from the third replica and one other. */
+  @ParameterizedTest
+  @EnumSource(names = {"COORDINATOR", "DIRECT"})
+  void readBeforeRepairShowsTheRestartAndRemovesItNowhere(ReadPath path) {
+    showRestartAndHealWithoutRepair();
+
+    for (SimulatedHost other : List.of(first, second)) {
+      assertThat(readValues(path, List.of(third, other))).contains("writer:4");
+      assertThat(readValues(path, List.of(other, third))).contains("writer:4");
+    }
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:4", "other:1");
+  }
+
+  @Test
+  void bulkReadsBeforeRepairRemoveTheRestartNowhere() {
+    showRestartAndHealWithoutRepair();
+    separateHosts(List.of(second));
+    var range = new Response<RangeResult>();
+    var query = new RangeQuery(Key.of(KEY), KeyRange.ALL, 3);
+
+    third.getNode().getRanges().readRange(query, third.getLoop().getNanos(), range);
+
+    assertThat(cluster.waitForResponse(range).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.getNetwork().heal();
+    assertReplicasHold("writer:4", "other:1");
+    assertThat(readValues(ReadPath.RANGE, replicas)).contains("writer:4");
+  }
+
+  @Test
+  void readBeforeRepairOmitsARetryWhoseSuccessorIsOnTwoReplicas() {
+    cluster.isolateHost(first);
+    fixture.storeState(KEY, createHigherSequence(), second, third);
+    storeAfterEndedSequence(first);
+    healWithoutRepair();
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  /** The other writer's value makes a read repair the key. */
+  private void showRestartAndHealWithoutRepair() {
+    showRestartWithoutThirdReplica();
+    fixture.storeState(KEY, createWrite("other", 1, getStamps(second).getMillis() - 1_000), third);
+    healWithoutRepair();
+  }
+
+  private void healWithoutRepair() {
+    cluster.getNetwork().heal();
+    dropMessages(RepairFixture.FETCH_MESSAGE_ID);
+    fixture.runSeconds(5);
   }
 
   private void showRestartWithoutThirdReplica() {
