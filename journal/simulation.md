@@ -119,7 +119,7 @@ The six of the second build had five causes, so more remain. That build and the 
 | 6013963 | A failed write | A restarted fallback's own copy waited for a clock source, and the only reachable holder was none. | It asks the holders: `ReachablePairTest`. |
 | 7009939 | The same | A new replica cooled three nodes for the heartbeats that they had had no reason to send. | Silence counts from the ring change: `CoolDownTest`. |
 | 7022363 | The same | A new node stamped below the purge floor until its first round. | It raises its horizon at once: `PurgeTest`. |
-| 7031637, 7037872 | The same | A sequence check sent nothing in the last third of its time, after a change of the epoch. | Its delays shrink again: `SequenceCheckTest`. A change in its last milliseconds can still fail a seed. |
+| 7031637, 7037872 | The same | A sequence check sent nothing in the last third of its time, after a change of the epoch. | Its delays shrink again: `SequenceCheckTest`. A change in its last milliseconds was [VE-75](bugs/VE-75.md). |
 | 7040074 | The same | A copy stopped counting when a clone connected, but was still expected. | Another holder gets the write. The seed passes; two directed tests did not reproduce it. |
 | 7031847 | The same | The coordinator subtracted a lag from its horizon, which fell below a new purge floor. One node had stored the generated dot, so it could get no other horizon. | **Open**: `WriteHorizonTest`. Trying the other holders did not help, since they had the floor too. |
 | 7051570 | The same | One of the two healthy holders was no witness of the generated dot, probably because it had been slow. The other witnesses refused the write. | **Open**, without a test. A stored dot can get no further witness. |

@@ -58,6 +58,7 @@ final class SequenceCheck {
   private boolean lacksMarker;
   private int roundIndex;
   private long deadlineNanos;
+  private @Nullable Cancellable timer;
 
   // Masks of Placement.getOwnerBit, for the current round.
   private int answeredMask;
@@ -74,21 +75,48 @@ final class SequenceCheck {
 
   /**
    * Completes when the write may start or has failed. That takes at most half of its remaining
-   * time, which leaves the rest to this write and to those that wait behind it.
+   * time, which leaves the rest to this write and to those that wait behind it. A new placement
+   * epoch discards all replies, so the check then gets half of what remains again.
    */
   CompletableFuture<Void> runRounds() {
     if (!operation.hasQuorumWithout(peer -> peer.isSkipped(context.loop().getNanos()))) {
       context.loop().execute(this::failWithTimeout);
       return completion;
     }
-    deadlineNanos = context.loop().getNanos() + operation.getTimeoutNanos() / 2;
-    Cancellable timer =
-        context.loop().schedule(operation.getTimeoutNanos() / 2, this::failWithTimeout);
+    setTimeout(operation.getTimeoutNanos() / 2);
     if (!operation.isQuorumReachable(context.loop().getNanos())) {
       context.loop().schedule(dispatcher.getHedgeDelayNanos(), this::failIfQuorumIsUnreachable);
     }
     startRound();
-    return completion.thenRun(timer::cancel);
+    return completion.thenRun(() -> Objects.requireNonNull(timer).cancel());
+  }
+
+  private void setTimeout(long timeoutNanos) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    deadlineNanos = context.loop().getNanos() + timeoutNanos;
+    timer = context.loop().schedule(timeoutNanos, this::handleDeadline);
+  }
+
+  private void handleDeadline() {
+    if (!tryStartRoundInNewEpoch()) {
+      failWithTimeout();
+    }
+  }
+
+  private boolean tryStartRoundInNewEpoch() {
+    long epoch = operation.placement.epoch();
+    ClusterView view = Objects.requireNonNull(dispatcher.topology.getView());
+    operation.view = view;
+    operation.placement = view.getPlacement(operation.placement.partitionIndex());
+    if (operation.placement.epoch() == epoch) {
+      return false;
+    }
+    long timeoutNanos = (operation.getTimeoutNanos() - getElapsedNanos()) / 2;
+    setTimeout(Math.max(0, Math.max(timeoutNanos, deadlineNanos - context.loop().getNanos())));
+    startRound();
+    return true;
   }
 
   private void startRound() {
@@ -202,13 +230,10 @@ final class SequenceCheck {
   }
 
   private void retryRequest(NodeId owner) {
-    long epoch = operation.placement.epoch();
-    ClusterView view = Objects.requireNonNull(dispatcher.topology.getView());
-    operation.view = view;
-    operation.placement = view.getPlacement(operation.placement.partitionIndex());
-    if (operation.placement.epoch() != epoch) {
-      startRound();
-    } else if (lacksMarker
+    if (tryStartRoundInNewEpoch()) {
+      return;
+    }
+    if (lacksMarker
         || !refusingOwners.isEmpty()
         || (passedMask & operation.placement.getOwnerBit(owner)) == 0) {
       askOwner(owner);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Writes with both a writer and a context. */
 class SequenceCheckTest extends SingleKeyScenario {
   private static final int POSITION_MESSAGE_ID = 60;
+  private static final List<Integer> VIEW_MESSAGE_IDS = List.of(20, 21 + 128, RAFT_MESSAGE_ID);
 
   SequenceCheckTest() {
     super(5);
@@ -65,6 +66,28 @@ class SequenceCheckTest extends SingleKeyScenario {
         () -> cluster.getNetwork().getFrameCount(POSITION_MESSAGE_ID) > reportCount, TIMEOUT);
 
     assertThat(writeKey(first, "writer", 101, "merged", context, 0).isSuccess()).isTrue();
+  }
+
+  /** The coordinator gets the new view within one round trip of the check's deadline. */
+  @Test
+  void checkContinuesInAnEpochThatArrivesJustBeforeItsDeadline() {
+    byte[] context = readContextBeforeDelete();
+    SimulatedHost coordinator = fallbacks.get(0);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) -> !to.equals(coordinator.getId()) || !VIEW_MESSAGE_IDS.contains(id));
+    cluster.callNode(first, node -> node.getOperations().removeNode(third.getId(), true, false));
+    fixture.runSeconds(0.5);
+    for (SimulatedHost host : cluster.getHosts()) {
+      cluster.getNetwork().delayFrames(host.getId(), ReplicaProtocol.CHECK_SEQUENCE.id(), 100);
+    }
+
+    var write = submitWrite(coordinator, "writer", 101, "merged", context, 0);
+    fixture.runSeconds(0.66);
+    dropMessages();
+
+    assertThat(cluster.waitForResponse(write).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
   @Test
