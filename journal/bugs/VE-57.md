@@ -16,7 +16,7 @@ With a quarter of the timeout, the script still had 11, 5 and 1 failures, at loa
 With an eighth it had 1, 0 and 0, but a write then no longer waited 200 ms for a needed witness, and `GeneratedDotTest` found too many actors.
 With a sixth it had 1 and 0, at a load average of about 100, so its case is still expected to fail.
 
-**What remains.** Frequent writes with a short TTL to one key still wait for their witnesses ([VE-66](VE-66.md)). Any other write still has less time for its round trip than one with a writer. A write whose dot was confirmed still counts only its witnesses. It fails if all but one of them then fail, beside a holder that had been left out as slow.
+**What remains.** Frequent writes to one key still wait for their witnesses ([VE-66](VE-66.md), [VE-73](VE-73.md)). Any other write still has less time for its round trip than one with a writer. A write whose dot was confirmed still counts only its witnesses. It fails if all but one of them then fail, beside a holder that had been left out as slow.
 
 **Tests.** `SlowWitnessTest` now has delays of up to 200 and 300 ms, from their onset.
 

@@ -31,7 +31,7 @@ Replica A holds sequence 6, which has ended, and a later request with sequence 4
 | 1 | Sequence 5, which was acknowledged | A retry of the deleted value | It is removed. |
 | 2 | Sequence 4, which a read has shown | A restart | It stays. |
 
-A and C have the same states in both, and B's disk may never return. A quorum read of A and C must choose in the same way, also while B is up.
+A and C have the same states in both, and B's disk may never return. A read leaves the choice to repair ([VE-76](VE-76.md)).
 Promise 2 decides for removal: promise 1 allows a higher sequence to replace a lower one that was acknowledged during a fault. The alternative is to show no such restart, which was [VE-55](VE-55.md).
 
 If B is a fallback that answers with an empty disk, history 1 equals one in which sequence 5 was never acknowledged, and the retry stays.

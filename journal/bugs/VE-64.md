@@ -18,10 +18,21 @@ Status: partly fixed
 
 The last row is a second form of the bug, from the tester's leads: a replica that had missed the delete preserved the value, and so revived it everywhere.
 
-**What remains.** The last two rules need a late marker that outlasts the original's. Otherwise an old disk can pull the original, drop it for the late marker and collect that marker.
-Its state then equals that of a hint with the context, and removing the copy would lose an acknowledged value. This was reasoned, not run. A fix needs a marker that says what replaced its value, which is a new format.
+**A late marker with a shorter period.** A node can pull the original, drop it for the late marker and collect that marker. Its state then equals that of a hint with the context, and removing the copy would lose an acknowledged value.
+No node collects a marker before its bound. Until then, repair and reads therefore move the original's marker to the copy's branch, if its state also has a later write.
+
+**What remains** is a hint or repair after that bound.
+
+| Option | Outcome |
+|---|---|
+| Apply the rule at any time | Built. `stateThatDroppedTheRestartForTheOrphanRemovesNoCopy` lost its value. |
+| Keep the late marker as long as the original's | Reasoned. Replicas that had already collected it would differ until a full repair. |
+| A marker that says what replaced its value | A new format. Not built. |
+
+By reasoning, two old disks with different late markers for one key defeat both rules: a node can have collected one while the other lasts.
 
 **Tests.** `LateMarkerTest.contextThatPrecedesTheOrphanReplacesTheRestart`, `hintedContextThatPrecedesTheOrphanReplacesTheRestart` and `orphanRevivesNoRestartWhoseDeleteOneReplicaMissed` failed without the fix.
-The script is `context_delete_misses_preserved_value.py`. `hintedContextReplacesARestartThatOutlastsTheOrphan` is expected to fail, and `KeyOracle.mustReplace` keeps its excuse for that case.
+The script is `context_delete_misses_preserved_value.py`. `hintedContextReplacesARestartAfterThePeriodOfTheOrphan` is expected to fail, and `KeyOracle.mustReplace` keeps its excuse.
+`hintedContextReplacesARestartThatOutlastsTheOrphan` was first expected to fail for a wrong reason: an isolated node keeps no write with a TTL, so its old disk was empty. It now gets that write directly, and failed without the rule.
 
 **Cost.** One more marker on such a key. No format changes.

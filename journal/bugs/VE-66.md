@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Each write waited too long for its witnesses, and took an actor of its own. No later write covers such a value once it has expired, so each kept two metadata entries for its TTL plus the grace period.
 
-**Fix.** With a TTL of up to 262 s, a coordinator gives a key at most 8 such actors in that period. Its other writes wait for their witnesses, as in 0.4.0. With a longer TTL, the sibling limit already bounds the entries.
+**Fix.** With a TTL of up to 262 s, a coordinator gives a key at most 8 such actors in that period. Its other writes wait for their witnesses, as in 0.4.0. The limit now applies to all writes ([VE-73](VE-73.md)).
 
 | Option (reasoned) | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # VE-70: An old disk made reads show an expired value again
 
-Status: open
+Status: partly fixed
 
 **Found by** the simulation, in seed 943000264 of a build between 31f376f2 and the fix of [VE-68](VE-68.md). Whether 0.4.0 has it was not run.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** The old disk listed unconfirmed writes, and its clock jumped by 10 s. The other nodes no longer knew that timeline, and the horizon had not passed the copy. The jump therefore counted as a lag of those writes.
 
-**Fix.** None was attempted. Nodes would have to save the timelines that they have continued, across any number of restarts. A late expiry is the safe error, since the same disk could hold writes that really lag.
+**Fix.** A peer's clock is not ahead of the timelines of its own unconfirmed writes, however often it has stopped. A node that has left such a timeline records no lag for it when it jumps to that peer.
+No message changes. A pair that a hypervisor paused, and whose nodes both reboot before they rejoin, is now within its [documented limit](../../docs/time.md#limits) after two reboots of the peer as after one.
 
-**Test.** `LaggingStampTest.oldDiskWithUnconfirmedWritesRevivesNoExpiredValue` is expected to fail. It needs two reboots of the other nodes; with fewer, no lag is recorded.
+**What remains.** A peer names only its oldest and its latest such timeline. A list of all needs a new field in the trailer of every frame, and was not built. The seed was not replayed, because its build is gone. A late expiry is the safe error, since the same disk could hold writes that really lag.
+
+**Test.** `LaggingStampTest.oldDiskWithUnconfirmedWritesRevivesNoExpiredValue` failed without the fix. It needs two reboots of the other nodes; with fewer, no lag is recorded.
+`oldDiskWithWritesOfAMiddleTimelineRevivesNoExpiredValue` is expected to fail.

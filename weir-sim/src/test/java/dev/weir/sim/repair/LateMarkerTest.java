@@ -225,6 +225,7 @@ class LateMarkerTest extends SingleKeyScenario {
     restored.replaceDisk(oldImage);
     restored.start();
     cluster.waitUntilConverged();
+    KeyState uncollected = getState(second);
     fixture.runSeconds(waitSeconds);
     long nowMs = getStamps(second).getMillis();
 
@@ -233,7 +234,7 @@ class LateMarkerTest extends SingleKeyScenario {
             .mergeCopies(
                 List.of(
                     new ReplicaCopy(first.getId(), dropped.collect(nowMs), nowMs),
-                    new ReplicaCopy(second.getId(), getState(second), nowMs)));
+                    new ReplicaCopy(second.getId(), uncollected, nowMs)));
 
     assertThat(merged.versions()).anyMatch(it -> it.dot().actor().origin().branch() == 1);
   }
