@@ -165,6 +165,22 @@ class CopyMergerTest {
         .contains(4L);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "VE-78: only a replica that is complete beyond a marker's stamp takes it for late",
+      withExceptions = AssertionError.class)
+  void readOfTwoReplicasShowsARestartThatTheThirdPreserves() {
+    KeyState restart = createWrite(0, 1, 200_000, Version.NEVER_EXPIRES);
+    KeyState orphan = createWrite(0, 50, 100_000, Version.NEVER_EXPIRES);
+    var behind =
+        new ReplicaCopy(NODE, pullCopy(new ReplicaCopy(NODE, restart, 50_000), orphan), 50_000);
+    var ahead =
+        new ReplicaCopy(NODE, pullCopy(new ReplicaCopy(NODE, restart, 150_000), orphan), 150_000);
+
+    assertThat(listSequences(MERGER.mergeCopies(List.of(behind, behind))))
+        .isEqualTo(listSequences(MERGER.mergeCopies(List.of(behind, ahead))));
+  }
+
   private static KeyState createRetryAfterEndedSequence() {
     return createWrite(0, 6, 110_000, 1_000)
         .merge(createWrite(0, 4, 200_000, Version.NEVER_EXPIRES));
