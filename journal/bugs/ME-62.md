@@ -15,4 +15,4 @@ The detours also cover a member that others avoid or that failed the last poll, 
 
 **Tests.** `WorkingNodeTest.nodeWithOneLinkIsRestoredAndStaysAbsent` and `node_with_one_link_is_never_restored.py`.
 
-**Cost.** Three more calls per cooled member and poll. Two broken links can make a node absent. Broken links that the detours do not use still go unnoticed.
+**Cost.** Three more calls per cooled member and poll. Two broken links can make a node absent. Broken links that the detours do not use still go unnoticed. The fix caused [ME-67](ME-67.md), and missed [ME-68](ME-68.md).

@@ -13,4 +13,4 @@ Such a node stays in the member list until its release, since only that list has
 
 **Tests.** `WithdrawalTest.nodesOfADeadHostAreRemovedInTurnWithoutAcceptingDataLoss` and `dead_host_cannot_be_replaced.py`.
 
-**Cost.** Like the release, the check now trusts the hosts of the present view. A write that two nodes of one host acknowledged just before the cluster got its third host is not covered.
+**Cost.** Like the release, the check now trusts the hosts of the present view. That lost the writes that one host acknowledged before the cluster had three: see [ME-66](ME-66.md).

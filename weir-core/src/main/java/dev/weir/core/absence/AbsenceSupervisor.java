@@ -226,7 +226,11 @@ public final class AbsenceSupervisor {
           memberList,
           goal,
           new AbsenceState(
-              updated, actions, isPurgeHeld, ReleaseProof.hasUnboundedHints(view, reports)),
+              updated,
+              actions,
+              isPurgeHeld,
+              ReleaseProof.hasUnboundedHints(view, reports),
+              ReleaseProof.hasSameHostCopies(view, reports)),
           ReleaseProof.listReleasablePlacements(view, reports),
           overfillingTransfers);
     }

@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * What one node has replicated of the writes that former holders may have acknowledged.
  *
- * @param partitions those with former holders for which it can vouch
+ * @param partitions those for which it can vouch; only those with former holders, unless {@link
+ *     dev.weir.core.ring.AbsenceState#sameHostCopies} is set
  * @param upgradeDelivered whether it has delivered its hints from before the upgrade, and tracks no
  *     loss of a copy
  * @param unconfirmedNodes the withdrawn nodes that may hold a last copy after such a loss

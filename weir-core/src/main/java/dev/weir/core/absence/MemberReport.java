@@ -11,6 +11,7 @@ import java.util.Map;
  * @param working whether the process is the member, and its disk syncs or is merely full
  * @param degraded whether its copies must be restored elsewhere if its condition lasts, although it
  *     works
+ * @param missesMostPeers whether more than half of its replication peers are unreachable from it
  * @param restoring whether a restore holds collection on this node
  * @param watermarkMs the highest of its partitions
  * @param sizesByPartition in a unit that is common only to this map; empty unless a member is
@@ -19,6 +20,7 @@ import java.util.Map;
 public record MemberReport(
     boolean working,
     boolean degraded,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean missesMostPeers,
     long diskBytes,
     long freeDiskBytes,
     boolean diskLow,

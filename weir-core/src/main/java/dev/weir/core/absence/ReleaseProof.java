@@ -23,35 +23,69 @@ final class ReleaseProof {
   /** Returns the placements of {@code view} whose former holders can be released. */
   static List<Placement> listReleasablePlacements(
       ClusterView view, Map<NodeId, MemberReport> reports) {
+    List<Placement> releasable = new ArrayList<>();
+    findOmittedNodes(view, reports)
+        .forEach(
+            (partitionIndex, omitted) -> {
+              Placement placement = view.getPlacement(partitionIndex);
+              if (!placement.formerHolders().nodes().isEmpty()
+                  && canOmitNodes(view, omitted)
+                  && !omitsRequiredReplica(placement, omitted)) {
+                releasable.add(placement);
+              }
+            });
+    return releasable;
+  }
+
+  /** Returns false once each partition has all earlier writes on replicas of several hosts. */
+  static boolean hasSameHostCopies(ClusterView view, Map<NodeId, MemberReport> reports) {
+    if (!view.getHolders().mayHaveSameHostCopies()) {
+      return false;
+    }
+    Map<Integer, List<NodeId>> omittedByPartition = findOmittedNodes(view, reports);
+    return !view.getPlacements().stream()
+        .allMatch(
+            placement -> {
+              List<NodeId> omitted = omittedByPartition.get(placement.partitionIndex());
+              return omitted != null
+                  && omitted.stream().allMatch(view::isBanned)
+                  && spansSeveralHosts(view, placement);
+            });
+  }
+
+  private static boolean spansSeveralHosts(ClusterView view, Placement placement) {
+    List<NodeId> replicas = placement.replicas().stream().filter(it -> !view.isBanned(it)).toList();
+    return replicas.stream().skip(1).anyMatch(node -> !view.sharesHost(replicas.get(0), node));
+  }
+
+  /** Returns, for each partition with a current report, the listed nodes that are not covered. */
+  private static Map<Integer, List<NodeId>> findOmittedNodes(
+      ClusterView view, Map<NodeId, MemberReport> reports) {
     Map<Integer, Map<NodeId, HolderReport.Partition>> reportsByPartition = new TreeMap<>();
     reports.forEach(
         (node, report) -> {
           for (HolderReport.Partition partition : report.holders().partitions()) {
             Placement placement = view.getPlacement(partition.partitionIndex());
             if (partition.viewEpoch() == placement.formerHolders().viewEpoch()
-                && partition.placementEpoch() == placement.epoch()
-                && !placement.formerHolders().nodes().isEmpty()) {
+                && partition.placementEpoch() == placement.epoch()) {
               reportsByPartition
                   .computeIfAbsent(partition.partitionIndex(), index -> new HashMap<>())
                   .put(node, partition);
             }
           }
         });
-    List<Placement> releasable = new ArrayList<>();
+    Map<Integer, List<NodeId>> omittedByPartition = new TreeMap<>();
     reportsByPartition.forEach(
         (partitionIndex, reportsByNode) -> {
           Set<NodeId> covered = new HashSet<>(reportsByNode.keySet());
           reportsByNode.values().forEach(it -> it.unsyncedReplicas().forEach(covered::remove));
-          Placement placement = view.getPlacement(partitionIndex);
-          List<NodeId> omitted =
-              view.getHolders().getListedNodes(placement).stream()
+          omittedByPartition.put(
+              partitionIndex,
+              view.getHolders().getListedNodes(view.getPlacement(partitionIndex)).stream()
                   .filter(node -> !covered.contains(node))
-                  .toList();
-          if (canOmitNodes(view, omitted) && !omitsRequiredReplica(placement, omitted)) {
-            releasable.add(placement);
-          }
+                  .toList());
         });
-    return releasable;
+    return omittedByPartition;
   }
 
   /** The writes of a withdrawn replica must reach both others. */
@@ -75,7 +109,9 @@ final class ReleaseProof {
                             .allMatch(other -> view.getHolders().areOnOneHost(node, other)))
             || unbanned.stream().allMatch(node -> isLossAccepted(view, node)))
         && unbanned.stream().allMatch(node -> view.getMember(node) != null)
-        && unbanned.stream().skip(1).allMatch(node -> view.sharesHost(unbanned.get(0), node));
+        && unbanned.stream()
+            .skip(1)
+            .allMatch(node -> view.getHolders().areOnOneHost(unbanned.get(0), node));
   }
 
   private static boolean isLossAccepted(ClusterView view, NodeId node) {

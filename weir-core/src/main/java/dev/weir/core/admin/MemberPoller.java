@@ -13,10 +13,15 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.relay.FanOut;
 import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.StoreStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +30,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,9 @@ public final class MemberPoller implements MemberPoll {
 
   private static final FanOut.Command<Boolean, MemberReport> POLL =
       FanOut.Command.ofJson("poll", Boolean.class, MemberReport.class);
+
+  /** A host, or a whole zone if {@code hostId} is null. */
+  private record FailureDomain(String zone, @Nullable String hostId) {}
 
   private final NodeContext context;
   private final Topology topology;
@@ -79,16 +86,18 @@ public final class MemberPoller implements MemberPoll {
 
   @Override
   public CompletableFuture<Result> pollMembers(ClusterView view) {
-    List<CompletableFuture<FanOut.Result<MemberReport>>> detours = startDetours(view);
+    Map<NodeId, CompletableFuture<FanOut.Result<MemberReport>>> detours = startDetours(view);
     return fanOut
         .callMembers(view, POLL, true, TIMEOUT_MS)
         .thenCombine(
-            Futures.awaitAll(detours),
+            Futures.awaitAll(List.copyOf(detours.values())),
             (result, unused) -> {
               lastTreeResult = result;
               Map<NodeId, MemberReport> reports = new TreeMap<>(result.responses());
-              detours.forEach(detour -> detour.join().responses().forEach(reports::putIfAbsent));
-              Set<NodeId> failedNodes = listCutOffNodes(detours);
+              detours
+                  .values()
+                  .forEach(detour -> detour.join().responses().forEach(reports::putIfAbsent));
+              Set<NodeId> failedNodes = listCutOffNodes(view, detours);
               reports.keySet().removeAll(failedNodes);
               failedNodes.addAll(result.omitNodes(reports.keySet()).failedNodes());
               lastFailedNodes = failedNodes;
@@ -96,46 +105,112 @@ public final class MemberPoller implements MemberPoll {
             });
   }
 
-  /** One broken link fails one detour. A member that fails more cannot replicate its partitions. */
-  private static Set<NodeId> listCutOffNodes(
-      List<CompletableFuture<FanOut.Result<MemberReport>>> detours) {
-    Set<NodeId> failedOnce = new TreeSet<>();
-    return detours.stream()
-        .flatMap(detour -> detour.join().failedNodes().stream())
-        .filter(node -> !failedOnce.add(node))
-        .collect(Collectors.toCollection(TreeSet::new));
+  /**
+   * A broken link between two hosts or zones fails the detours from only one failure domain. A
+   * member that fails more cannot replicate its partitions.
+   */
+  private Set<NodeId> listCutOffNodes(
+      ClusterView view, Map<NodeId, CompletableFuture<FanOut.Result<MemberReport>>> detours) {
+    Map<NodeId, FailureDomain> firstFailedDomains = new HashMap<>();
+    Set<NodeId> cutOffNodes = new TreeSet<>();
+    detours.forEach(
+        (origin, detour) -> {
+          FanOut.Result<MemberReport> result = detour.join();
+          // A relay that does not answer is bypassed, which repeats the direct call.
+          if (origin.equals(context.selfId()) || result.responses().containsKey(origin)) {
+            for (NodeId node : result.failedNodes()) {
+              FailureDomain domain = getFailureDomain(view, origin, node);
+              if (!firstFailedDomains.computeIfAbsent(node, unused -> domain).equals(domain)) {
+                cutOffNodes.add(node);
+              }
+            }
+          }
+        });
+    return cutOffNodes;
+  }
+
+  /** All hosts of a zone may share their link to a {@code target} in another zone. */
+  private static FailureDomain getFailureDomain(ClusterView view, NodeId origin, NodeId target) {
+    String zone = getZone(view, origin);
+    boolean isRemoteZone = !zone.isEmpty() && !zone.equals(getZone(view, target));
+    return new FailureDomain(zone, isRemoteZone ? null : getHostId(view, origin));
+  }
+
+  private static String getZone(ClusterView view, NodeId node) {
+    Member member = view.getMember(node);
+    return member == null ? "" : member.descriptor().zone();
+  }
+
+  /** Below three hosts, each node counts as a host, as for the copies of a write. */
+  private static String getHostId(ClusterView view, NodeId node) {
+    Member member = view.getMember(node);
+    return member == null || !view.spansThreeHosts() ? node.name() : view.getHostId(member);
   }
 
   /**
    * One broken link is no evidence of an absence, so a member that the tree did not reach last time
-   * is also called directly, and through other members. So is one that others avoid, since the tree
-   * may use its only link.
+   * is also called directly, and through other members. So is one that others avoid or that misses
+   * most of its peers, since the tree may use its only link.
+   *
+   * @return the calls by their origin, which is this node or a relay
    */
-  private List<CompletableFuture<FanOut.Result<MemberReport>>> startDetours(ClusterView view) {
+  private Map<NodeId, CompletableFuture<FanOut.Result<MemberReport>>> startDetours(
+      ClusterView view) {
     if (lastTreeResult == null) {
-      return List.of();
+      return Map.of();
     }
+    Map<NodeId, MemberReport> reports = lastTreeResult.responses();
     Predicate<NodeId> isOtherMember =
         node ->
             !node.equals(context.selfId()) && view.getMember(node) != null && !view.isBanned(node);
     List<NodeId> nodes =
         Stream.concat(
                 lastTreeResult.unreachableNodes().stream(),
-                lastTreeResult.responses().keySet().stream()
+                reports.entrySet().stream()
                     .filter(
-                        node -> lastFailedNodes.contains(node) || !health.isUsableForClients(node)))
+                        it ->
+                            it.getValue().missesMostPeers()
+                                || lastFailedNodes.contains(it.getKey())
+                                || !health.isUsableForClients(it.getKey()))
+                    .map(Map.Entry::getKey))
             .filter(isOtherMember)
             .toList();
     if (nodes.isEmpty()) {
-      return List.of();
+      return Map.of();
     }
-    return Stream.concat(
-            Stream.of(fanOut.callNodes(nodes, POLL, true, TIMEOUT_MS)),
-            lastTreeResult.responses().keySet().stream()
-                .filter(node -> isOtherMember.test(node) && !nodes.contains(node))
-                .limit(DETOUR_RELAY_COUNT)
-                .map(relay -> fanOut.callNodesThrough(relay, nodes, POLL, true, TIMEOUT_MS)))
-        .toList();
+    Map<NodeId, CompletableFuture<FanOut.Result<MemberReport>>> detours = new LinkedHashMap<>();
+    detours.put(context.selfId(), fanOut.callNodes(nodes, POLL, true, TIMEOUT_MS));
+    List<NodeId> candidates =
+        reports.keySet().stream()
+            .filter(node -> isOtherMember.test(node) && !nodes.contains(node))
+            .toList();
+    for (NodeId relay : selectRelays(view, candidates)) {
+      detours.put(relay, fanOut.callNodesThrough(relay, nodes, POLL, true, TIMEOUT_MS));
+    }
+    return detours;
+  }
+
+  /** Returns candidates on distinct hosts other than this node's, and in distinct zones first. */
+  private List<NodeId> selectRelays(ClusterView view, List<NodeId> candidates) {
+    Set<String> zones = new HashSet<>(Set.of(getZone(view, context.selfId())));
+    Set<String> hostIds = new HashSet<>(Set.of(getHostId(view, context.selfId())));
+    List<NodeId> relays = new ArrayList<>();
+    for (boolean requiresNewZone : List.of(true, false)) {
+      for (NodeId node : candidates) {
+        if (relays.size() < DETOUR_RELAY_COUNT
+            && !(requiresNewZone && zones.contains(getZone(view, node)))
+            && hostIds.add(getHostId(view, node))) {
+          zones.add(getZone(view, node));
+          relays.add(node);
+        }
+      }
+    }
+    return relays;
+  }
+
+  private boolean missesMostPeers(ClusterView view) {
+    List<NodeId> peers = view.getPeers(context.selfId());
+    return 2 * peers.stream().filter(peer -> !health.isReachable(peer)).count() > peers.size();
   }
 
   private long findMaxWatermarkMs(ClusterView view) {
@@ -180,6 +255,7 @@ public final class MemberPoller implements MemberPoll {
         !DiskCondition.of(store).holdsCopies()
             || (view != null
                 && (fullDisk.isTooFull(view, store, this::lagsReachablePeer) || isTooSlow(view))),
+        view != null && missesMostPeers(view),
         store.diskBytes(),
         store.freeDiskBytes(),
         store.diskLow(),

@@ -130,7 +130,8 @@ public final class DeliveryCheck {
             !partner.equals(node)
                 && !(placement.isReplica(node) && placement.isReplica(partner))
                 && (view.isBanned(partner)
-                    || (!topology.sharesHost(view, node, partner)
+                    || ((holders.mayHaveSameHostCopies()
+                            || !topology.sharesHost(view, node, partner))
                         && (nodes.contains(partner) || mayHaveLostCopy(partner, node, reports))));
       }
     }

@@ -14,15 +14,20 @@ import java.util.stream.Collectors;
  * @param actions the latest ones, oldest first
  * @param purgeHeld whether a restore may still bring values that expired writes have replaced
  * @param unboundedHints whether a node that is no holder may have hints from before the upgrade
+ * @param sameHostCopies whether both copies of a write may be on one host, because an earlier view
+ *     had fewer than three hosts or assigned the two nodes to different ones
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record AbsenceState(
     List<Absence> absences,
     List<AutomaticAction> actions,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean purgeHeld,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unboundedHints) {
-  public static final AbsenceState EMPTY = new AbsenceState(List.of(), List.of(), false, false);
-  static final AbsenceState AFTER_UPGRADE = new AbsenceState(List.of(), List.of(), false, true);
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unboundedHints,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sameHostCopies) {
+  public static final AbsenceState EMPTY =
+      new AbsenceState(List.of(), List.of(), false, false, false);
+  static final AbsenceState AFTER_UPGRADE =
+      new AbsenceState(List.of(), List.of(), false, true, false);
 
   /** Every view update carries the actions. */
   private static final int MAX_ACTION_COUNT = 16;
@@ -35,6 +40,10 @@ public record AbsenceState(
 
   public Optional<Absence> findAbsence(NodeId node) {
     return absences.stream().filter(absence -> absence.node().equals(node)).findFirst();
+  }
+
+  AbsenceState withSameHostCopies() {
+    return new AbsenceState(absences, actions, purgeHeld, unboundedHints, true);
   }
 
   Set<NodeId> listOverdueNodes() {

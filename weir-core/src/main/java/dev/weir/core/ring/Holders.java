@@ -1,8 +1,10 @@
 package dev.weir.core.ring;
 
 import dev.weir.core.net.NodeId;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -109,9 +111,32 @@ public record Holders(ClusterView view) {
     return nodes;
   }
 
-  /** Returns whether the two are members of one host, and so are never a write's two copies. */
+  /** See {@link AbsenceState#sameHostCopies}. */
+  public boolean mayHaveSameHostCopies() {
+    return view.getControl().absence().sameHostCopies();
+  }
+
+  /** Returns whether two members count as one host here, and as two copies in {@code previous}. */
+  boolean mergesHosts(Holders previous) {
+    if (!areEnforced() || !view.spansThreeHosts()) {
+      return false;
+    }
+    Map<String, NodeId> firstNodesByHost = new HashMap<>();
+    for (Member member : view.getMembers()) {
+      if (previous.view.getMember(member.id()) != null) {
+        NodeId first = firstNodesByHost.putIfAbsent(view.getHostId(member), member.id());
+        if (first != null && !previous.view.sharesHost(first, member.id())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the two are members of one host, and cannot be a write's two copies. */
   public boolean areOnOneHost(NodeId left, NodeId right) {
     return areBounded()
+        && !mayHaveSameHostCopies()
         && view.getMember(left) != null
         && view.getMember(right) != null
         && view.sharesHost(left, right);

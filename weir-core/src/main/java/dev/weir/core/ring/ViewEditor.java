@@ -268,24 +268,45 @@ public final class ViewEditor {
 
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
-    var control =
-        new ControlState(
-            voters,
-            nextTransferId,
-            hangFault,
-            replacementCounts,
-            protocol,
-            lossEpoch,
-            absence,
-            displacedProcesses);
+    ControlState control = buildControl(absence);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())
             && control.equals(base.getControl());
     return unchanged
         ? base
-        : recordFormerHolders(
-            base.withChanges(base.getEpoch() + 1, memberList, control, changed.values()));
+        : recordSameHostCopies(
+            recordFormerHolders(
+                base.withChanges(base.getEpoch() + 1, memberList, control, changed.values())));
+  }
+
+  private ControlState buildControl(AbsenceState absenceState) {
+    return new ControlState(
+        voters,
+        nextTransferId,
+        hangFault,
+        replacementCounts,
+        protocol,
+        lossEpoch,
+        absenceState,
+        displacedProcesses);
+  }
+
+  /** The new holder epoch fences coordinators with an older view, and invalidates older reports. */
+  private ClusterView recordSameHostCopies(ClusterView next) {
+    if (!next.getHolders().mergesHosts(base.getHolders())) {
+      return next;
+    }
+    return next.withChanges(
+        next.getEpoch(),
+        memberList,
+        buildControl(absence.withSameHostCopies()),
+        next.getPlacements().stream()
+            .map(
+                it ->
+                    it.withFormerHolders(
+                        new FormerHolders(next.getEpoch(), it.formerHolders().nodes())))
+            .toList());
   }
 
   private Set<Integer> listAffectedPartitions(ClusterView next) {

@@ -106,9 +106,44 @@ class WorkingNodeTest {
     assertThat(cluster.getView().getControl().absence().absences()).isEmpty();
   }
 
-  /** Each distance is a relay of a detour, the node's parent in the poll's tree, or neither. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {0, 1, 2, 3})
+  void brokenLinkBetweenTwoHostsMakesNoNodeAbsent(int hostIndex) {
+    startCluster(SimulatedCluster.builder().nodeCount(8).nodesPerHost(2));
+    int otherIndex = (hostIndex + 1) % 4;
+
+    verifyNoAbsenceAfterRestart(
+        fixture.getHosts(2 * hostIndex, 2 * hostIndex + 1),
+        fixture.getHosts(2 * otherIndex, 2 * otherIndex + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void brokenLinkBetweenTwoZonesMakesNoNodeAbsent(int zoneIndex) {
+    startCluster(SimulatedCluster.builder().nodeCount(9).zoneCount(3));
+    int otherIndex = (zoneIndex + 1) % 3;
+
+    verifyNoAbsenceAfterRestart(
+        fixture.getHosts(zoneIndex, zoneIndex + 3, zoneIndex + 6),
+        fixture.getHosts(otherIndex, otherIndex + 3, otherIndex + 6));
+  }
+
+  /** Blocks all links between the two groups, and restarts the last node of {@code second}. */
+  private void verifyNoAbsenceAfterRestart(List<SimulatedHost> first, List<SimulatedHost> second) {
+    first.forEach(left -> second.forEach(right -> blockLinks(left, right)));
+    SimulatedHost restarted = second.get(second.size() - 1);
+    restarted.crash();
+    cluster.runFor(Duration.ofSeconds(2));
+    restarted.start();
+
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getView().getControl().absence().absences()).isEmpty();
+  }
+
+  /** The peer is the leader, a relay of a detour, the node's parent in the poll's tree, or none. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
   void nodeWithOneLinkIsRestoredAndStaysAbsent(int peerDistanceFromLeader) {
     startCluster(SimulatedCluster.builder().nodeCount(5));
     List<Member> members = cluster.getView().getMembers();

@@ -114,7 +114,10 @@ public final class HolderReporter {
     NodeId selfId = context.selfId();
     List<Placement> placements =
         view.getHolders().findListingPlacements(selfId).stream()
-            .filter(placement -> !placement.formerHolders().nodes().isEmpty())
+            .filter(
+                placement ->
+                    !placement.formerHolders().nodes().isEmpty()
+                        || view.getHolders().mayHaveSameHostCopies())
             .toList();
     trackSavedViews(view, placements);
     List<HolderReport.Partition> partitions = new ArrayList<>();
