@@ -25,7 +25,9 @@ def count_incomplete_keys(cluster, entry, keys):
 
 
 def get_watermark_ms(cluster, index):
-    rows = cluster.get_status(index)["nodes"]
+    """Return the oldest watermark of any replica. A node without partitions has none, and reports 0."""
+    replicas = {name for partition in cluster.get_ring(index)["partitions"] for name in partition["replicas"]}
+    rows = [row for row in cluster.get_status(index)["nodes"] if row["name"] in replicas]
     return min(row["report"]["repair"]["oldest_watermark_millis"] for row in rows if row["report"])
 
 
