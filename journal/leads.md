@@ -38,3 +38,12 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 
 - Three released Java clients had failures in a heavy `multiGet`, with no control on 0.4.0 nodes. The client of 0.2.0 still gets CL-64's unknown outcome.
 - In `SaturatedLoopTest`, hints are not deleted while two of their owners stay cooled down, although all owners confirm offers ([CK-11](bugs/CK-11.md)).
+- Seed 820003432 fails on 55c9dbb8: after a forced removal and an aborted transfer, a write got `UNAVAILABLE` beside two healthy nodes.
+- A cluster with members of 0.4.0 was not `HEALTHY` 60 s after random faults, once and without a control. Its copies were equal at 89 s.
+- Under a leader of 0.4.0, a restoration's target stops at 80%, discards its copy and starts again without a pause.
+- A restarted replica with free space may stop purging while its peer continues. One whose partners are dead and full has no source for its purge.
+- On a slow network, contexts reach 30 KB, which may exceed the header limit of an HTTP client.
+- A saved cursor may expire if two replaced nodes then restart 16 times each. A link saves its cursors ahead of the standby's probe, so a rollback of the standby while the probe fails may go unnoticed.
+- The `host run` of 0.4.0 cannot start a directory whose node was renamed to `NAME.2`.
+- Reads failed without a fault in three earlier runs: in read-backs, after `status --wait`, and with `KV.LOCAL` on one node. Cold disks are the guess. [The promise check](promise-check.md) has the runs.
+- In the script of [ME-46](bugs/ME-46.md), the key count still rose by 750 a second after the watermark had resumed.
