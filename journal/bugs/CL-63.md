@@ -14,10 +14,12 @@ Displacing a reader at the accept would have let a client without any password c
 
 **Tests.** `HttpResourcesTest.writeDisplacesTheLeastRecentlyUsedReader` and `SecurityTest.onlyAConnectionThatMayWriteDisplacesAReadOnlyOne` fail without the fix. `idle_http_readers_lock_out_writes.py` passes, also with `--resp`.
 
-**Cost.** A displaced reader must reconnect, and can be refused. Connections that have written within 60 s are never displaced, so they can still fill the limit. So can active RESP readers that have the write password, or need none.
+**Cost.** A displaced reader must reconnect, and can be refused. Connections that have written are never displaced, so they can still fill the limit. So can active RESP readers that have the write password, or need none.
 
 ## Connections that have written
 
-An idle RESP writer kept its slot for ever, while HTTP closes any connection after 60 s. At the limit, it is now displaced after that time too. `ConnectionIsolationTest.newConnectionDisplacesAWriterThatIsIdleForAMinute` failed before.
+**A failed attempt.** Commit 23176858 let a connection that may write displace a RESP writer that was idle for 60 s.
+The independent tester of the client fixes (a model) showed that readers without a password then took the slot of a gateway that writes rarely, and it could not reconnect while they polled. 20 of 20 writes failed in 4 of 4 runs, and those of a proxy in 1 of 4. 0.4.0 passed.
+The commit is reverted with its unit test, and `readers_displace_rare_writer.py` guards against it. Displacing a writer only for a connection whose first data command is a write was not tried.
 
-Displacing a writer sooner, as the expected failure `HttpResourcesTest.writeIsAdmittedBesideIdleConnectionsThatHaveWritten` demands, was rejected without a trial. With more active writers than slots, each would close another between two of its requests, and turn clear refusals into unknown outcomes.
+Displacing a writer at once, as the expected failure `HttpResourcesTest.writeIsAdmittedBesideIdleConnectionsThatHaveWritten` demands, was rejected without a trial. With more active writers than slots, each would close another between two of its requests, and turn clear refusals into unknown outcomes.

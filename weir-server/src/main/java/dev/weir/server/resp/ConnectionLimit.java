@@ -11,15 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces {@code client.max_connections}. At the limit, any new connection displaces an
- * unauthenticated one, and one that may write displaces an idle or read-only one. Thread ownership:
- * the event loop only.
+ * unauthenticated one, and one that may write displaces an idle or read-only one that has never
+ * written. Thread ownership: the event loop only.
  */
 final class ConnectionLimit {
   /** A connection that may write, but has not, is displaced only after this long without input. */
   private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  /** The same for one that has written. The HTTP port closes any connection after this time. */
-  private static final long MIN_WRITER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final int maxCount;
   private final LongSupplier clockNanos;
@@ -96,8 +93,8 @@ final class ConnectionLimit {
   private static boolean isEvictable(ClientConnection connection, long nowNanos) {
     Session session = connection.getSession();
     return session.permission == Permission.READ
-        || (connection.isIdle()
-            && nowNanos - session.lastInputNanos
-                >= (session.hasWritten() ? MIN_WRITER_IDLE_NANOS : MIN_IDLE_NANOS));
+        || (!session.hasWritten()
+            && connection.isIdle()
+            && nowNanos - session.lastInputNanos >= MIN_IDLE_NANOS);
   }
 }

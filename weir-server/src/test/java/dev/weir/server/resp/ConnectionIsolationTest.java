@@ -46,23 +46,6 @@ class ConnectionIsolationTest extends ConnectionTestBase {
   }
 
   @Test
-  void newConnectionDisplacesAWriterThatIsIdleForAMinute() {
-    var limit = new ConnectionLimit(1, () -> nowNanos);
-    EmbeddedChannel idle = openConnection();
-    openConnection();
-    assertThat(limit.tryAdmit(connections.get(0))).isTrue();
-    sendBytes(idle, "KV.PUT k v\r\n");
-    runAllPasses();
-    assertThat(readReplies(idle)).startsWith(INTERNAL_ERROR);
-
-    runTickAfter(59_000);
-    assertThat(limit.tryAdmit(connections.get(1))).isFalse();
-    runTickAfter(1_000);
-    runOnLoop(() -> assertThat(limit.tryAdmit(connections.get(1))).isTrue());
-    assertThat(idle.isOpen()).isFalse();
-  }
-
-  @Test
   void directWritesKeepUpAfterALongPass() {
     EmbeddedChannel direct = openConnection();
     EmbeddedChannel coordinated = openConnection();
