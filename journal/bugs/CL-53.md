@@ -1,6 +1,6 @@
 # CL-53: Large reads through the proxy fail another client's small writes
 
-Status: fixed
+Status: fixed for writes. The reads are a [known issue](../../README.md#known-issues).
 
 **Found by.** The independent clients tester (a model).
 
@@ -10,10 +10,21 @@ Status: fixed
 
 **Fix.** Invariant: a write shares no connection with a read. Each I/O thread has one `Dispatcher` for each kind. A second connection inside one `Node` was rejected: health, windows, clocks and stalls all belong to a connection. Two clients inside the proxy would not have helped Java applications.
 
-The reads themselves exceed the link in that script. They shared it until nearly all were late: 361 succeeded and 3,751 timed out.
-The proxy's `ResultWindow` now asks for at most 16 MiB of expected results at a time, and refuses a read that has waited for half of its timeout. 1,197 then succeeded, which is the link's rate, 4,659 got `OVERLOADED`, and none timed out (1 run).
-A narrower window per connection was rejected, because a stalled read leaves it. The first burst of large reads is not limited, since their size is unknown.
+**Tests.** `ClientFaultTest.writesShareNoConnectionWithReads` failed without the fix. `proxy_reads_fail_other_writes.py` passes: 266 of 266 writes, with a median of 32 ms.
 
-**Tests.** `ClientFaultTest.writesShareNoConnectionWithReads` and `PendingRequestsTest.asksForNoMoreLargeResultsThanItsWindow` failed without their fixes. `proxy_reads_fail_other_writes.py` passes: 266 of 266 writes, with a median of 32 ms. Its option `--reads` checks the reads.
+**Cost.** A client has twice as many connections, and its reads and writes no longer share packets. Each kind learns of a silent node by itself. The effect on the throughput of a mixed load was not measured.
 
-**Cost.** A client has twice as many connections, and its reads and writes no longer share packets. Each kind learns of a silent node by itself. The effect on the throughput of a mixed load was not measured. While most results are large, small reads wait in the same queue.
+## The reads
+
+In that script the reads exceed the link, and share it until nearly all are late: 361 succeeded and 3,751 timed out. `proxy_reads_fail_other_writes.py --reads` and `PendingRequestsTest.asksForNoMoreLargeResultsThanItsWindow` are expected to fail.
+
+**A failed attempt.** With commit 9e259674, the proxy asked for at most 16 MiB of expected results at a time, and refused a read that had waited for half of its timeout. 1,197 reads then succeeded, which is the link's rate, and none timed out (1 run).
+The independent tester of the client fixes (a model) showed that reads without a quorum kept their share of that window until they timed out. With two of five nodes paused, reads of keys with three running replicas got `OVERLOADED` in 7 of 7 pauses, and in none of 4 on 0.4.0.
+The window is removed, because it let one application fail another's reads on an idle link. `proxy_reads_without_quorum_block_others.py` guards against it.
+
+Two repairs were rejected without a trial:
+
+- If a stalled read leaves the window, 200 such reads still pass through 32 slots at one round per fifth of the timeout, so a read behind them is refused. Reads that wait for the link stall too, which also rules out a narrower window per connection.
+- If the window opens while no result arrives, each healthy result closes it again, and large results that share a slow link open it.
+
+`PendingRequests` sees only whole results, so it cannot tell a read that waits for replicas from one that waits for the link. A limit needs the rate of received bytes, which only the client's connections have.

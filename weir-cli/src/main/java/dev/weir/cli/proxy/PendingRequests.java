@@ -36,11 +36,6 @@ final class PendingRequests {
   /** A tick is scheduled exactly while this is not empty. It removes the finished requests. */
   private final ArrayDeque<Request<?>> requests = new ArrayDeque<>();
 
-  private final ResultWindow window = new ResultWindow();
-
-  /** Empty while the window is open. Each one is also in {@link #requests}. */
-  private final ArrayDeque<Request<?>> unsentRequests = new ArrayDeque<>();
-
   private int activeCount;
 
   PendingRequests(EventLoop loop, ValueBudget budget, long timeoutNanos) {
@@ -67,27 +62,27 @@ final class PendingRequests {
       ResultCallback<T> callback) {
     long nowNanos = loop.getNanos();
     if (isExpired(deadlineStartNanos, nowNanos)) {
-      callback.onFailure(ErrorCode.OVERLOADED, describeWait(nowNanos - deadlineStartNanos));
+      callback.onFailure(
+          ErrorCode.OVERLOADED,
+          "the request waited "
+              + NANOSECONDS.toMillis(nowNanos - deadlineStartNanos)
+              + " ms to start");
       return;
     }
     if (requests.isEmpty()) {
       loop.schedule(TICK_NANOS, this::runTick);
     }
-    var request = new Request<>(sender, sizeEstimator, callback, deadlineStartNanos);
+    var request = new Request<>(callback, nowNanos, deadlineStartNanos);
     requests.add(request);
     activeCount++;
-    unsentRequests.add(request);
-    sendRequests();
-  }
-
-  private static String describeWait(long waitNanos) {
-    return "the request waited " + NANOSECONDS.toMillis(waitNanos) + " ms to start";
-  }
-
-  private void sendRequests() {
-    while (!unsentRequests.isEmpty() && window.isOpen()) {
-      unsentRequests.remove().sendRequest();
-    }
+    Futures.startAction(sender)
+        .whenComplete(
+            (result, failure) ->
+                queueResult(
+                    request,
+                    result,
+                    failure,
+                    failure == null ? sizeEstimator.applyAsLong(result) : 0));
   }
 
   /** Runs on the client's thread, which can decode results faster than the loop encodes them. */
@@ -98,21 +93,11 @@ final class PendingRequests {
       loop.execute(
           () -> {
             reservation.release(); // The callback reserves what it keeps.
-            recordResult(resultBytes);
             request.finishRequest(result, failure);
           });
     } else {
-      loop.execute(
-          () -> {
-            recordResult(resultBytes);
-            request.refuseResult();
-          });
+      loop.execute(request::refuseResult);
     }
-  }
-
-  private void recordResult(long resultBytes) {
-    window.recordResult(resultBytes);
-    sendRequests();
   }
 
   private void runTick() {
@@ -124,52 +109,23 @@ final class PendingRequests {
         requests.add(request);
       }
     }
-    unsentRequests.removeIf(request -> request.callback == null);
     if (!requests.isEmpty()) {
       loop.schedule(TICK_NANOS, this::runTick);
     }
   }
 
   private final class Request<T> {
-    private final ToLongFunction<T> sizeEstimator;
+    private final long startedNanos;
     private final long deadlineStartNanos;
-    private long startedNanos;
-
-    /** Null once it is sent. */
-    private @Nullable Supplier<CompletableFuture<T>> sender;
-
     private boolean isStalled;
 
     /** Null once it has its result. */
     private @Nullable ResultCallback<T> callback;
 
-    Request(
-        Supplier<CompletableFuture<T>> sender,
-        ToLongFunction<T> sizeEstimator,
-        ResultCallback<T> callback,
-        long deadlineStartNanos) {
-      this.sender = sender;
-      this.sizeEstimator = sizeEstimator;
+    Request(ResultCallback<T> callback, long startedNanos, long deadlineStartNanos) {
       this.callback = callback;
+      this.startedNanos = startedNanos;
       this.deadlineStartNanos = deadlineStartNanos;
-    }
-
-    void sendRequest() {
-      Supplier<CompletableFuture<T>> action = sender;
-      if (action == null || callback == null) {
-        return;
-      }
-      sender = null;
-      startedNanos = loop.getNanos();
-      window.recordRequest();
-      Futures.startAction(action)
-          .whenComplete(
-              (result, failure) ->
-                  queueResult(
-                      this,
-                      result,
-                      failure,
-                      failure == null ? sizeEstimator.applyAsLong(result) : 0));
     }
 
     void checkDeadline(long nowNanos) {
@@ -177,13 +133,7 @@ final class PendingRequests {
       if (receiver == null) {
         return;
       }
-      if (sender != null) {
-        // What is sent has half of its timeout left, so that the link's capacity is not wasted.
-        if (nowNanos - deadlineStartNanos > timeoutNanos / 2) {
-          releaseCallback();
-          receiver.onFailure(ErrorCode.OVERLOADED, describeWait(nowNanos - deadlineStartNanos));
-        }
-      } else if (nowNanos - deadlineStartNanos > timeoutNanos) {
+      if (nowNanos - deadlineStartNanos > timeoutNanos) {
         releaseCallback();
         receiver.onFailure(
             ErrorCode.UNAVAILABLE,

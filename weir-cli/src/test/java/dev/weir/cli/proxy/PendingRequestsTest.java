@@ -14,10 +14,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class PendingRequestsTest {
   private static final long RESULT_BYTES = 10 << 20;
+
+  /** A link of 100 Mbit/s carries this within the default timeout. */
+  private static final long MAX_EXPECTED_BYTES = 16 << 20;
 
   private final LinkedBlockingQueue<String> replies = new LinkedBlockingQueue<>();
   private final ResultCallback<String> callback =
@@ -34,6 +38,7 @@ class PendingRequestsTest {
       };
 
   @Test
+  @ExpectedToFail("CL-53: the proxy does not limit the result bytes in flight")
   void asksForNoMoreLargeResultsThanItsWindow() throws InterruptedException {
     long resultBytes = 1 << 20;
     int requestCount = 100;
@@ -53,7 +58,7 @@ class PendingRequestsTest {
             }
           };
       // The first round shows the size of the results.
-      for (long maxSentCount : List.of(100L, 1 + ResultWindow.MAX_EXPECTED_BYTES / resultBytes)) {
+      for (long maxSentCount : List.of(100L, 1 + MAX_EXPECTED_BYTES / resultBytes)) {
         CompletableFuture.runAsync(starter, loop).join();
 
         for (int index = 0; index < requestCount; index++) {
