@@ -26,3 +26,5 @@ An application that is paused before its own call, and a hypervisor's pause that
 No real host was suspended.
 
 **Cost.** One more handshake command, one `PING` per idle connection every 2 minutes, and two clock readings per turn. A write can fail if the client's clock is set forward while that write moves to a new connection.
+
+**Regression.** The independent tester of the client fixes (a model) showed with `resumed_client_fails_new_requests.py` that a resumed client fails its new writes for 100 ms. That is [CL-73](CL-73.md), which is open. This fix stays, because the old bug lost acknowledged writes.
