@@ -55,7 +55,7 @@ By a third independent reviewer (a model), who wrote neither change.
 | `generate_release_archives.py` | As strict. It now writes the archives of 0.4.0. Those of 0.3.0 are unchanged, and their `expected.json` still has the discarded values, so `ReleaseArchiveIT` still restores them. 0.4.0 discards none. Expected values still come from the writes. Only 0.3.0's backup has values with a lagging stamp, because BK-49 stops such a backup on 0.4.0. The generator was not run again. |
 | c7925663 ([CK-10](bugs/CK-10.md)) | Stricter. It only turns exit status 2 into 4, which no case expects or repeats, and runs more cases. Faults through `/v1/faults`, `weir host` or `umount` are not recorded. The `ci` scripts with the first two have no precondition between such a fault and a recorded one. |
 
-That reviewer made these changes, which have had no second reading:
+That reviewer made these changes. The [fourth reviewer](#the-changes-since-a3569f6e) found `DiskSpaceTest`, `WriteWindowsTest` and the script stricter. `SaturatedLoopTest` checks convergence, which the deleted test did not, but no length of a slice.
 
 | Check | Change |
 |---|---|
@@ -85,3 +85,50 @@ Before that commit such writes waited for their 1.5 s deadline. The test's time 
 | `java-client.md` | A read past an eighth of the heap gets `OVERLOADED`. | A refusal in place of an exhausted heap. |
 
 The lead developer (a model), who did not write it, read the change to `short_return_clears_last_copy_mark.py`. Its precondition that the absence ends was ME-55 itself. The script now waits as long and continues either way, with the same verdict, so it is as strict.
+
+## The changes since a3569f6e
+
+By a fourth independent reviewer (a model), who wrote no product code. Its own changes have had no second reading.
+
+### The oracle's excuse for lagging stamps
+
+It is wider for rolled-back and new nodes ([VE-53](bugs/VE-53.md)). The comparison ran on 55c9dbb8, in seeds from 7,700,000 with only lagging pairs, rollbacks, power losses, new nodes, falling sequences and short TTLs.
+
+| Product | Seeds | Failed with the former oracle | Failed with the present one |
+|---|---|---|---|
+| Unchanged | 233 | 0 | 0 |
+| A write's bound omits the grace period | 1,130 | 46 | 45 |
+
+In seed 7700886, which differs, a rolled-back node and its partner really lagged by 14 s, with a grace period of 12 s. That is VE-53's case.
+Two planted bugs in the horizon and in `LateMarkers` failed none of 159 seeds even with the former oracle, so only `KeyOracleTest` checks the change to `checkPreservedValue`.
+
+**Justified, but an upper bound.** A new node could take the lag of a peer that it never reached. It now needs an open link, and the three seeds that required the change still pass on a3569f6e.
+In 1,677 of 545,851 checks of those 233 seeds, the wider excuse still exceeded both 5 s and the coordinator's measured lag plus 2 s. The oracle allows 2 s for a node to adopt a peer's clock.
+
+### Loosened or unlisted, and restored
+
+| Check or promise | What was lost | Now |
+|---|---|---|
+| `FeedConsumer` | Any earlier replacement of the disk excused `CURSOREXPIRED`, and so did a refusal by any disk at any time. | The loss must follow the page, and another disk's refusal must precede it. 400 seeds passed, one with a restart. The record of the sole copy still comes from the product's cursor. |
+| VE-53's two rows | They became documented limits. The first pair of histories is sound. The second leaves a refusal possible. | Both are bugs again, because 0.4.0 answered right. |
+| VE-63's second case | A deleted value returns after the loss of one fallback's disk. It became a limit without a test, although that loss is known. | It is a bug with an expected failure, which passes on 0.4.0. The proof of the first case holds, except for [VE-77](bugs/VE-77.md). |
+| `backup.md`, fast clocks | The fix of BK-57 widened the limit. | It is a bug with an expected failure, which passes on 0.4.0. The limit has its former text. |
+| ST-3's expected failure | New file times made it pass. They are right for the fixed case, but the former state is still missed. | That state is an expected failure again, and a documented limit. |
+| The remainders of BK-35, BK-58 and FE-19 | They had no test and no row in the README. | Each has both. |
+
+### Justified
+
+| Check | Reason |
+|---|---|
+| `node_fenced` in `FENCES` | The mixed seeds are unchanged, and their rate has not fallen: 57 fences in 10,000 seeds on a3569f6e, and 34 in 4,500 on f58c21d0. No run of CI is sure to have a fence beside other faults. |
+| `deletes_of_tiny_values_free_nothing.py` | Repaired and new values together still take at least half of the freed space. The tiny values failed and the control passed, in one run each. |
+| BK-35's and FE-19's expected failures | An expired cursor prevents the wrong state as well as an omission or an entry. Both tests require the loss and the error, and have a case that must not expire. |
+| BK-39's expected failure | It passes with the same assertions. More keys keep the transfer running. The case with a member of 0.4.0 is a `fail` case. |
+| `CopyMergerTest` | VE-63's test moved to `EndedSequenceTest` with its history. A page may be refused only where repair's result depends on the holder check. |
+| ST-33's tests | The checkpoint must succeed again. The deleted tests covered the undone design, and the two cases that it had fixed are expected failures. A recovered hint can revive a value, by reasoning; that has no test. |
+| `LateMarkerTest`, `LaggingStampTest` | The expected failures of VE-64 and VE-70 pass, and each remainder has a new one. |
+| `HostIdentityTest`, and the scripts of CL-60 and FE-3 | Only the set-up or a precondition changed, so that each reaches its check. |
+| `data-model.md`, late higher sequences | It still promises more than 0.4.0. A read's new `UNAVAILABLE` is a recorded cost of [VE-76](bugs/VE-76.md). |
+
+`HealthHistory`, `HttpConnectionTest` and `WorkingNodeTest` are stricter. `holders.pml` has a separate assertion for bans, and its earlier searches keep theirs.
+`RestartedWriterTest`, `SlowWitnessTest`, `StandbyTest`, `ExamplesIT`, `FakeNode`, `DiscardServer` and the other scripts keep their assertions.

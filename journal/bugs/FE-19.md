@@ -1,6 +1,6 @@
 # FE-19: One refused write stops the feed and increments while two replicas are full
 
-Status: fixed
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 An independent feed tester (a model) found it on real processes. The fix of FE-14 caused it. After one refused `KV.PUT`, `START` stayed at 206 of 900 keys, and `weir backup --since` failed after 120 s.
 
@@ -24,6 +24,7 @@ A state leaves from one disk only if each replica that lacks it reports a full o
 On paper, keeping the keys in the cursor to deliver them again. A full disk under load has too many, and an empty state corrects no backup.
 
 **Tests.** Both expected failures pass, and the first now expects `CURSOREXPIRED`. `resumesAfterTheLossOfASoleCopyThatWasRepaired` covers the end of the record.
-The simulator's consumer restarts after an expiry only if its cursor has such a record, that node's disk is gone, and some disk has refused writes. 2 of the first 300 seeds reached that.
+The simulator's consumer restarts after an expiry only if its cursor has such a record, that node's disk was lost afterwards, and another disk had refused writes. 2 of the first 300 seeds reached that.
 
 **Cost.** A consumer that is paused from that page until the loss gets `CURSOREXPIRED`, although repair may have copied the write in between. A link then copies all keys again, and its standby keeps the write.
+An older clone of the node also expires the cursor, as in seeds 900000117 and 900000483. No fix was attempted. `cloneOfTheNodeWithASoleCopyExpiresNoCursor` is expected to fail.

@@ -490,6 +490,28 @@ class ChangeFeedTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "FE-19: an older clone's answer counts as the loss of the sole copy",
+      withExceptions = AssertionError.class)
+  void cloneOfTheNodeWithASoleCopyExpiresNoCursor() {
+    startCluster(RepairFixture.configureThreeNodes());
+    DiskImage image = fixture.first.getDisk().getImage().copy();
+    fillTwoDisks();
+    fixture.storeKeys("k", 1, fixture.first);
+    readEntries();
+
+    fixture.second.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    cluster.isolateHost(fixture.first);
+    SimulatedHost clone = cluster.startClone(fixture.first, image);
+
+    for (int attempt = 0; attempt < 10; attempt++) {
+      fixture.runSeconds(0.5);
+      coordinator = attempt % 2 == 0 ? clone : fixture.second;
+      assertThat(readErrorCode()).isNotEqualTo(ErrorCode.CURSOREXPIRED);
+    }
+  }
+
+  @Test
   void resumesAfterTheLossOfASoleCopyThatWasRepaired() {
     startCluster(RepairFixture.configureThreeNodes());
     fillTwoDisks();
