@@ -7,7 +7,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 |---|---|---|
 | [ST-1](ST-1.md) | A restart with slow clocks destroys values without a TTL | fixed |
 | [ST-2](ST-2.md) | One corrupt value drops the intact siblings and deletes of its key | fixed |
-| [ST-3](ST-3.md) | A fast clock turns a lost segment into an expired one | partly fixed |
+| [ST-3](ST-3.md) | A fast clock turns a lost segment into an expired one | fixed, except as the [known issues](../../README.md#known-issues) state |
 | [ST-4](ST-4.md) | A node whose directory was deleted keeps acknowledging | fixed |
 | [ST-5](ST-5.md) | After large refused writes, no node can start again | fixed |
 | [ST-6](ST-6.md) | Reads of a key with 64 values of 1 MiB stop its replicas | fixed |
@@ -37,7 +37,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-30](ST-30.md) | Intermittent read errors destroy intact values | partly fixed |
 | [ST-31](ST-31.md) | A node whose disk reads block is `HEALTHY` | fixed |
 | [ST-32](ST-32.md) | A ring of 16,384 partitions fills the heap and the disk of empty nodes | fixed |
-| [ST-33](ST-33.md) | Read errors of one file destroy intact history | fixed, except during a start |
+| [ST-33](ST-33.md) | Read errors of one file destroy intact history | partly fixed |
 | [ST-34](ST-34.md) | A node reports `HEALTHY` before it has checked a damaged run | fixed |
 | [ST-35](ST-35.md) | A wrong wall clock keeps history on disk | fixed |
 | [ST-36](ST-36.md) | A full cluster stays full after its large history values are deleted | fixed |
@@ -46,13 +46,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-39](ST-39.md) | A running flush loses its disk space to other writes | fixed |
 | [ST-40](ST-40.md) | Imports of runs wait without a limit, and stop every flush | fixed |
 | [ST-41](ST-41.md) | Every user of a host can read a node's data | fixed |
-| [ST-42](ST-42.md) | A burst is refused although the disk has room for it | fixed |
+| [ST-42](ST-42.md) | A burst is refused although the disk has room for it | partly fixed |
 | [ST-43](ST-43.md) | A replay merges a removed hint with a later one | not a bug |
 | [ST-44](ST-44.md) | Low disks store new writes, but never the acknowledged ones that they missed | fixed |
 | [ST-45](ST-45.md) | A full node never applies the deletes that it missed | fixed |
 | [ST-46](ST-46.md) | A bad sector and a peer's refill wait for each other | fixed |
 | [ST-47](ST-47.md) | Two nodes with one bad sector each never repair them | fixed |
-| [ST-48](ST-48.md) | A bad sector that must be kept stops the refill of readable keys | open |
+| [ST-48](ST-48.md) | A bad sector that must be kept stops the refill of readable keys | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
@@ -105,7 +105,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-50](VE-50.md) | Quorum reads hid a restarted sequence that got `OK` | fixed |
 | [VE-51](VE-51.md) | Ranges, scans, backups and direct reads omitted writes that got `OK` | fixed |
 | [VE-52](VE-52.md) | Repair never delivered a retry's bound or a refused write's marker | fixed |
-| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, with a known issue |
+| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, except as the [known issues](../../README.md#known-issues) state |
 | [VE-54](VE-54.md) | A value lost its writer | fixed |
 | [VE-55](VE-55.md) | Quorum reads hid a restarted writer while a replica was down | fixed |
 | [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed |
@@ -115,8 +115,22 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-60](VE-60.md) | A write that got `SUPERSEDED` could appear | fixed |
 | [VE-61](VE-61.md) | With a member down, an earlier outage shortens the TTL of a later write | fixed |
 | [VE-62](VE-62.md) | An old disk removed a restarted sequence that got `OK` | fixed |
-| [VE-63](VE-63.md) | A retry during a partition brought back a value that its writer had deleted | partly fixed |
-| [VE-64](VE-64.md) | A delete with a context leaves a value that was preserved after its read | open |
+| [VE-63](VE-63.md) | A retry during a partition brought back a value that its writer had deleted | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [VE-64](VE-64.md) | A delete with a context leaves a value that was preserved after its read | partly fixed |
+| [VE-65](VE-65.md) | The context of a read under fast clocks removed a value that the read had not shown | fixed |
+| [VE-66](VE-66.md) | A slow network made a key with expiring values refuse most writes | fixed |
+| [VE-67](VE-67.md) | After an upgrade, values that 0.4.0 had preserved survived their writer's delete | fixed where the key still has the original's marker |
+| [VE-68](VE-68.md) | During the upgrade, a coordinator of 0.4.0 hid a restart that got `OK` | fixed |
+| [VE-69](VE-69.md) | With one node down, the purge started too late, and the others refused writes | fixed |
+| [VE-70](VE-70.md) | An old disk made reads show an expired value again | partly fixed |
+| [VE-71](VE-71.md) | A direct write that also went to an empty node was lost | fixed |
+| [VE-72](VE-72.md) | A clock fault hides a value up to 4 s before its expiry | no fix without a late expiry of every value |
+| [VE-73](VE-73.md) | A slow network blocked a key whose values a consumer deletes | fixed |
+| [VE-74](VE-74.md) | A retry of a preserved value got `SUPERSEDED` | fixed |
+| [VE-75](VE-75.md) | A new epoch just before its deadline failed a sequence check | fixed |
+| [VE-76](VE-76.md) | Reads omitted or removed a restart that repair would have kept | fixed |
+| [VE-77](VE-77.md) | An unacknowledged write removes a restart that got `OK` while a fallback is down | open |
+| [VE-78](VE-78.md) | Reads omit a restart until the one replica that preserves it is read | open |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -149,11 +163,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
 | [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | fixed |
-| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed, with a known issue |
-| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed, with a known issue |
+| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed, except as the [known issues](../../README.md#known-issues) state |
 | [BK-37](BK-37.md) | A restore during the upgrade from 0.3.0 deletes values | fixed |
-| [BK-38](BK-38.md) | `replication wait` succeeds for a standby that has lost its data | fixed, with a known issue |
-| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed, with a known issue |
+| [BK-38](BK-38.md) | `replication wait` succeeds for a standby that has lost its data | fixed |
+| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed, except as the [known issues](../../README.md#known-issues) state |
 | [BK-40](BK-40.md) | A standby keeps values that a hint has replaced | fixed |
 | [BK-41](BK-41.md) | Clients read replaced values during a chain's restore | fixed |
 | [BK-42](BK-42.md) | A standby keeps a retry's expiry time | fixed |
@@ -165,18 +179,24 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-48](BK-48.md) | `weir backup` fails where the temporary directory is `noexec` | fixed |
 | [BK-49](BK-49.md) | After a clock lag, a backup never passes a large key | fixed |
 | [BK-50](BK-50.md) | `replication wait` succeeds after its host's clock steps back | fixed |
-| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed, with a known issue |
+| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed, except as the [known issues](../../README.md#known-issues) state |
 | [BK-52](BK-52.md) | A link makes downtime count for the target's own values | fixed |
 | [BK-53](BK-53.md) | After a failover, a delete with a fresh context removes nothing | fixed |
 | [BK-54](BK-54.md) | In a standby with slow clocks, an old backup revives replaced values | fixed |
 | [BK-55](BK-55.md) | A link sends the source's operator password to the standby | fixed |
 | [BK-56](BK-56.md) | The earlier release refuses the backup that precedes an upgrade | fixed |
-| [BK-57](BK-57.md) | A copy's stamp does not always say what a marker has replaced | open |
-| [BK-58](BK-58.md) | Two more comparisons of different clocks hide a writer's restart | partly fixed |
+| [BK-57](BK-57.md) | A copy's stamp does not always say what a marker has replaced | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [BK-58](BK-58.md) | Three more comparisons of different clocks hide a writer's restart | fixed, except as the [known issues](../../README.md#known-issues) state |
 | [BK-59](BK-59.md) | No backup is possible beside one full and one dead replica | fixed |
-| [BK-60](BK-60.md) | With one node down under load, a backup times out on hints | open |
+| [BK-60](BK-60.md) | With one node down under load, a backup times out on hints | fixed |
 | [BK-61](BK-61.md) | One node with broken peer links fails a backup | fixed |
-| [BK-62](BK-62.md) | After a restore, a range read with a small limit returns many empty pages | open |
+| [BK-62](BK-62.md) | After a restore, a range read with a small limit returns many empty pages | fixed |
+| [BK-63](BK-63.md) | A standby drops a continued restart when its predecessor is collected | fixed |
+| [BK-64](BK-64.md) | After a rollback, two opposite links add metadata without end | fixed |
+| [BK-65](BK-65.md) | One node's refusal ends a backup or a restore | fixed |
+| [BK-66](BK-66.md) | A backup omits `HINTED` writes after one disk replacement | fixed |
+| [BK-67](BK-67.md) | An increment does not yield to clients | fixed |
+| [BK-68](BK-68.md) | After a disk replacement, one stopped node fails increments | fixed |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
@@ -190,13 +210,18 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-11](FE-11.md) | The idle timeout cuts an event on a slow link | fixed |
 | [FE-12](FE-12.md) | A default nginx delays events | fixed |
 | [FE-13](FE-13.md) | A value that is not UTF-8 stops `geofence.py` at every start | fixed |
-| [FE-14](FE-14.md) | A consumer keeps values that have expired or were lost | fixed, with a known issue |
+| [FE-14](FE-14.md) | A consumer keeps values that have expired or were lost | fixed |
 | [FE-15](FE-15.md) | A cursor of 450 nodes does not fit `Last-Event-ID` | fixed |
 | [FE-16](FE-16.md) | One run of `weir bench` ended with 9,477 `FEED_GAP` | not reproduced |
-| [FE-17](FE-17.md) | The feed falls behind on overloaded nodes | open |
+| [FE-17](FE-17.md) | The feed falls behind on overloaded nodes | fixed for links and increments, and open for consumers |
 | [FE-18](FE-18.md) | One frequently written key above 2 MiB stops the feed | fixed |
-| [FE-19](FE-19.md) | One refused write stops the feed and increments while two replicas are full | fixed for keys up to 2 MiB |
-| [FE-20](FE-20.md) | A frequently written key above 1 MiB limits the feed to one log entry a page | fixed for one such key |
+| [FE-19](FE-19.md) | One refused write stops the feed and increments while two replicas are full | fixed |
+| [FE-20](FE-20.md) | A frequently written key above 1 MiB limits the feed to one log entry a page | fixed |
+| [FE-21](FE-21.md) | A feed page of wide keys stops increments and links | fixed |
+| [FE-22](FE-22.md) | `weir changes` saves a cursor past lines that wait in a socket | fixed |
+| [FE-23](FE-23.md) | A restart of the geofence example raises false alerts | fixed |
+| [FE-24](FE-24.md) | During an upgrade, the Java client delivers expiring values without their expiry times | fixed |
+| [FE-25](FE-25.md) | `weir changes` appends to a partial line | fixed |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -241,19 +266,27 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-45](ME-45.md) | One broken link evicts a healthy node | fixed |
 | [ME-46](ME-46.md) | One slow disk stops collection on every node | fixed |
 | [ME-47](ME-47.md) | Shifted mount points put two nodes on one disk | fixed |
-| [ME-48](ME-48.md) | A restoration fills its target beyond 80% | fixed, with a known issue |
+| [ME-48](ME-48.md) | A restoration fills its target beyond 80% | fixed |
 | [ME-49](ME-49.md) | `host restart` accepts a config that cannot start | fixed |
 | [ME-50](ME-50.md) | The node of an unmounted disk refills the parent file system | fixed |
-| [ME-51](ME-51.md) | A Kubernetes pod cannot rejoin after a scale-down | open |
+| [ME-51](ME-51.md) | A Kubernetes pod cannot rejoin after a scale-down | fixed |
 | [ME-52](ME-52.md) | A Kubernetes update stops a second pod | fixed |
-| [ME-53](ME-53.md) | No read shows the writes of two processes that were replaced by force | open |
-| [ME-54](ME-54.md) | One full disk stops collection on every node | open |
+| [ME-53](ME-53.md) | No read shows the writes of two processes that were replaced by force | fixed |
+| [ME-54](ME-54.md) | One full disk stops collection on every node | fixed |
 | [ME-55](ME-55.md) | A short return clears the last-copy mark, and a forced removal then loses writes | fixed |
 | [ME-56](ME-56.md) | A transient read error on one node suspends the restoration of a dead node | fixed |
 | [ME-57](ME-57.md) | A node with a slower disk that keeps up is not readmitted after an outage | fixed |
-| [ME-58](ME-58.md) | One hash tag with many small values prevents a restoration that fits | open |
+| [ME-58](ME-58.md) | One hash tag with many small values prevents a restoration that fits | fixed |
 | [ME-59](ME-59.md) | One corrupt byte in a partition that a dead node does not replicate stops the watermark | partly fixed |
-| [ME-60](ME-60.md) | Two deaths 35 s apart stop the watermark, also after the documented remedy | partly fixed |
+| [ME-60](ME-60.md) | Two deaths 35 s apart stop the watermark, also after the documented remedy | the remedy is fixed; no fix is possible for the window while [ME-41](ME-41.md) is fixed |
+| [ME-61](ME-61.md) | `weir-host.service` makes a further disk read-only | fixed |
+| [ME-62](ME-62.md) | A node that reaches only one follower is never restored | fixed |
+| [ME-63](ME-63.md) | A dead host with several nodes needs `--accept-data-loss` | fixed |
+| [ME-64](ME-64.md) | A host that starts without any of its disks refills the parent file system | fixed, with a documented limit |
+| [ME-65](ME-65.md) | `host restart` times out beside a failed disk without naming it | fixed |
+| [ME-66](ME-66.md) | A forced removal discards both copies of a two-host cluster's writes | fixed |
+| [ME-67](ME-67.md) | One broken link between two hosts evicts a healthy node | fixed |
+| [ME-68](ME-68.md) | A node that reaches only the metadata leader is never restored | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -306,7 +339,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-50](CL-50.md) | A plaintext client's password is in the log of a TLS node or proxy | fixed |
 | [CL-51](CL-51.md) | An empty password setting serves clients without a password | fixed |
 | [CL-52](CL-52.md) | One paused node fails writes of 1 MiB that have a writer | fixed |
-| [CL-53](CL-53.md) | Large reads through the proxy fail another client's small writes | fixed |
+| [CL-53](CL-53.md) | Large reads through the proxy fail another client's small writes | fixed for writes. The reads are a [known issue](../../README.md#known-issues) |
 | [CL-54](CL-54.md) | A STALE read fails behind another caller's write of that key | fixed |
 | [CL-55](CL-55.md) | Large writes make another connection's ordered pipeline fail | fixed |
 | [CL-56](CL-56.md) | Expensive reads delay other clients' writes | fixed |
@@ -316,13 +349,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-60](CL-60.md) | A request that waited in a paused node's socket revives a replaced value | fixed |
 | [CL-61](CL-61.md) | After the round trip rises, a Java client refuses half of its writes | fixed |
 | [CL-62](CL-62.md) | The documented password rotation fails requests through the proxy | fixed |
-| [CL-63](CL-63.md) | Idle readers lock out a node's writers | fixed, with a known issue |
+| [CL-63](CL-63.md) | Idle readers lock out a node's writers | fixed, except as the [known issues](../../README.md#known-issues) state |
 | [CL-64](CL-64.md) | A late report gets an unknown outcome from the Java client, with no fault | fixed |
 | [CL-65](CL-65.md) | A client that starts beside a node with a slow link keeps sending it writes | fixed |
 | [CL-66](CL-66.md) | Waiting replies without read results are in no budget | fixed |
 | [CL-67](CL-67.md) | Every local user can read an export | fixed |
-| [CL-68](CL-68.md) | Writes go to a node that the client's reads already avoid | open |
+| [CL-68](CL-68.md) | Writes go to a node that the client's reads already avoid | fixed |
 | [CL-69](CL-69.md) | A Java client can fail to start although only its own event loop was blocked | fixed |
+| [CL-70](CL-70.md) | A resumed export mixes two clusters | fixed |
+| [CL-71](CL-71.md) | A proxy that is paused under load sends expired writes when it resumes | fixed |
+| [CL-72](CL-72.md) | `weir export` advises an option that it lacks | fixed |
+| [CL-73](CL-73.md) | A Java client that resumes from a long pause fails its new requests for 100 ms | open |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
@@ -349,3 +386,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CK-7](CK-7.md) | A data-loss reproducer never reached its check, and left CI | fixed |
 | [CK-8](CK-8.md) | A full-disk test fails now and then with a false `ENOSPC` | fixed |
 | [CK-9](CK-9.md) | A two-disk loss reproducer depends on a race | fixed |
+| [CK-10](CK-10.md) | CI repeats a reproducer whose cluster did not recover | fixed |
+| [CK-11](CK-11.md) | Two limits were lowered to fit new code | fixed |
+| [CK-12](CK-12.md) | Writes fail "always in the first removal" on a busy host | traced; the removal is not the cause, and the product is unchanged |
