@@ -50,3 +50,4 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - Seeds 900000117 and 900000483, of 600, fail shortly before 817236f8: a cursor expires with "lost the only copy" after that node's disk is cloned. In the first, the clone answers without the position. That may be a right refusal which the oracle lacks.
 - Once, on a host at a load average of 130, 177 of 500 reads got `UNAVAILABLE` just after `dead_host_cannot_be_replaced.py` had seen `HEALTHY`.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
+- If one block of a retained segment never recovers, each start merges its other blocks again. For a hint or a moved partition, every clean restart may then count as a lost disk.

@@ -95,7 +95,14 @@ final class SkippedWrites {
     if (Files.notExists(resources.files.getRetainedDirectory())) {
       return;
     }
-    try (SegmentFiles retained = resources.files.openRetainedSegments()) {
+    SegmentFiles retained;
+    try {
+      retained = resources.files.openRetainedSegments();
+    } catch (IOException e) {
+      LOG.warn("cannot list {}: {}", resources.files.getRetainedDirectory(), e.toString());
+      return;
+    }
+    try (retained) {
       for (int segmentId : retained.getInitialSegmentIds()) {
         if (initialManifest.replayStart().isReplayed(segmentId)
             && resources.files.getInitialSegmentIds().contains(segmentId)) {

@@ -714,6 +714,16 @@ class CorruptionTest extends StoreTestBase {
     assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
   }
 
+  @Test
+  void startsAlthoughTheRetainedDirectoryCannotBeListed() throws IOException {
+    writeSeparateCommits(5);
+    Files.createFile(fixture.store.resources.files.getRetainedDirectory());
+
+    fixture.restart();
+
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
   /** Returns the retained link of the removed segment, whose block with key 4 is unreadable. */
   private Path skipBlockAndRemoveSegment() throws IOException {
     writeSeparateCommits(5);
