@@ -125,10 +125,13 @@ In 1,677 of 545,851 checks of those 233 seeds, the wider excuse still exceeded b
 | BK-35's and FE-19's expected failures | An expired cursor prevents the wrong state as well as an omission or an entry. Both tests require the loss and the error, and have a case that must not expire. |
 | BK-39's expected failure | It passes with the same assertions. More keys keep the transfer running. The case with a member of 0.4.0 is a `fail` case. |
 | `CopyMergerTest` | VE-63's test moved to `EndedSequenceTest` with its history. A page may be refused only where repair's result depends on the holder check. |
-| ST-33's tests | The checkpoint must succeed again. The deleted tests covered the undone design, and the two cases that it had fixed are expected failures. A recovered hint can revive a value, by reasoning; that has no test. |
+| ST-33's tests | The checkpoint must succeed again. The deleted tests covered the undone design, and the two cases that it had fixed are expected failures. The new design's revival is the known issue [ST-49](bugs/ST-49.md). |
 | `LateMarkerTest`, `LaggingStampTest` | The expected failures of VE-64 and VE-70 pass, and each remainder has a new one. |
 | `HostIdentityTest`, and the scripts of CL-60 and FE-3 | Only the set-up or a precondition changed, so that each reaches its check. |
+| ME-68's script | It omits only the watermark of a node without partitions. On an unfixed build that node is still a replica, and the count of copies is unchanged. It was not run on one. |
+| `StandbyTest.incrementIsAdmitted…` | It runs first with the same assertions, because other tests trim the logs. `BackupFaultTest.incrementYieldsOnly…` covers the end of the yielding. |
+| CL-53's and CL-63's undone fixes | CL-53's test and script are expected failures. CL-63's deleted test demanded the undone behavior, and its README row has its former text. |
 | `data-model.md`, late higher sequences | It still promises more than 0.4.0. A read's new `UNAVAILABLE` is a recorded cost of [VE-76](bugs/VE-76.md). |
 
 `HealthHistory`, `HttpConnectionTest` and `WorkingNodeTest` are stricter. `holders.pml` has a separate assertion for bans, and its earlier searches keep theirs.
-`RestartedWriterTest`, `SlowWitnessTest`, `StandbyTest`, `ExamplesIT`, `FakeNode`, `DiscardServer` and the other scripts keep their assertions.
+`RestartedWriterTest`, `SlowWitnessTest`, `ExamplesIT`, `FakeNode`, `DiscardServer` and the other scripts keep their assertions.
