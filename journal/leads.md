@@ -47,7 +47,6 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - The `host run` of 0.4.0 cannot start a directory whose node was renamed to `NAME.2`.
 - Reads failed without a fault in three earlier runs: in read-backs, after `status --wait`, and with `KV.LOCAL` on one node. Cold disks are the guess. [The promise check](promise-check.md) has the runs.
 - In the script of [ME-46](bugs/ME-46.md), the key count still rose by 750 a second after the watermark had resumed.
-- Seeds 900000117 and 900000483, of 600, fail shortly before 817236f8: a cursor expires with "lost the only copy" after that node's disk is cloned. In the first, the clone answers without the position. That may be a right refusal which the oracle lacks.
 - Once, on a host at a load average of 130, 177 of 500 reads got `UNAVAILABLE` just after `dead_host_cannot_be_replaced.py` had seen `HEALTHY`.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
 - If one block of a retained segment never recovers, each start merges its other blocks again. For a hint or a moved partition, every clean restart may then count as a lost disk.

@@ -7,7 +7,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 |---|---|---|
 | [ST-1](ST-1.md) | A restart with slow clocks destroys values without a TTL | fixed |
 | [ST-2](ST-2.md) | One corrupt value drops the intact siblings and deletes of its key | fixed |
-| [ST-3](ST-3.md) | A fast clock turns a lost segment into an expired one | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [ST-3](ST-3.md) | A fast clock turns a lost segment into an expired one | fixed, with a known issue |
 | [ST-4](ST-4.md) | A node whose directory was deleted keeps acknowledging | fixed |
 | [ST-5](ST-5.md) | After large refused writes, no node can start again | fixed |
 | [ST-6](ST-6.md) | Reads of a key with 64 values of 1 MiB stop its replicas | fixed |
@@ -53,6 +53,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-46](ST-46.md) | A bad sector and a peer's refill wait for each other | fixed |
 | [ST-47](ST-47.md) | Two nodes with one bad sector each never repair them | fixed |
 | [ST-48](ST-48.md) | A bad sector that must be kept stops the refill of readable keys | fixed |
+| [ST-49](ST-49.md) | A skipped write returns after its partition has moved | open |
+| [ST-50](ST-50.md) | An unreadable directory of skipped segments prevents a start | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
@@ -105,7 +107,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-50](VE-50.md) | Quorum reads hid a restarted sequence that got `OK` | fixed |
 | [VE-51](VE-51.md) | Ranges, scans, backups and direct reads omitted writes that got `OK` | fixed |
 | [VE-52](VE-52.md) | Repair never delivered a retry's bound or a refused write's marker | fixed |
-| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, with a known issue |
 | [VE-54](VE-54.md) | A value lost its writer | fixed |
 | [VE-55](VE-55.md) | Quorum reads hid a restarted writer while a replica was down | fixed |
 | [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed |
@@ -115,7 +117,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-60](VE-60.md) | A write that got `SUPERSEDED` could appear | fixed |
 | [VE-61](VE-61.md) | With a member down, an earlier outage shortens the TTL of a later write | fixed |
 | [VE-62](VE-62.md) | An old disk removed a restarted sequence that got `OK` | fixed |
-| [VE-63](VE-63.md) | A retry during a partition brought back a value that its writer had deleted | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [VE-63](VE-63.md) | A retry during a partition brought back a value that its writer had deleted | fixed, with a known issue |
 | [VE-64](VE-64.md) | A delete with a context leaves a value that was preserved after its read | partly fixed |
 | [VE-65](VE-65.md) | The context of a read under fast clocks removed a value that the read had not shown | fixed |
 | [VE-66](VE-66.md) | A slow network made a key with expiring values refuse most writes | fixed |
@@ -163,11 +165,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
 | [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | fixed |
-| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed, except as the [known issues](../../README.md#known-issues) state |
-| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed, with a known issue |
+| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed, with a known issue |
 | [BK-37](BK-37.md) | A restore during the upgrade from 0.3.0 deletes values | fixed |
 | [BK-38](BK-38.md) | `replication wait` succeeds for a standby that has lost its data | fixed |
-| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed, with a known issue |
 | [BK-40](BK-40.md) | A standby keeps values that a hint has replaced | fixed |
 | [BK-41](BK-41.md) | Clients read replaced values during a chain's restore | fixed |
 | [BK-42](BK-42.md) | A standby keeps a retry's expiry time | fixed |
@@ -179,14 +181,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-48](BK-48.md) | `weir backup` fails where the temporary directory is `noexec` | fixed |
 | [BK-49](BK-49.md) | After a clock lag, a backup never passes a large key | fixed |
 | [BK-50](BK-50.md) | `replication wait` succeeds after its host's clock steps back | fixed |
-| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed, with a known issue |
 | [BK-52](BK-52.md) | A link makes downtime count for the target's own values | fixed |
 | [BK-53](BK-53.md) | After a failover, a delete with a fresh context removes nothing | fixed |
 | [BK-54](BK-54.md) | In a standby with slow clocks, an old backup revives replaced values | fixed |
 | [BK-55](BK-55.md) | A link sends the source's operator password to the standby | fixed |
 | [BK-56](BK-56.md) | The earlier release refuses the backup that precedes an upgrade | fixed |
-| [BK-57](BK-57.md) | A copy's stamp does not always say what a marker has replaced | fixed, except as the [known issues](../../README.md#known-issues) state |
-| [BK-58](BK-58.md) | Three more comparisons of different clocks hide a writer's restart | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [BK-57](BK-57.md) | A copy's stamp does not always say what a marker has replaced | fixed, with a known issue |
+| [BK-58](BK-58.md) | Three more comparisons of different clocks hide a writer's restart | fixed, with a known issue |
 | [BK-59](BK-59.md) | No backup is possible beside one full and one dead replica | fixed |
 | [BK-60](BK-60.md) | With one node down under load, a backup times out on hints | fixed |
 | [BK-61](BK-61.md) | One node with broken peer links fails a backup | fixed |
@@ -215,7 +217,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-16](FE-16.md) | One run of `weir bench` ended with 9,477 `FEED_GAP` | not reproduced |
 | [FE-17](FE-17.md) | The feed falls behind on overloaded nodes | fixed for links and increments, and open for consumers |
 | [FE-18](FE-18.md) | One frequently written key above 2 MiB stops the feed | fixed |
-| [FE-19](FE-19.md) | One refused write stops the feed and increments while two replicas are full | fixed |
+| [FE-19](FE-19.md) | One refused write stops the feed and increments while two replicas are full | fixed, with a known issue |
 | [FE-20](FE-20.md) | A frequently written key above 1 MiB limits the feed to one log entry a page | fixed |
 | [FE-21](FE-21.md) | A feed page of wide keys stops increments and links | fixed |
 | [FE-22](FE-22.md) | `weir changes` saves a cursor past lines that wait in a socket | fixed |
@@ -349,7 +351,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-60](CL-60.md) | A request that waited in a paused node's socket revives a replaced value | fixed |
 | [CL-61](CL-61.md) | After the round trip rises, a Java client refuses half of its writes | fixed |
 | [CL-62](CL-62.md) | The documented password rotation fails requests through the proxy | fixed |
-| [CL-63](CL-63.md) | Idle readers lock out a node's writers | fixed, except as the [known issues](../../README.md#known-issues) state |
+| [CL-63](CL-63.md) | Idle readers lock out a node's writers | fixed, with a known issue |
 | [CL-64](CL-64.md) | A late report gets an unknown outcome from the Java client, with no fault | fixed |
 | [CL-65](CL-65.md) | A client that starts beside a node with a slow link keeps sending it writes | fixed |
 | [CL-66](CL-66.md) | Waiting replies without read results are in no budget | fixed |
