@@ -18,6 +18,11 @@ GROUP_PATTERNS = {
 }
 
 
+def get_thread_group(directory):
+    name = (directory / "comm").read_text()
+    return next(group for group, pattern in GROUP_PATTERNS.items() if re.match(pattern, name))
+
+
 class ThreadMonitor:
     def __init__(self, nodes):
         self.nodes = nodes
@@ -37,8 +42,7 @@ class ThreadMonitor:
 
     def read_thread(self, directory):
         with suppress(OSError):
-            name = (directory / "comm").read_text()
-            group = next(group for group, pattern in GROUP_PATTERNS.items() if re.match(pattern, name))
+            group = get_thread_group(directory)
             self.threads[directory.name] = (group, int((directory / "schedstat").read_text().split()[0]))
 
     def get_cpu_seconds(self, start_time, end_time):
