@@ -9,7 +9,8 @@ gets sequence 200. A delete with a fresh context must then empty the key, and a 
 import sys
 import time
 
-from lib.backup_support import Link, compare_values, read_replies, read_values, write_until_acknowledged
+from lib.backup_support import Link, compare_values, omit_unknown_writes, read_replies, read_values
+from lib.backup_support import write_until_acknowledged
 from lib.cluster import Cluster
 from lib.harness import IS_CONTROL, build_keys, build_put, run_main
 from lib.storage_clocks import install_clock_offsets, set_clock_offset
@@ -48,11 +49,13 @@ def run_scenario():
         replies = read_replies(target, "n0", DELETED_KEYS + REPLACED_KEYS)
         commands = [("KV.DEL", key, "CONTEXT", replies[key][0]) for key in DELETED_KEYS]
         commands += [("KV.PUT", key, "merged", "CONTEXT", replies[key][0]) for key in REPLACED_KEYS]
-        write_until_acknowledged(target, "n0", commands, ("OK", "HINTED"))
+        unknown_writes = write_until_acknowledged(target, "n0", commands, ("OK", "HINTED"))
         target.require_cli("n0", "status", "--wait")
         actual = read_values(target, "n1", DELETED_KEYS + REPLACED_KEYS)
         failures = compare_values("after the delete", actual, {key: [] for key in DELETED_KEYS})
-        return failures + compare_values("after the put", actual, {key: [b"merged"] for key in REPLACED_KEYS})
+        expected = {key: [b"merged"] for key in REPLACED_KEYS}
+        actual = omit_unknown_writes(actual, expected, unknown_writes)
+        return failures + compare_values("after the put", actual, expected)
 
 
 run_main(run_scenario)

@@ -7,7 +7,8 @@ directions. The links stop, and the standby restores the old backup. --control g
 """
 import time
 
-from lib.backup_support import Link, compare_values, read_replies, read_values, write_until_acknowledged
+from lib.backup_support import Link, compare_values, omit_unknown_writes, read_replies, read_values
+from lib.backup_support import write_until_acknowledged
 from lib.cluster import Cluster
 from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
 from lib.storage_clocks import install_clock_offsets, set_clock_offset
@@ -19,7 +20,13 @@ KEYS = build_keys("vehicle", 200)
 def replace_values(cluster, node, value):
     replies = read_replies(cluster, node, KEYS)
     commands = [("KV.PUT", key, value, "CONTEXT", replies[key][0]) for key in KEYS]
-    write_until_acknowledged(cluster, node, commands, ("OK", "HINTED"))
+    return write_until_acknowledged(cluster, node, commands, ("OK", "HINTED"))
+
+
+def check_current_values(label, cluster, unknown_writes):
+    expected = {key: [b"current"] for key in KEYS}
+    actual = omit_unknown_writes(read_values(cluster, "n0", KEYS), expected, unknown_writes)
+    return compare_values(label, actual, expected)
 
 
 def run_scenario():
@@ -39,20 +46,20 @@ def run_scenario():
             "the watermark did not pass the writes",
         )
         time.sleep(5)
-        replace_values(primary, "n1", "fourth")
-        expected = {key: [b"current"] for key in KEYS}
+        # The watermark has passed the earlier attempts, so this context replaces them all.
+        unknown_writes = replace_values(primary, "n1", "fourth")
         with Link(primary, standby) as link, Link(standby, primary, "reverse") as reverse_link:
             link.start_process()
             reverse_link.start_process()
             link.require_wait()
-            replace_values(standby, "n0", "current")
+            unknown_writes += replace_values(standby, "n0", "current")
             reverse_link.require_wait()
             link.require_wait()
-        differences = compare_values("before the restore", read_values(standby, "n0", KEYS), expected)
+        differences = check_current_values("before the restore", standby, unknown_writes)
         require_precondition(not differences, str(differences))
         log_message(standby.require_cli("n0", "restore", "--dir", primary.directory / "backup"))
         time.sleep(10)
-        return compare_values("after the restore", read_values(standby, "n0", KEYS), expected)
+        return check_current_values("after the restore", standby, unknown_writes)
 
 
 run_main(run_scenario)

@@ -74,7 +74,7 @@ def run_script(case, log_directory, timeout_s):
 
 
 def run_attempt(case, log_directory, timeout_s):
-    """Print and return the result."""
+    """Print the attempt's report, and return (result, report)."""
     log_directory.mkdir(parents=True, exist_ok=True)
     with START_LOCK:
         time.sleep(START_INTERVAL_S)
@@ -88,18 +88,19 @@ def run_attempt(case, log_directory, timeout_s):
     if not is_expected:
         output_lines = (log_directory / "output.log").read_text(errors="replace").splitlines()
         lines += [f"    {line[:300]}" for line in output_lines[-8:]]
-    print("\n".join(lines) + "\n", end="", flush=True)
-    return result
+    report = "\n".join(lines)
+    print(report + "\n", end="", flush=True)
+    return result, report
 
 
 def run_case(case, output_directory, timeout_s):
-    """Return whether the case had its expected result. Only a scenario that could not be set up is repeated."""
+    """Return the report of an unexpected result, or None. Only a scenario that could not be set up is repeated."""
     case_directory = output_directory / "_".join([case.bug_id, *case.command])
     for attempt in range(1, MAX_ATTEMPT_COUNT + 1):
-        result = run_attempt(case, case_directory / str(attempt), timeout_s)
+        result, report = run_attempt(case, case_directory / str(attempt), timeout_s)
         if result != "inconclusive":
             break
-    return result == case.expected_result
+    return None if result == case.expected_result else report
 
 
 def parse_count(text):
@@ -133,12 +134,12 @@ def main():
         cases = [cases[index * len(cases) // arguments.max_cases] for index in range(arguments.max_cases)]
     output_directory = arguments.output_directory.resolve()
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
-        results = list(executor.map(lambda case: run_case(case, output_directory, arguments.timeout_s), cases))
-    for case, is_expected in zip(cases, results):
-        if not is_expected:
-            print(f"FAILED: {case.bug_id} {' '.join(case.command)}")
-    print(f"{sum(results)} of {len(results)} cases had the expected result; the logs are in {output_directory}")
-    return 0 if all(results) else 1
+        reports = list(executor.map(lambda case: run_case(case, output_directory, arguments.timeout_s), cases))
+    # A CI service may keep only the end of the output.
+    for report in filter(None, reports):
+        print(f"FAILED: {report}")
+    print(f"{reports.count(None)} of {len(cases)} cases had the expected result; the logs are in {output_directory}")
+    return 1 if any(reports) else 0
 
 
 if __name__ == "__main__":

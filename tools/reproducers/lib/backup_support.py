@@ -77,13 +77,22 @@ def execute_batches(cluster, node, commands, batch_size=200):
 
 
 def write_until_acknowledged(cluster, node, commands, expected_replies=("OK",), timeout_s=40):
-    """Repeat the commands that got another reply. They must be safe to repeat."""
-    deadline = time.monotonic() + timeout_s
+    """Repeat the commands that got another reply.
+
+    Return (key, value) for each attempt of a KV.PUT without a WRITER that got UNAVAILABLE, which may add a sibling.
+    """
+    deadline, unknown_writes = time.monotonic() + timeout_s, []
     while True:
         replies = execute_batches(cluster, node, commands)
+        unknown_writes += [
+            (command[1], command[2].encode())
+            for command, reply in zip(commands, replies)
+            if command[0] == "KV.PUT" and "WRITER" not in command[3:] and reply.startswith("UNAVAILABLE")
+        ]
         commands = [command for command, reply in zip(commands, replies) if reply not in expected_replies]
         if not commands:
-            return
+            return unknown_writes
+        log_message(f"repeating {len(commands)} writes after the replies {count_reply_codes(replies)}")
         require_precondition(
             time.monotonic() < deadline, f"writes got {count_reply_codes(replies)}, expected {expected_replies}"
         )
@@ -107,6 +116,15 @@ def read_replies(cluster, node, keys, timeout_s=40):
 def read_values(cluster, node, keys):
     """Return {key: sorted values}."""
     return {key: sorted(sibling[0] for sibling in reply[1]) for key, reply in read_replies(cluster, node, keys).items()}
+
+
+def omit_unknown_writes(values, expected, unknown_writes):
+    """Return `values` without one surplus sibling for each (key, value) in unknown_writes."""
+    remaining = {key: list(siblings) for key, siblings in values.items()}
+    for key, value in unknown_writes:
+        if remaining[key].count(value) > expected[key].count(value):
+            remaining[key].remove(value)
+    return remaining
 
 
 def compare_values(label, actual, expected):
