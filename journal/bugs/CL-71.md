@@ -14,7 +14,7 @@ A check before the flush was rejected, because the pause can follow the check, a
 | Where the write waits | What stops it |
 |---|---|
 | It is encoded, or in Netty's or the kernel's buffer | The client promises heartbeats in its handshake. The node closes a connection that was silent for the grace period, and checks that before each read. |
-| In a send queue | `trySend` checks the timeout, so no new connection carries it. |
+| In a send queue | `trySend` checks the timeout and the heartbeat timeout, so no new connection carries it. |
 | The same, on a suspended host | The timeout's clock has stopped. A write from before a jump of the wall clock is sent on no newer connection. |
 | In the proxy, between its deadline check and the call | `WriteOptions.withStartNanos` passes the time of that check. |
 | In a node's or a proxy's unparsed input | Each RESP turn and each HTTP write asks `StaleInputGuard` first. A task that was queued before the pause ran before the guard's timer, with a new deadline. |
@@ -27,4 +27,4 @@ No real host was suspended.
 
 **Cost.** One more handshake command, one `PING` per idle connection every 2 minutes, and two clock readings per turn. A write can fail if the client's clock is set forward while that write moves to a new connection.
 
-**Regression.** The independent tester of the client fixes (a model) showed with `resumed_client_fails_new_requests.py` that a resumed client fails its new writes for 100 ms. That is [CL-73](CL-73.md), which is open. This fix stays, because the old bug lost acknowledged writes.
+**Regression.** The independent tester of the client fixes (a model) showed with `resumed_client_fails_new_requests.py` that a resumed client fails its new writes for 100 ms. That is [CL-73](CL-73.md).

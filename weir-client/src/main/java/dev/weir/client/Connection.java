@@ -47,6 +47,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Half of the keys that a node admits on one connection. The rest is for single operations. */
   private static final int MAX_BATCH_KEY_COUNT = 8192;
 
+  private static final long NO_INDEX = Long.MAX_VALUE;
+
   /** Completes when the handshake has succeeded or the connection has closed. */
   final CompletableFuture<Void> handshakeEnd = new CompletableFuture<>();
 
@@ -96,6 +98,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long lastResultNanos;
   private long heartbeatIntervalNanos = Long.MAX_VALUE;
   private long lastRequestNanos;
+
+  /** The index of the unanswered PING that followed the client's latest pause. */
+  private long resumePingIndex = NO_INDEX;
+
   private int handshakeReplyCount = 5;
   private int inFlightBatchKeyCount;
   private int pendingReadCount;
@@ -142,8 +148,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
   }
 
+  /** A connection that closed after a pause passes its queued operations to its replacement. */
   boolean canAccept(long nowNanos) {
-    return !closed && !isFull(nowNanos);
+    return (!closed || mayHaveMissedHeartbeats()) && !isFull(nowNanos);
   }
 
   boolean isFull(long nowNanos) {
@@ -209,6 +216,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return !unsentOperations.isEmpty() || !unsentBatches.isEmpty();
   }
 
+  /**
+   * If the node may have closed this connection during a pause of the client, holds back operations
+   * until it answers a new PING. Their outcome would otherwise be unknown.
+   */
+  void handlePause(long pauseNanos, long nowNanos) {
+    if (isReady() && pauseNanos >= heartbeatIntervalNanos) {
+      resumePingIndex = inFlight.getNextIndex();
+      if (!closed) {
+        writePing(nowNanos); // The reply to a pending PING may precede the close.
+      }
+    }
+  }
+
+  boolean mayHaveMissedHeartbeats() {
+    return resumePingIndex != NO_INDEX;
+  }
+
+  void moveUnsentOperations(Connection replacement, long nowNanos) {
+    for (SendQueue queue : sendQueues) {
+      for (Operation<?> operation; (operation = queue.poll()) != null; ) {
+        if (!operation.done) {
+          replacement.send(operation, nowNanos);
+        }
+      }
+    }
+  }
+
   void send(Operation<?> operation, long nowNanos) {
     SendQueue queue = operation.command.getBatchKeyCount() == 0 ? unsentOperations : unsentBatches;
     if (!trySend(operation, /* isNext= */ queue.isEmpty(), nowNanos)) {
@@ -235,16 +269,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (dispatcher.isExpired(operation, nowNanos)) {
       return false; // After a pause, input can precede the tick that fails the operation.
     }
-    if (operation.command instanceof WriteCommand
-        && dispatcher.suspensionDetector.wasSuspendedAfter(operation.startNanos)
-        && (!isReady() || !dispatcher.suspensionDetector.wasSuspendedAfter(handshakeStartNanos))) {
-      // Its age is unknown, and only a connection from before the suspension has missed heartbeats.
+    if (operation.command instanceof WriteCommand && mayBeTooOld(operation, nowNanos)) {
       dispatcher.refuseUnsent(
           operation,
           new RefusedException(
               ErrorCode.UNAVAILABLE,
-              "the host was suspended, or its clock was set, during this write"));
+              "the client was paused, or its clock was set, during this write"));
       return true;
+    }
+    if (mayHaveMissedHeartbeats()) {
+      return false;
     }
     int batchKeyCount = inFlightBatchKeyCount + operation.command.getBatchKeyCount();
     boolean mayUseWindow = isNext && isReady() && batchKeyCount <= MAX_BATCH_KEY_COUNT;
@@ -264,6 +298,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
+  /**
+   * Returns whether {@code write} may have waited for the heartbeat timeout. After a suspension its
+   * age is unknown, and only a connection from before the suspension has missed heartbeats.
+   */
+  private boolean mayBeTooOld(Operation<?> write, long nowNanos) {
+    SuspensionDetector suspensions = dispatcher.suspensionDetector;
+    return nowNanos - write.startNanos >= dispatcher.maxWriteAgeNanos
+        || (suspensions.wasSuspendedAfter(write.startNanos)
+            && (!isReady() || !suspensions.wasSuspendedAfter(handshakeStartNanos)));
+  }
+
   /** A node answers a PING as soon as it reads it, however long the earlier requests take. */
   private void probeWindow(long nowNanos) {
     if (hasUnsentOperations() && window.needsReply()) {
@@ -276,7 +321,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!closed && isReady() && clockPoller.tryStartPoll(nowNanos)) {
       writeRequest(clockPoller, Urgency.IMMEDIATE, nowNanos);
     }
-    return !closed && clockPoller.clock.isCurrent(nowNanos);
+    return !closed && !mayHaveMissedHeartbeats() && clockPoller.clock.isCurrent(nowNanos);
   }
 
   /** Asks for a clock sample ahead of time, to measure the network. Returns whether it did. */
@@ -336,9 +381,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void sendPing(long nowNanos) {
     if (isReady() && !pingPending) {
-      pingPending = true;
-      writeRequest(ping, Urgency.IMMEDIATE, nowNanos);
+      writePing(nowNanos);
     }
+  }
+
+  private void writePing(long nowNanos) {
+    pingPending = true;
+    writeRequest(ping, Urgency.IMMEDIATE, nowNanos);
   }
 
   void runTick(long nowNanos) {
@@ -467,8 +516,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (reply instanceof Reply.Array) {
       checkFingerprint(ClusterIdentity.CONTEXT_QUERY.parseReply(reply));
     } else if (reply instanceof Reply.Int timeoutMs) {
-      heartbeatIntervalNanos =
-          TimeUnit.MILLISECONDS.toNanos(timeoutMs.value()) / Heartbeats.COUNT_PER_TIMEOUT;
+      long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMs.value());
+      heartbeatIntervalNanos = timeoutNanos / Heartbeats.COUNT_PER_TIMEOUT;
+      dispatcher.maxWriteAgeNanos = Math.min(dispatcher.maxWriteAgeNanos, timeoutNanos);
     }
     if (reply instanceof Reply.SimpleError error) {
       WeirException failure = WeirException.fromReply(error);
@@ -527,6 +577,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             && error.text().startsWith(ErrorCode.OVERLOADED.name());
     window.recordReply(index.value(), request, isOverloaded);
     inFlight.remove(index.value());
+    if (index.value() >= resumePingIndex) {
+      resumePingIndex = NO_INDEX;
+    }
     overdueDetector.recordReply(index.value());
     node.health.recordLatency(latencyNanos);
     if (request instanceof Operation<?> answered) {

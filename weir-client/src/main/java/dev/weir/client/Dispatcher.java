@@ -1,6 +1,7 @@
 package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.RetryAdvice;
@@ -52,6 +53,9 @@ final class Dispatcher {
   final SuspensionDetector suspensionDetector =
       new SuspensionDetector(System.currentTimeMillis(), System.nanoTime());
 
+  /** The shortest heartbeat timeout of any handshake. It can be below the operations' timeout. */
+  long maxWriteAgeNanos = Long.MAX_VALUE;
+
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
   final HedgePolicy hedgePolicy = new HedgePolicy();
@@ -61,7 +65,7 @@ final class Dispatcher {
   /** The retry budget of the commands that are not hedged. */
   private final ResendBudget unhedgedRetries = new ResendBudget();
 
-  private final Router router = new Router(address -> new Node(address, this));
+  final Router router = new Router(address -> new Node(address, this));
 
   final DirectRouter directRouter = new DirectRouter(this, router);
 
@@ -141,7 +145,26 @@ final class Dispatcher {
         .thenCompose(Function.identity());
   }
 
+  /** Runs before an operation starts, a connection is replaced, or a tick sends a heartbeat. */
+  void detectPause(long nowNanos) {
+    if (!suspensionDetector.hasReadingSince(nowNanos)) {
+      handlePause(suspensionDetector.recordClocks(System.currentTimeMillis(), nowNanos), nowNanos);
+    }
+  }
+
+  private void handlePause(long pauseNanos, long nowNanos) {
+    if (pauseNanos >= maxWriteAgeNanos / Heartbeats.COUNT_PER_TIMEOUT) {
+      for (Node node : router.getNodes()) {
+        Connection connection = node.getConnection();
+        if (connection != null) {
+          connection.handlePause(pauseNanos, nowNanos);
+        }
+      }
+    }
+  }
+
   private void startOperation(Operation<?> operation, long nowNanos) {
+    detectPause(nowNanos);
     pending.add(operation);
     getBudget(operation).recordOperation(operation);
     directRouter.fallBackBudget.recordOperation(operation);
@@ -460,7 +483,7 @@ final class Dispatcher {
     long nowNanos = System.nanoTime();
     blockedNanos.addAndGet(getTickDelayNanos(nowNanos));
     lastTickNanos = nowNanos;
-    suspensionDetector.recordClocks(System.currentTimeMillis(), nowNanos);
+    detectPause(nowNanos);
     Operation<?> oldest;
     while ((oldest = pending.getOldest()) != null && isExpired(oldest, nowNanos)) {
       failWithTimeout(oldest);

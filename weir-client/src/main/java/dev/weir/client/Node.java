@@ -130,7 +130,14 @@ final class Node {
 
   void handleClose(Connection closedConnection, RefusedException failure) {
     long nowNanos = System.nanoTime();
+    dispatcher.detectPause(nowNanos);
     connection = null;
+    if (closedConnection.mayHaveMissedHeartbeats() && !retired) {
+      // The client's own pause explains the close, so it shows no fault of the node.
+      closedConnection.moveUnsentOperations(ensureConnection(nowNanos), nowNanos);
+      dispatcher.handleConnectionLoss(closedConnection, failure, nowNanos);
+      return;
+    }
     lastFailure = failure;
     reconnectNanos = nowNanos + RECONNECT_DELAY_NANOS;
     if (!retired) {

@@ -10,20 +10,33 @@ final class SuspensionDetector {
   private static final long MIN_SUSPENSION_MS = 1_000;
 
   private long wallOffsetMs;
+  private long lastReadingNanos;
   private long resumeNanos;
   private boolean hasResumed;
 
   SuspensionDetector(long wallMs, long nowNanos) {
     wallOffsetMs = wallMs - TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    lastReadingNanos = nowNanos;
   }
 
-  void recordClocks(long wallMs, long nowNanos) {
+  boolean hasReadingSince(long timeNanos) {
+    return lastReadingNanos - timeNanos >= 0;
+  }
+
+  /** Returns the nanoseconds since the previous call, on the clock that has advanced more. */
+  long recordClocks(long wallMs, long nowNanos) {
+    long elapsedNanos = nowNanos - lastReadingNanos;
+    lastReadingNanos = nowNanos;
     long previousOffsetMs = wallOffsetMs;
     wallOffsetMs = wallMs - TimeUnit.NANOSECONDS.toMillis(nowNanos);
     if (wallOffsetMs - previousOffsetMs >= MIN_SUSPENSION_MS) {
       resumeNanos = nowNanos;
       hasResumed = true;
     }
+    return Math.max(
+        elapsedNanos,
+        TimeUnit.MILLISECONDS.toNanos(
+            TimeUnit.NANOSECONDS.toMillis(elapsedNanos) + wallOffsetMs - previousOffsetMs));
   }
 
   boolean wasSuspendedAfter(long startNanos) {

@@ -73,7 +73,7 @@ public final class WeirClient implements AutoCloseable {
    */
   final Dispatcher[] writeDispatchers;
 
-  private final Dispatcher[] readDispatchers;
+  final Dispatcher[] readDispatchers;
   private final List<Dispatcher> dispatchers;
   private final boolean directRequests;
 

@@ -138,6 +138,10 @@ final class MockNode {
 
   void kill() {
     listener.close().syncUninterruptibly();
+    closeConnections();
+  }
+
+  void closeConnections() {
     connections.forEach(connection -> connection.close().syncUninterruptibly());
     connections.clear();
   }

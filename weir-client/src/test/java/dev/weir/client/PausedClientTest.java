@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write must not leave the client after its timeout, and a node must be able to see a pause. */
 class PausedClientTest extends ClientTestBase {
   private static final long TIMEOUT_MS = 2_500;
+  private static final long HEARTBEAT_TIMEOUT_MS = 600_000;
 
   PausedClientTest() {
     super(3);
@@ -69,6 +73,127 @@ class PausedClientTest extends ClientTestBase {
 
     assertFailure(write, OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
     assertThat(secondNode.commands).isEmpty();
+  }
+
+  @Test
+  void runsNewRequestsAfterAPauseThatClosedItsConnections() {
+    connectClientWithHeartbeats();
+
+    List<CompletableFuture<?>> requests =
+        resumeClient(
+            HEARTBEAT_TIMEOUT_MS,
+            HEARTBEAT_TIMEOUT_MS,
+            () ->
+                List.of(
+                    client.put(key, VALUE, WriteOptions.NONE),
+                    client.put(key, VALUE, WRITER),
+                    client.get(key),
+                    client.getLocal(firstNode.address, key)));
+
+    requests.forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void runsNewWriteThatStartsBetweenTheClosesAndTheReconnects() {
+    connectClientWithHeartbeats();
+
+    CompletableFuture<WriteOutcome> write =
+        resumeClient(
+            HEARTBEAT_TIMEOUT_MS,
+            HEARTBEAT_TIMEOUT_MS,
+            () -> {
+              // Its task precedes those in which the nodes handle the closes.
+              CompletableFuture<WriteOutcome> result = client.put(key, VALUE, WriteOptions.NONE);
+              for (Node node : client.writeDispatchers[0].router.getNodes()) {
+                node.getConnection().close("connection closed by the peer");
+              }
+              return result;
+            });
+
+    assertAcknowledged(List.of(write));
+  }
+
+  @Test
+  @ExpectedToFail("CL-73: a client whose clocks have all stopped cannot tell new writes from old")
+  void runsNewWriteAfterAPauseThatStoppedAllClocks() {
+    connectClientWithHeartbeats();
+
+    resumeClient(0, 0, () -> client.put(key, VALUE, WRITER)).join();
+  }
+
+  @Test
+  void reconnectsAfterASuspensionWithoutResendingAWrite() {
+    connectClientWithHeartbeats();
+    cluster.nodes.forEach(node -> node.dropFilter = arguments -> true);
+    CompletableFuture<WriteOutcome> write = client.put(key, VALUE, WRITER);
+    waitUntil(() -> !getAllCommands().isEmpty());
+
+    resumeClient(
+        HEARTBEAT_TIMEOUT_MS,
+        0,
+        () -> {
+          cluster.nodes.forEach(node -> node.commands.clear());
+          cluster.nodes.forEach(node -> node.dropFilter = arguments -> false);
+          return true;
+        });
+
+    assertFailure(write, OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
+    assertThat(getAllCommands()).isEmpty();
+    assertThat(client.put(key, VALUE, WRITER).join()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void keepsItsConnectionsAndWritesAcrossAStepOfTheWallClock() {
+    connectClientWithHeartbeats();
+    var replyGate = new CompletableFuture<Void>();
+    cluster.nodes.forEach(node -> node.replyGate = replyGate);
+    CompletableFuture<WriteOutcome> write = client.put(key, VALUE, WriteOptions.NONE);
+    waitUntil(() -> !getAllCommands().isEmpty());
+
+    client.eventLoops.submit(() -> recordPause(HEARTBEAT_TIMEOUT_MS, 0)).syncUninterruptibly();
+    waitForTicks(2);
+    replyGate.complete(null);
+
+    assertAcknowledged(List.of(write, client.put(key, VALUE, WriteOptions.NONE)));
+  }
+
+  @Test
+  void sendsNoWriteThatIsOlderThanTheHeartbeatTimeout() {
+    cluster.nodes.forEach(node -> node.heartbeatReply = ":30000\r\n");
+    connectClient();
+    long startNanos = System.nanoTime() - Duration.ofSeconds(30).toNanos();
+
+    assertFailure(
+        client.put(key, VALUE, WRITER.withStartNanos(startNanos)),
+        RefusedException.class,
+        ErrorCode.UNAVAILABLE);
+    assertThat(getAllCommands()).isEmpty();
+  }
+
+  private void connectClientWithHeartbeats() {
+    cluster.nodes.forEach(node -> node.heartbeatReply = ":" + HEARTBEAT_TIMEOUT_MS + "\r\n");
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+  }
+
+  /** Runs {@code action} after the nodes have closed all connections, before the client sees it. */
+  private <T> T resumeClient(long wallPauseMs, long monotonicPauseMs, Supplier<T> action) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              cluster.nodes.forEach(MockNode::closeConnections);
+              recordPause(wallPauseMs, monotonicPauseMs);
+              return action.get();
+            },
+            client.eventLoops)
+        .join();
+  }
+
+  /** Moves the client's latest clock readings into the past. Event loop only. */
+  private void recordPause(long wallPauseMs, long monotonicPauseMs) {
+    for (Dispatcher dispatcher : List.of(client.writeDispatchers[0], client.readDispatchers[0])) {
+      dispatcher.suspensionDetector.recordClocks(
+          System.currentTimeMillis() - wallPauseMs,
+          System.nanoTime() - MILLISECONDS.toNanos(monotonicPauseMs));
+    }
   }
 
   /** After the pause, the event loop reads the handshake's replies before it runs its timer. */
