@@ -53,6 +53,6 @@ Such a marker now counts as late, so reads show the restart and it stays.
 **Wrong at first.** The first rule accepted the higher sequence from either state. In seeds 11000423 and 11000482 of that build, a value survived an acknowledged successor, probably on a replica that had missed both writes.
 The rule now needs the higher sequence in the copy that holds the restart.
 
-The rule applies only if all other holders lack the marker, because its write may have been acknowledged ([VE-63](bugs/VE-63.md)).
+The rule applies only with [evidence](bugs/VE-77.md) that all other holders lack the marker, because its write may have been acknowledged ([VE-63](bugs/VE-63.md)).
 
 **What remains.** If the earlier attempt of a restart with a TTL was replaced, and reaches one replica before the retry does, the merge takes the retry for deleted. No test has this order.

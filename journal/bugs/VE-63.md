@@ -14,7 +14,7 @@ Status: fixed, except as the [known issues](../../README.md#known-issues) state
 - A marker that only one replica held removed a `HINTED` restart that a read had shown.
 
 **Fix.** Invariant: the rule applies only to a write that was never acknowledged. Before a replica preserves a version by it, `HolderCheck` asks all other holders of the key.
-Each must answer, none may have a state that removes the version, and the replicas without the marker must be a caught-up quorum. Otherwise the higher sequence wins, as it would without the ended one.
+It needs [evidence about each](VE-77.md), none may have a state that removes the version, and the replicas without the marker must be a caught-up quorum. Otherwise the higher sequence wins, as it would without the ended one.
 
 | Option (reasoned) | Why not |
 |---|---|
@@ -24,7 +24,7 @@ Each must answer, none may have a state that removes the version, and the replic
 
 ## Why the rest has no fix
 
-Replica A holds sequence 6, which has ended, and a later request with sequence 4. Node C brings sequence 5, a delete. A third holder B is down.
+Replica A holds sequence 6, which has ended, and a later request with sequence 4. Node C brings sequence 5, a delete. A third holder B is down, and has delivered nothing since sequence 5.
 
 | History | B holds | Sequence 4 is | Right result |
 |---|---|---|---|
@@ -34,10 +34,10 @@ Replica A holds sequence 6, which has ended, and a later request with sequence 4
 A and C have the same states in both, and B's disk may never return. A read leaves the choice to repair ([VE-76](VE-76.md)).
 Promise 2 decides for removal: promise 1 allows a higher sequence to replace a lower one that was acknowledged during a fault. The alternative is to show no such restart, which was [VE-55](VE-55.md).
 
-If B is a fallback that answers with an empty disk, history 1 equals one in which sequence 5 was never acknowledged, and the retry stays.
-That is a bug: B's loss is known, so its answer could count as missing. `hintedDeleteRemovesTheRetryAfterTheLossOfOneOfItsDisks` passes on 0.4.0, and is expected to fail.
+**The second fix was incomplete.** The answer of a fallback with an empty disk counted, and the retry stayed, which 0.4.0 removed. So did that of an old disk, or of a replica that had caught up, and a banned holder was not asked.
+[VE-77](VE-77.md) has the fix. `hintedDeleteRemovesTheRetryAfterTheLossOfOneOfItsDisks` and the four cases of `…AfterTheLossOfItsOtherCopy` failed without it.
 
 **Tests.** `EndedSequenceTest`: four of its tests failed with the first fix. It and `CopyMergerTest` each have an expected failure for history 2. The script is `retry_in_partition_revives_deleted_value.py`.
 
-**Cost.** Two round trips for each key with such a conflict, 16 at a time, and at most one timeout of 1 s per batch. No message changes.
-A shown restart no longer survives the hint of a higher sequence that got `HINTED`, or one that arrives while a holder is down.
+**Cost.** Two round trips for each key with such a conflict, 16 at a time, and at most one timeout of 1 s per batch.
+A shown restart no longer survives the hint of a higher sequence that got `HINTED`, or one that arrives while such a holder is down.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A restart that got OK must survive an earlier write that was never acknowledged. The known issue VE-63 names only HINTED ones.
+"""A restart that got OK must survive an earlier write that was never acknowledged.
 
 Five nodes split three ways. One fallback stores sequence 5 without an acknowledgement. The other fallback and a replica acknowledge
 sequence 6 with a TTL of 1 s. After its grace period, the two other replicas answer OK to sequence 1. The nodes with sequence 6 return.

@@ -653,6 +653,11 @@ public final class StampClock {
     }
   }
 
+  /** No replica's complete time is above the result, unless this node has lost or missed it. */
+  public long getHorizonFloorMs() {
+    return horizonFloorMs;
+  }
+
   /** Refuses writes with a horizon below {@code timeMs}, or below this node's if that is lower. */
   public void raiseHorizonFloor(long timeMs) {
     horizonFloorMs = Math.max(horizonFloorMs, Math.min(timeMs, writeHorizonMs));

@@ -104,6 +104,7 @@ public final class CatchUp {
   private final LossRecords lossRecords;
   private final DataLossDetector lossDetector;
   private final LateRollbackDetector lateRollbacks;
+  private final IntactPeriod intactPeriod;
   private final BlobWriter<Saved> blob;
   private final CatchUpClaims claims;
 
@@ -131,6 +132,7 @@ public final class CatchUp {
     this.lossRecords = new LossRecords(context);
     this.lossDetector = new DataLossDetector(context.node(), diskCheck, lossRecords);
     this.lateRollbacks = new LateRollbackDetector(context.node(), diskCheck, lossDetector);
+    this.intactPeriod = new IntactPeriod(context.node(), diskCheck);
     this.registry =
         new PositionRegistry(context.node(), context.topology(), lateRollbacks::getStatus);
     this.blob =
@@ -151,6 +153,7 @@ public final class CatchUp {
     diskCheck.start();
     context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
     context.store().addDataLossListener(lossDetector::recordCorruption);
+    context.store().addDataLossListener(index -> intactPeriod.recordLoss());
     context.topology().addListener(this::followView);
     loop.scheduleRepeating(TICK_MS, this::updatePartitions);
     followView();
@@ -247,6 +250,10 @@ public final class CatchUp {
     Map<NodeId, List<LogPosition>> positions = new TreeMap<>();
     context.getPeers().forEach(peer -> positions.put(peer, registry.listPositions(peer)));
     return positions;
+  }
+
+  public IntactPeriod getIntactPeriod() {
+    return intactPeriod;
   }
 
   public LossRecords getLossRecords() {
@@ -364,6 +371,7 @@ public final class CatchUp {
 
   private void handleRollback() {
     lossDetector.recordRollback(synced);
+    intactPeriod.recordLoss();
   }
 
   private void handleSuspension(NodeId peer) {
@@ -383,6 +391,7 @@ public final class CatchUp {
   }
 
   private void updatePartitions() {
+    intactPeriod.updateTimes();
     if (hasAddressConflict()) {
       resetAllPartitions();
       return;

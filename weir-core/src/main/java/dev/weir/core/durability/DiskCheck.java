@@ -185,6 +185,11 @@ final class DiskCheck {
     return !wasChecked && positions.hasStartedEmpty();
   }
 
+  /** Returns whether a peer that has not answered yet is likely to show a loss of data. */
+  boolean isUnverified() {
+    return !isChecked && (replies.isEmpty() || hasStartedEmpty());
+  }
+
   /** Returns what the last answer of {@code peer} told of its own directory. */
   LateRollbackDetector.@Nullable Status findRollbacks(NodeId peer) {
     Reply reply = replies.get(peer);

@@ -2,6 +2,8 @@ package dev.weir.core.repair;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.repair.DeliveryRecords.Knowledge;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SourceClassifier;
 import dev.weir.core.replica.ReplicaProtocol;
@@ -15,19 +17,22 @@ import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.LateMarkers.Source;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /**
- * Asks a partition's holders whether the source of one batch is the only node that would remove
- * some versions of this copy.
+ * Asks a partition's holders whether the markers with which the source of one batch would remove
+ * some versions of this copy were never acknowledged.
  *
- * <p>Invariant: {@link Source#ONLY_HOLDER} needs an answer from every other holder, and a quorum of
- * caught-up replicas among them and this node. A holder that does not answer ends all checks of the
- * batch, which therefore waits for one timeout at most.
+ * <p>Invariant: {@link Source#ONLY_HOLDER} needs a caught-up quorum without the source, no answer
+ * with such a marker, and evidence about each other holder at the marker's stamp. That is its
+ * answer from a disk that has lost nothing since, or one of its {@link DeliveryRecords}.
+ *
+ * <p>A holder that does not answer is not asked again, so it delays the batch by one timeout.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -36,70 +41,138 @@ final class HolderCheck implements SourceClassifier {
 
   private final Rpc rpc;
   private final Placement placement;
-  private final List<NodeId> otherHolders;
-  private final List<NodeId> quorumMembers;
-  private boolean hasMissingReply;
+
+  /** With this node, and without the source. */
+  private final List<NodeId> holders;
+
+  private final List<NodeId> responsiveHolders;
+
+  /** It precedes every read of a state, which then reflects the writes that it covers. */
+  private final CompletableFuture<Map<NodeId, Knowledge>> knowledge;
 
   HolderCheck(RepairContext context, int partitionIndex, NodeId sourceId) {
     rpc = context.node().rpc();
+    NodeId selfId = context.node().selfId();
     placement = context.getPlacement(partitionIndex);
     ClusterView view = Objects.requireNonNull(context.topology().getView());
-    otherHolders =
-        Stream.of(
-                placement.replicas(),
-                placement.getNextReplicas(),
-                placement.fallbacks(),
-                placement.formerHolders().nodes())
-            .flatMap(List::stream)
-            .distinct()
-            .filter(it -> !it.equals(sourceId) && !it.equals(context.node().selfId()))
-            .filter(it -> !view.isBanned(it))
+    boolean hasRecords = context.node().protocol7Features().isOpen();
+    holders =
+        view.getHolders().getListedNodes(placement).stream()
+            .filter(it -> !it.equals(sourceId) && (hasRecords || !view.isBanned(it)))
             .toList();
-    quorumMembers =
-        placement.listQuorumMembers().stream()
-            .filter(it -> !it.equals(sourceId) && !view.isBanned(it))
-            .toList();
-    hasMissingReply = !otherHolders.stream().allMatch(context.isPeerUsable());
+    responsiveHolders = new ArrayList<>(holders);
+    responsiveHolders.removeIf(
+        it -> view.isBanned(it) || !(it.equals(selfId) || context.isPeerUsable().test(it)));
+    knowledge =
+        hasRecords
+            ? callHolders(responsiveHolders, DeliveryRecords.GET_KNOWLEDGE, partitionIndex)
+            : CompletableFuture.completedFuture(
+                holders.stream()
+                    .collect(Collectors.toMap(it -> it, it -> new Knowledge(0, 0, List.of()))));
   }
 
   @Override
-  public CompletableFuture<Source> classifySource(Key key, KeyState copy, List<Version> versions) {
-    if (hasMissingReply) {
-      return CompletableFuture.completedFuture(Source.ANY_HOLDER);
-    }
+  public CompletableFuture<Evidence> classifySource(
+      Key key, KeyState copy, KeyState remote, List<Version> versions) {
     // Only the epoch of a reply is used, which shows that the replica is caught up.
     var probe = new KeyEntry(key, KeyState.ofWrite(versions.get(0), VersionVector.EMPTY));
-    return rpc.callAll(quorumMembers, ReplicaProtocol.CHECK_SEQUENCE, probe, TIMEOUT_MS)
-        .thenCompose(
-            replies -> {
-              hasMissingReply |= replies.size() < quorumMembers.size();
-              return hasCaughtUpQuorum(replies)
-                  ? compareHolders(key, copy, versions)
-                  : CompletableFuture.completedFuture(Source.ANY_HOLDER);
-            });
+    return knowledge.thenCompose(
+        known ->
+            callHolders(placement.listQuorumMembers(), ReplicaProtocol.CHECK_SEQUENCE, probe)
+                .thenCompose(
+                    replies ->
+                        callHolders(holders, ReplicaProtocol.READ_METADATA, key)
+                            .thenApply(
+                                states ->
+                                    new Answers(known, replies, states)
+                                        .computeEvidence(copy, remote, versions))));
   }
 
-  private boolean hasCaughtUpQuorum(Map<NodeId, SequenceReply> replies) {
-    return placement.isQuorum(
-        replies.entrySet().stream()
-            .filter(it -> it.getValue().epoch() == placement.epoch())
-            .filter(it -> !it.getValue().needsAllReplicas())
-            .mapToInt(it -> placement.getOwnerBit(it.getKey()))
-            .sum());
-  }
-
-  private CompletableFuture<Source> compareHolders(Key key, KeyState copy, List<Version> versions) {
-    return rpc.callAll(otherHolders, ReplicaProtocol.READ_METADATA, key, TIMEOUT_MS)
+  private <Q, R> CompletableFuture<Map<NodeId, R>> callHolders(
+      List<NodeId> nodes, RpcMethod<Q, R> method, Q request) {
+    List<NodeId> called = nodes.stream().filter(responsiveHolders::contains).toList();
+    return rpc.callAll(called, method, request, TIMEOUT_MS)
         .thenApply(
-            states -> {
-              hasMissingReply |= states.size() < otherHolders.size();
-              boolean hasSecondHolder =
-                  states.values().stream()
-                      .anyMatch(
-                          state ->
-                              versions.stream()
-                                  .anyMatch(it -> LateMarkers.removesVersion(copy, it, state)));
-              return hasMissingReply || hasSecondHolder ? Source.ANY_HOLDER : Source.ONLY_HOLDER;
+            replies -> {
+              responsiveHolders.removeIf(it -> called.contains(it) && !replies.containsKey(it));
+              return replies;
             });
+  }
+
+  /** The answers about one key. Each node in {@code states} is also in {@code known}. */
+  private final class Answers {
+    private final Map<NodeId, Knowledge> known;
+    private final Map<NodeId, SequenceReply> replies;
+    private final Map<NodeId, KeyState> states;
+
+    Answers(
+        Map<NodeId, Knowledge> known,
+        Map<NodeId, SequenceReply> replies,
+        Map<NodeId, KeyState> states) {
+      this.known = known;
+      this.replies = replies;
+      this.states = states;
+    }
+
+    Evidence computeEvidence(KeyState copy, KeyState remote, List<Version> versions) {
+      // One preserved copy reaches all replicas, so a removal would only hide the version a while.
+      if (states.values().stream()
+          .anyMatch(
+              state ->
+                  versions.stream()
+                      .allMatch(it -> LateMarkers.hasPreservedCopy(state, it, it.timestampMs())))) {
+        return new Evidence(Long.MAX_VALUE, Source.ONLY_HOLDER);
+      }
+      List<NodeId> witnesses =
+          states.keySet().stream()
+              .filter(
+                  node ->
+                      versions.stream()
+                          .noneMatch(it -> LateMarkers.removesVersion(copy, it, getState(node))))
+              .toList();
+      boolean isOnlyHolder =
+          witnesses.size() == states.size()
+              && hasCaughtUpQuorum()
+              && versions.stream()
+                  .flatMapToLong(it -> LateMarkers.streamCoveringStampsMs(remote, it))
+                  .allMatch(stampMs -> holders.stream().allMatch(it -> hasEvidence(it, stampMs)));
+      // A moved marker without its version shows that a context has replaced the version.
+      long completeMs =
+          witnesses.stream()
+              .filter(
+                  node ->
+                      versions.stream()
+                          .noneMatch(it -> LateMarkers.hasMovedMarker(getState(node), it)))
+              .mapToLong(it -> getKnowledge(it).completeMs())
+              .max()
+              .orElse(0);
+      return new Evidence(completeMs, isOnlyHolder ? Source.ONLY_HOLDER : Source.ANY_HOLDER);
+    }
+
+    private boolean hasCaughtUpQuorum() {
+      return placement.isQuorum(
+          replies.entrySet().stream()
+              .filter(it -> states.containsKey(it.getKey()))
+              .filter(it -> it.getValue().epoch() == placement.epoch())
+              .filter(it -> !it.getValue().needsAllReplicas())
+              .mapToInt(it -> placement.getOwnerBit(it.getKey()))
+              .sum());
+    }
+
+    /** Returns whether the states reflect what {@code holder} acknowledged at {@code stampMs}. */
+    private boolean hasEvidence(NodeId holder, long stampMs) {
+      return (states.containsKey(holder) && getKnowledge(holder).intactSinceMs() <= stampMs)
+          || states.keySet().stream()
+              .flatMap(node -> getKnowledge(node).periods().stream())
+              .anyMatch(it -> it.holder().equals(holder) && it.containsStamp(stampMs));
+    }
+
+    private KeyState getState(NodeId node) {
+      return Objects.requireNonNull(states.get(node));
+    }
+
+    private Knowledge getKnowledge(NodeId node) {
+      return Objects.requireNonNull(known.get(node));
+    }
   }
 }

@@ -42,6 +42,7 @@ public final class Repair {
   private final CatchUp catchUp;
   private final InSyncReporter inSyncReporter;
   private final Watermarks watermarks;
+  private final DeliveryRecords deliveries;
   private final Exchange exchange;
   private final ManualRepair manualRepair;
   private final CatchUpMeter catchUpMeter;
@@ -67,6 +68,8 @@ public final class Repair {
     inSyncReporter = new InSyncReporter(context, sync, catchUp);
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
+    deliveries =
+        new DeliveryRecords(context, handoff, catchUp.getIntactPeriod(), this::hasSyncedSince);
     manualRepair = new ManualRepair(context, sync);
     catchUpMeter = new CatchUpMeter(context, catchUp, exchange);
   }
@@ -78,7 +81,8 @@ public final class Repair {
     sync.start();
     catchUp.start();
     context.store().setCatchUpCheck(this::needsMissingWrites);
-    watermarks.start();
+    deliveries.start();
+    watermarks.start(deliveries::runRound);
     exchange.start();
     catchUpMeter.start();
     new Backfill(context, sync).start();

@@ -6,7 +6,6 @@ import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
-import dev.weir.core.version.LateMarkers.Source;
 import dev.weir.core.version.ReplacedOriginals;
 import dev.weir.core.version.RestartFlags;
 import dev.weir.core.version.StateParts;
@@ -16,7 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +23,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nowMs the stamp clock's time
  * @param keepsWriter see {@link LateMarkers#preserveValues}
+ * @param maxCompleteMs no replica is complete beyond this time
  */
-public record CopyMerger(long nowMs, boolean keepsWriter) {
+public record CopyMerger(long nowMs, boolean keepsWriter, long maxCompleteMs) {
+  /** For copies that include the replica with the highest complete time. */
+  public CopyMerger(long nowMs, boolean keepsWriter) {
+    this(nowMs, keepsWriter, /* maxCompleteMs= */ 0);
+  }
+
   /** The result is valid for one merge. */
   public static CopyMerger of(NodeContext context) {
-    return new CopyMerger(context.stamps().getMillis(), context.protocol7Features().isOpen());
+    return new CopyMerger(
+        context.stamps().getMillis(),
+        context.protocol7Features().isOpen(),
+        context.stamps().getHorizonFloorMs());
   }
 
   /** Returns what a replica stores once it has pulled from all of {@code copies}. */
@@ -61,28 +68,21 @@ public record CopyMerger(long nowMs, boolean keepsWriter) {
 
   /**
    * Returns the one copy that would remove a version which repair keeps if no other holder has that
-   * copy's marker, or null. A read must not merge it: only repair asks all holders.
+   * copy's marker, or if another replica has a higher complete time; or null. A read must not merge
+   * it: only repair asks all holders.
    */
   public @Nullable ReplicaCopy findUndecidedCopy(List<ReplicaCopy> copies) {
     for (int i = 0; i < copies.size(); i++) {
       ReplicaCopy copy = copies.get(i);
-      if (!LateMarkers.hasSeveralMarkersOfOneWriter(copy.state())) {
-        continue;
-      }
       KeyState others = joinCopies(copies, i);
-      Function<Source, KeyState> selectCovered =
-          source ->
-              LateMarkers.selectCoveredValues(
-                  copy.state(), copy.watermarkMs(), nowMs, others, source);
-      KeyState preserved = selectCovered.apply(Source.ANY_HOLDER);
-      for (Version version : selectCovered.apply(Source.ONLY_HOLDER).versions()) {
+      for (Version version :
+          LateMarkers.listUndecidedVersions(
+              copy.state(), copy.watermarkMs(), maxCompleteMs, nowMs, others)) {
         List<ReplicaCopy> removers =
             copies.stream()
                 .filter(it -> LateMarkers.removesVersion(copy.state(), version, it.state()))
                 .toList();
-        if (removers.size() == 1
-            && !preserved.hasVersion(version.dot())
-            && LateMarkers.removesVersion(copy.state(), version, others)) {
+        if (removers.size() == 1 && LateMarkers.removesVersion(copy.state(), version, others)) {
           return removers.get(0);
         }
       }

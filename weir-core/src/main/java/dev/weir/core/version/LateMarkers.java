@@ -2,6 +2,7 @@ package dev.weir.core.version;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * version's horizon, and the copy had reason to accept the version without it:
  *
  * <ul>
- *   <li>The copy is complete beyond the marker's stamp. Only a disk that was out of service, or a
- *       fenced node, can bring such a marker.
+ *   <li>The copy, or another replica without the marker, is complete beyond the marker's stamp.
+ *       Only a disk that was out of service, or a fenced node, can bring such a marker.
  *   <li>Only one node has the marker, and the copy has a higher sequence that replaces the marker's
  *       write, and whose period ended before the version was written. The write of a marker on two
  *       nodes may have been acknowledged, and the version may be a retry of its predecessor.
@@ -47,17 +48,6 @@ public final class LateMarkers {
             return true;
           }
         }
-      }
-    }
-    return false;
-  }
-
-  /** Returns false if the {@link Source} of a marker matters for no version of {@code state}. */
-  public static boolean hasSeveralMarkersOfOneWriter(KeyState state) {
-    List<Coverage> coverages = state.vector().coverages;
-    for (int i = 0; i < coverages.size(); i++) {
-      if (coverages.get(i) instanceof WriterCoverage writer && writer.markers.size() > 1) {
-        return true;
       }
     }
     return false;
@@ -121,12 +111,44 @@ public final class LateMarkers {
   }
 
   /**
+   * Returns the versions of {@code copy} that only the answers of the other holders can preserve.
+   *
+   * @param maxCompleteMs no replica is complete beyond this time
+   */
+  public static List<Version> listUndecidedVersions(
+      KeyState copy, long completeMs, long maxCompleteMs, long nowMs, KeyState other) {
+    long maxMs = Math.max(completeMs, maxCompleteMs);
+    if (!coversValue(copy, maxMs, nowMs, other, Source.ONLY_HOLDER)) {
+      return List.of();
+    }
+    return selectCoveredValues(copy, maxMs, nowMs, other, Source.ONLY_HOLDER).versions().stream()
+        .filter(
+            it ->
+                !isCoveredOnlyByLateMarkers(copy, it, completeMs, nowMs, other, Source.ANY_HOLDER))
+        .toList();
+  }
+
+  /**
    * Returns whether {@code other} would remove {@code version} from {@code copy}, and has not
    * preserved it.
    */
   public static boolean removesVersion(KeyState copy, Version version, KeyState other) {
-    return other.vector().findMarker(moveDot(version.dot())) == null
-        && !copy.merge(other).hasVersion(version.dot());
+    return !hasMovedMarker(other, version) && !copy.merge(other).hasVersion(version.dot());
+  }
+
+  /** Returns whether {@code state} has the marker of a preserved copy of {@code version}. */
+  public static boolean hasMovedMarker(KeyState state, Version version) {
+    return state.vector().findMarker(moveDot(version.dot())) != null;
+  }
+
+  /** Returns the stamps of the markers of {@code state} that cover {@code version}. */
+  public static LongStream streamCoveringStampsMs(KeyState state, Version version) {
+    return state.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer
+        ? writer.markers.stream()
+            .filter(it -> it.dot().comparePosition(version.dot()) >= 0)
+            .filter(it -> it.coverBoundMs() >= version.horizonMs())
+            .mapToLong(it -> getStampMs(state, it))
+        : LongStream.empty();
   }
 
   /** Returns whether {@code state} holds a preserved copy of {@code write} that nothing hides. */

@@ -166,19 +166,20 @@ class CopyMergerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "VE-78: only a replica that is complete beyond a marker's stamp takes it for late",
-      withExceptions = AssertionError.class)
-  void readOfTwoReplicasShowsARestartThatTheThirdPreserves() {
-    KeyState restart = createWrite(0, 1, 200_000, Version.NEVER_EXPIRES);
-    KeyState orphan = createWrite(0, 50, 100_000, Version.NEVER_EXPIRES);
-    var behind =
-        new ReplicaCopy(NODE, pullCopy(new ReplicaCopy(NODE, restart, 50_000), orphan), 50_000);
-    var ahead =
-        new ReplicaCopy(NODE, pullCopy(new ReplicaCopy(NODE, restart, 150_000), orphan), 150_000);
+  void readIsUndecidedIfTheThirdReplicaMayBeCompleteBeyondTheMarker() {
+    var restarted =
+        new ReplicaCopy(NODE, createWrite(0, 1, 200_000, Version.NEVER_EXPIRES), 50_000);
+    var orphan = new ReplicaCopy(NODE, createWrite(0, 50, 100_000, Version.NEVER_EXPIRES), 50_000);
+    List<ReplicaCopy> copies = List.of(restarted, orphan);
 
-    assertThat(listSequences(MERGER.mergeCopies(List.of(behind, behind))))
-        .isEqualTo(listSequences(MERGER.mergeCopies(List.of(behind, ahead))));
+    assertThat(
+            new CopyMerger(NOW_MS, /* keepsWriter= */ true, /* maxCompleteMs= */ 100_001)
+                .findUndecidedCopy(copies))
+        .isEqualTo(orphan);
+    assertThat(
+            new CopyMerger(NOW_MS, /* keepsWriter= */ true, /* maxCompleteMs= */ 100_000)
+                .findUndecidedCopy(copies))
+        .isNull();
   }
 
   private static KeyState createRetryAfterEndedSequence() {

@@ -129,6 +129,8 @@ class HostIdentityTest {
           response);
 
       assertThat(cluster.waitForResponse(response).isSuccess()).isFalse();
+      // The other replica's vote can end the request before this one has synced.
+      cluster.runFor(Duration.ofMillis(20));
       assertThat(cluster.getDurableValues(replicas.get(0), key)).containsExactly("value");
     }
   }

@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyRange;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,6 +28,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * 4 after the period of sequence 6. Sequence 4 may be a retry or a restart.
  */
 class EndedSequenceTest extends SingleKeyScenario {
+  enum Fault {
+    DOWN,
+    EMPTY_DISK,
+    OLD_DISK,
+    REMOVED
+  }
+
   private final SimulatedHost fallback = fallbacks.get(0);
   private final SimulatedHost otherFallback = fallbacks.get(1);
 
@@ -78,9 +87,6 @@ class EndedSequenceTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "VE-63: the empty disk of a fallback counts as proof that it never had the delete",
-      withExceptions = AssertionError.class)
   void hintedDeleteRemovesTheRetryAfterTheLossOfOneOfItsDisks() {
     separateFallbacks();
     writeKey(fallback, "writer", 5, null, null, 0).getResult();
@@ -95,6 +101,95 @@ class EndedSequenceTest extends SingleKeyScenario {
     cluster.waitUntilConverged();
 
     assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  /** A replica that has caught up from the two others still lacks its hinted writes. */
+  @ParameterizedTest
+  @CsvSource({"true, EMPTY_DISK", "true, OLD_DISK", "false, OLD_DISK", "false, REMOVED"})
+  void hintedDeleteRemovesTheRetryAfterTheLossOfItsOtherCopy(boolean isReplica, Fault fault) {
+    SimulatedHost holder = isReplica ? third : otherFallback;
+    DiskImage oldImage = holder.getDisk().getImage().copy();
+    restartHost(holder);
+    separateHosts(List.of(fallback, holder));
+    fixture.runSeconds(3);
+    assertThat(writeKey(fallback, "writer", 5, null, null, 0).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    storeAfterEndedSequence(first, second);
+    holder.crash();
+    cluster.getNetwork().heal();
+    cluster.isolateHost(fallback);
+    injectFault(holder, fault, oldImage);
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, DOWN",
+    "false, EMPTY_DISK",
+    "false, OLD_DISK",
+    "false, REMOVED",
+    "true, DOWN",
+    "true, EMPTY_DISK"
+  })
+  void restartSurvivesAnUnacknowledgedHintAfterAFaultOfAHolderThatHadDelivered(
+      boolean isReplica, Fault fault) {
+    SimulatedHost holder = isReplica ? third : otherFallback;
+    DiskImage oldImage = holder.getDisk().getImage().copy();
+    restartHost(holder);
+    storeUnacknowledgedHint();
+    storeAfterEndedSequence(first, second, third);
+    holder.crash();
+    injectFault(holder, fault, oldImage);
+    restartHost(first);
+    restartHost(second);
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(getState(first).vector().hasOrigins()).as("a preserved copy").isTrue();
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-63: a retry leaves no trace on the node that has stored the first attempt",
+      withExceptions = AssertionError.class)
+  void retriedDeleteRemovesTheRetryWhileOneOfItsHoldersIsDown() {
+    storeUnacknowledgedHint();
+    fixture.runSeconds(10);
+    cluster.getNetwork().heal();
+    separateFallbacks();
+    fixture.runSeconds(5);
+
+    hintedDeleteRemovesTheRetryWhileOneOfItsHoldersIsDown();
+  }
+
+  /** That holder keeps hints for the isolated node, and its last report precedes the restart. */
+  @Test
+  void restartSurvivesAnUnacknowledgedHintWhileAHolderWithOtherHintsIsDown() {
+    storeUnacknowledgedHint();
+    fixture.runSeconds(2);
+    for (int i = 0; i < 50; i++) {
+      cluster.submitWrite(
+          otherFallback, new WriteRequest(Key.of("key" + i), new byte[1], new byte[1], 1, null, 0));
+    }
+    fixture.storeExpiringDelete(KEY, 6, replicas);
+    fixture.runSeconds(10);
+    assertThat(otherFallback.getNode().getHandoff().getStatus().hintCount()).isPositive();
+    otherFallback.crash();
+    fixture.runSeconds(10);
+    fixture.storeState(
+        KEY, createWrite("writer", 4, getStamps(first).getMillis()), first, second, third);
+    fixture.runSeconds(5);
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
   }
 
   @Test
@@ -120,10 +215,22 @@ class EndedSequenceTest extends SingleKeyScenario {
   }
 
   @Test
+  void restartThatAReadHasShownSurvivesWhileAnotherHolderIsDown() {
+    showRestartWithoutThirdReplica();
+    fallback.crash();
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "VE-63: the holder that is down may have the second copy of an acknowledged write",
       withExceptions = AssertionError.class)
-  void restartThatAReadHasShownSurvivesWhileAnotherHolderIsDown() {
+  void restartThatAReadHasShownSurvivesWhileAHolderIsDownThatHasNotDeliveredSince() {
+    cluster.isolateHost(fallback);
     showRestartWithoutThirdReplica();
     fallback.crash();
 
@@ -191,6 +298,39 @@ class EndedSequenceTest extends SingleKeyScenario {
     fixture.storeState(KEY, createHigherSequence(), third);
     storeAfterEndedSequence(first, second);
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
+  }
+
+  private void storeUnacknowledgedHint() {
+    cluster.isolateHost(fallback);
+    fixture.runSeconds(3);
+    assertThat(writeKey(fallback, "writer", 5, null, null, 0).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(getState(fallback).isEmpty()).isFalse();
+  }
+
+  private void restartHost(SimulatedHost host) {
+    host.crash();
+    host.start();
+    fixture.runSeconds(5);
+  }
+
+  /** {@code host} is down. */
+  private void injectFault(SimulatedHost host, Fault fault, DiskImage oldImage) {
+    if (fault == Fault.REMOVED) {
+      cluster.callNode(
+          first,
+          node ->
+              node.getOperations()
+                  .removeNode(
+                      host.getId(),
+                      /* force= */ true,
+                      /* acceptDataLoss= */ true,
+                      /* dryRun= */ false));
+    } else if (fault != Fault.DOWN) {
+      host.replaceDisk(fault == Fault.OLD_DISK ? oldImage : new DiskImage());
+      host.start();
+    }
+    fixture.runSeconds(15);
   }
 
   private KeyState createHigherSequence() {

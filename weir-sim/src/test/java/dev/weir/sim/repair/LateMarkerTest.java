@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.SyncSource;
 import dev.weir.core.replica.CopyMerger;
 import dev.weir.core.replica.ReplicaCopy;
@@ -308,6 +309,95 @@ class LateMarkerTest extends SingleKeyScenario {
 
     assertReplicasHold("writer:1", "writer:50");
     assertThat(response.getResult()).isEqualTo(WriteOutcome.HINTED);
+  }
+
+  /** The replica with the higher complete time gets the orphan first, or not at all. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasWithALowerCompleteTimePreserveTheRestartToo(boolean isPreservedFirst) {
+    KeyState orphan = storeRestartWithUnequalCompleteTimes(replicas);
+    if (isPreservedFirst) {
+      deliverOrphan(orphan, List.of(third));
+    }
+
+    deliverOrphan(orphan, List.of(first, second));
+
+    for (SimulatedHost replica : List.of(first, second)) {
+      assertThat(fixture.getValues(replica, KEY)).contains("writer:1");
+    }
+    cluster.getNetwork().heal();
+    assertReplicasHold("writer:1", "writer:50");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COORDINATOR", "DIRECT"})
+  void readOfReplicasWithALowerCompleteTimeShowsTheRestart(ReadPath path) {
+    KeyState orphan = storeRestartWithUnequalCompleteTimes(List.of(first, third));
+    fixture.storeState(KEY, orphan, second);
+
+    for (SimulatedHost coordinator : List.of(first, second)) {
+      for (int i = 0; i < 10; i++) {
+        assertThat(readValues(path, List.of(coordinator, coordinator == first ? second : first)))
+            .contains("writer:1");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-78: the replica that is down may have the second copy of an acknowledged write",
+      withExceptions = AssertionError.class)
+  void readShowsTheRestartWhileTheReplicaWithTheHigherCompleteTimeIsDown() {
+    KeyState orphan = storeRestartWithUnequalCompleteTimes(replicas);
+    third.crash();
+
+    deliverOrphan(orphan, List.of(first, second));
+
+    assertThat(cluster.readValues(first, KEY)).contains("writer:1");
+  }
+
+  /**
+   * Returns an orphan below the complete time of the third replica alone. No other replica syncs,
+   * and none fetches.
+   */
+  private KeyState storeRestartWithUnequalCompleteTimes(List<SimulatedHost> holders) {
+    waitUntilWatermarkPassesNow();
+    cluster.getNetwork().setFrameFilter(this::allowsOnlySyncsOfThirdReplica);
+    fixture.runSeconds(1);
+    long stampMs = getStamps(first).getMillis();
+    int partitionIndex = fixture.getPartitionIndex(KEY);
+    fixture.waitUntil(
+        () -> third.getNode().getRepair().getCompleteTimeMs(partitionIndex) > stampMs, TIMEOUT);
+    assertThat(List.of(first, second))
+        .allMatch(it -> it.getNode().getRepair().getCompleteTimeMs(partitionIndex) < stampMs);
+    fixture.storeState(
+        KEY,
+        RepairFixture.createWrite("writer", 1, getStamps(first).getMillis()),
+        holders.toArray(SimulatedHost[]::new));
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.FETCH_MESSAGE_ID);
+    fixture.runSeconds(0.1);
+    return RepairFixture.createWrite("writer", 50, stampMs);
+  }
+
+  private boolean allowsOnlySyncsOfThirdReplica(NodeId sender, NodeId receiver, int messageId) {
+    return messageId != RepairFixture.DESCRIBE_MESSAGE_ID || sender.equals(third.getId());
+  }
+
+  /** Only {@code receivers} fetch, and only from the fallback that holds {@code orphan}. */
+  private void deliverOrphan(KeyState orphan, List<SimulatedHost> receivers) {
+    SimulatedHost fallback = fallbacks.get(0);
+    List<NodeId> receiverIds = receivers.stream().map(SimulatedHost::getId).toList();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != RepairFixture.DESCRIBE_MESSAGE_ID
+                    && (id != RepairFixture.FETCH_MESSAGE_ID
+                        || (receiverIds.contains(from) && to.equals(fallback.getId()))));
+    fixture.storeState(KEY, orphan, fallback);
+    fixture.waitUntil(
+        () -> receivers.stream().allMatch(it -> fixture.getValues(it, KEY).contains("writer:50")),
+        TIMEOUT);
   }
 
   /** The other replicas have acknowledged sequence 1, and fetch nothing. */

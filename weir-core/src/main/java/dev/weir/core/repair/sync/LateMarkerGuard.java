@@ -1,6 +1,7 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.SourceClassifier.Evidence;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class LateMarkerGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(LateMarkerGuard.class);
   private static final int CHECK_CONCURRENCY = 16;
+
+  /** The {@code versions} of {@code local} whose fate depends on the other holders. */
+  private record Conflict(int deltaIndex, KeyState local, List<Version> versions) {}
 
   private final RepairContext context;
 
@@ -61,7 +64,9 @@ final class LateMarkerGuard {
       return CompletableFuture.completedFuture(deltas);
     }
     long nowMs = context.node().stamps().getMillis();
-    Map<Integer, KeyState> coveredCopies = new TreeMap<>();
+    long maxCompleteMs = context.node().stamps().getHorizonFloorMs();
+    List<Conflict> conflicts = new ArrayList<>();
+    Map<Integer, Evidence> evidenceByIndex = new TreeMap<>();
     List<KeyEntry> extended = new ArrayList<>(deltas);
     return context
         .store()
@@ -84,90 +89,88 @@ final class LateMarkerGuard {
               if (!added.isEmpty()) {
                 extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(added)));
               }
-              if (LateMarkers.coversValue(local, completeMs, nowMs, remote, Source.ONLY_HOLDER)) {
-                coveredCopies.put(index, local);
+              List<Version> undecided =
+                  LateMarkers.listUndecidedVersions(
+                      local, completeMs, maxCompleteMs, nowMs, remote);
+              if (!undecided.isEmpty()) {
+                conflicts.add(new Conflict(index, local, undecided));
+              }
+              if (LateMarkers.coversValue(local, completeMs, nowMs, remote)) {
+                evidenceByIndex.put(index, new Evidence(completeMs, Source.ANY_HOLDER));
               }
             })
         .thenCompose(
             visited ->
-                coveredCopies.isEmpty()
-                    ? CompletableFuture.completedFuture(extended)
+                conflicts.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
                     : classifySources(
-                            context
-                                .sourceClassifiers()
-                                .createClassifier(context, partitionIndex, sourceId),
-                            completeMs,
-                            nowMs,
-                            deltas,
-                            coveredCopies)
-                        .thenCompose(
-                            sources ->
-                                extendDeltas(
-                                    partitionIndex, completeMs, nowMs, extended, sources)));
+                        context
+                            .sourceClassifiers()
+                            .createClassifier(context, partitionIndex, sourceId),
+                        completeMs,
+                        nowMs,
+                        deltas,
+                        conflicts,
+                        evidenceByIndex))
+        .thenCompose(
+            classified ->
+                evidenceByIndex.isEmpty()
+                    ? CompletableFuture.completedFuture(extended)
+                    : extendDeltas(partitionIndex, nowMs, extended, evidenceByIndex));
   }
 
-  /** Returns the indexes of {@code coveredCopies} with a version to preserve, and their sources. */
-  private CompletableFuture<Map<Integer, Source>> classifySources(
+  /** Adds to {@code evidenceByIndex} those {@code conflicts} that have a version to preserve. */
+  private CompletableFuture<Void> classifySources(
       SourceClassifier classifier,
       long completeMs,
       long nowMs,
       List<KeyEntry> deltas,
-      Map<Integer, KeyState> coveredCopies) {
-    Map<Integer, Source> sources = new TreeMap<>();
+      List<Conflict> conflicts,
+      Map<Integer, Evidence> evidenceByIndex) {
     return Futures.forEachItem(
-            context.loop(),
-            List.copyOf(coveredCopies.entrySet()),
-            CHECK_CONCURRENCY,
-            entry -> {
-              KeyEntry delta = deltas.get(entry.getKey());
-              KeyState local = entry.getValue();
-              Function<Source, List<Version>> listCovered =
-                  source ->
-                      LateMarkers.selectCoveredValues(
-                              local, completeMs, nowMs, delta.state(), source)
-                          .versions();
-              List<Version> undecided = new ArrayList<>(listCovered.apply(Source.ONLY_HOLDER));
-              undecided.removeAll(listCovered.apply(Source.ANY_HOLDER));
-              return (undecided.isEmpty()
-                      ? CompletableFuture.completedFuture(Source.ANY_HOLDER)
-                      : classifier.classifySource(delta.key(), local, undecided))
-                  .thenAccept(
-                      source -> {
-                        if (!listCovered.apply(source).isEmpty()) {
-                          sources.put(entry.getKey(), source);
-                        }
-                      });
-            })
-        .thenApply(classified -> sources);
+        context.loop(),
+        conflicts,
+        CHECK_CONCURRENCY,
+        conflict -> {
+          KeyEntry delta = deltas.get(conflict.deltaIndex());
+          return classifier
+              .classifySource(delta.key(), conflict.local(), delta.state(), conflict.versions())
+              .thenAccept(
+                  evidence -> {
+                    long timeMs = Math.max(completeMs, evidence.completeMs());
+                    if (LateMarkers.coversValue(
+                        conflict.local(), timeMs, nowMs, delta.state(), evidence.source())) {
+                      evidenceByIndex.put(
+                          conflict.deltaIndex(), new Evidence(timeMs, evidence.source()));
+                    }
+                  });
+        });
   }
 
   private CompletableFuture<List<KeyEntry>> extendDeltas(
       int partitionIndex,
-      long completeMs,
       long nowMs,
       List<KeyEntry> deltas,
-      Map<Integer, Source> sources) {
+      Map<Integer, Evidence> evidenceByIndex) {
     return Futures.forEachItem(
             context.loop(),
-            List.copyOf(sources.entrySet()),
+            List.copyOf(evidenceByIndex.entrySet()),
             1,
             entry ->
                 extendDelta(
                         partitionIndex,
-                        completeMs,
+                        entry.getValue().completeMs(),
                         nowMs,
                         deltas.get(entry.getKey()),
-                        entry.getValue())
+                        entry.getValue().source())
                     .thenAccept(delta -> deltas.set(entry.getKey(), delta)))
         .thenApply(
             loaded -> {
-              if (!sources.isEmpty()) {
-                LOGGER.warn(
-                    "a returning node has brought higher sequences for keyCount={} in partitionIndex={};"
-                        + " the later values stay as siblings, and their writers need a higher EPOCH",
-                    sources.size(),
-                    partitionIndex);
-              }
+              LOGGER.warn(
+                  "a returning node has brought higher sequences for keyCount={} in partitionIndex={};"
+                      + " the later values stay as siblings, and their writers need a higher EPOCH",
+                  evidenceByIndex.size(),
+                  partitionIndex);
               return deltas;
             });
   }

@@ -8,14 +8,23 @@ import dev.weir.core.version.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds out whether the source of one batch is the only holder of its markers. */
+/** Finds out from the other holders whether the markers of one batch were never acknowledged. */
 public interface SourceClassifier {
   /** Creates the classifier of one batch. */
   interface Factory {
     SourceClassifier createClassifier(RepairContext context, int partitionIndex, NodeId sourceId);
   }
 
-  /** {@code versions}, which is not empty, are those of {@code copy} that the source removes. */
-  CompletableFuture<LateMarkers.Source> classifySource(
-      Key key, KeyState copy, List<Version> versions);
+  /**
+   * The arguments of {@link LateMarkers#preserveValues}.
+   *
+   * @param completeMs the markers with a lower stamp were never acknowledged
+   */
+  record Evidence(long completeMs, LateMarkers.Source source) {}
+
+  /**
+   * {@code versions}, which is not empty, are those of {@code copy} that {@code remote} removes.
+   */
+  CompletableFuture<Evidence> classifySource(
+      Key key, KeyState copy, KeyState remote, List<Version> versions);
 }

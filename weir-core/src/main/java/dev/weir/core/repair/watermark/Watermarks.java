@@ -22,6 +22,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the watermarks of the owned partitions. Invariant: a watermark passes the horizon of a
@@ -88,14 +90,22 @@ public final class Watermarks {
     partitions.addResetListener(ownerships::remove);
   }
 
-  public void start() {
+  /** {@code roundListener} gets this node's floor of the previous round, or null. */
+  public void start(Consumer<@Nullable StampFloor> roundListener) {
     aggregator.start();
     context
         .loop()
         .scheduleRepeating(
             Math.max(MIN_ROUND_INTERVAL_MS, roundIntervalMs / REPORTS_PER_ROUND),
             aggregator::reportFloors);
-    context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
+    context
+        .loop()
+        .scheduleRepeating(
+            roundIntervalMs,
+            () -> {
+              roundListener.accept(aggregator.getStampFloor());
+              runRound();
+            });
     raiseFirstWriteHorizon();
     context.node().protocol7Features().runWhenOpen(context.node().stamps()::enableTrailingHorizon);
   }
