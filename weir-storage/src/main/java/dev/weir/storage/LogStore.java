@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ChangeLog;
@@ -14,6 +15,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.RunStore;
 import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.SkippedWriteSink;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
@@ -76,6 +78,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final OperationRunner runner;
   private final UnreadableValues unreadableValues;
   private final BadSectorCheck badSectorCheck;
+  final SkippedWrites skippedWrites;
   private final StoreReads reads;
   private final RunShipping shipping;
   private final StoreTicker ticker;
@@ -102,6 +105,7 @@ public final class LogStore implements Store, AutoCloseable {
                                 next))));
     index = recovery.index;
     dataLoss = recovery.dataLoss;
+    skippedWrites = recovery.skippedWrites;
     log =
         new CommitLog(
             resources.loop,
@@ -174,8 +178,7 @@ public final class LogStore implements Store, AutoCloseable {
             fileCheck,
             badSectorCheck,
             new DamagedSegmentsFile(resources, dataLoss),
-            unreadableValues,
-            recovery.skippedWrites);
+            unreadableValues);
     deferredDeletes =
         new DeferredDeletes(resources, writer, clientWrites, ticker::makeRoomForDeletes);
     health =
@@ -478,6 +481,11 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public void setValueSource(ValueSource source) {
     unreadableValues.setSource(source);
+  }
+
+  @Override
+  public void offerSkippedWrites(SkippedWriteSink sink) {
+    Futures.detachFuture(resources.loop, skippedWrites.offerWrites(sink));
   }
 
   @Override

@@ -24,6 +24,7 @@ import dev.weir.storage.log.SegmentReader;
 import dev.weir.storage.log.SegmentTable;
 import dev.weir.storage.log.SegmentTable.Segment;
 import dev.weir.storage.run.LostEntriesException;
+import dev.weir.storage.run.StoredRun;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -84,7 +85,6 @@ final class Recovery {
   /** The room for copies of staged values. Without it, the index refers to them in the log. */
   private long stagingQuotaBytes;
 
-  private boolean hasMergedSkippedWrite;
   private long nextSequence;
   private int lastLogSegmentId;
   private long replayedBytes;
@@ -111,7 +111,7 @@ final class Recovery {
         resources.changeStore.getFirstUnlistedSequence(resources.identity.incarnation());
     manifest.segments().forEach(segment -> resources.runs.skipSegmentId(segment.id()));
     dataLoss = new DataLossTracker(index, resources.runs);
-    skippedWrites = new SkippedWrites(resources, manifest);
+    skippedWrites = new SkippedWrites(resources, index);
     resources.lossListener = dataLoss::dropEntries;
   }
 
@@ -140,15 +140,14 @@ final class Recovery {
         // It may have held the last commit, whose loss leaves no gap in the sequences.
         dataLoss.recordLoss();
         dataLoss.damagedSegmentIds.add(segmentId);
-        skippedWrites.retainSegment(segmentId, refusals);
       }
     }
-    discardUnreferencedValues();
-    skippedWrites.mergeWrites(this::mergeSkippedWrite);
-    if (hasMergedSkippedWrite || resources.files.hasSkippedBlock()) {
+    if (resources.files.hasSkippedBlock()) {
+      skippedWrites.retainSegments(listExtendedSegmentIds(), refusals);
       dataLoss.recordLoss();
       nextSequence += SKIPPED_COMMIT_GAP;
     }
+    discardUnreferencedValues();
     if (dataLoss.getCorruptionCount() > 0) {
       index.summaries.values().forEach(summary -> summary.setWatermarkMs(0));
     }
@@ -216,6 +215,21 @@ final class Recovery {
           expectedBytes);
       dataLoss.recordLoss();
     }
+  }
+
+  /** Returns the segments of values and runs that were written to after the checkpoint. */
+  private IntList listExtendedSegmentIds() throws IOException {
+    Map<Integer, Long> checkpointedBytes =
+        manifest.segments().stream().collect(Collectors.toMap(Segment::id, Segment::fileBytes));
+    var segmentIds = new IntArrayList();
+    for (int segmentId : fileIds) {
+      if (!Addresses.isLogSegment(segmentId)
+          && resources.files.getFileBytes(segmentId)
+              > checkpointedBytes.getOrDefault(segmentId, 0L)) {
+        segmentIds.add(segmentId);
+      }
+    }
+    return segmentIds;
   }
 
   /** Cuts the value segments back to what the checkpoint and the replayed log know of. */
@@ -343,12 +357,16 @@ final class Recovery {
         byte[] body = frame.copyBody();
         KeyState delta = Rows.decodeState(body);
         if (!damagedRanges.isEmpty()) {
+          if (delta.versions().stream().anyMatch(this::isValueDamaged)) {
+            skippedWrites.addDelta(address);
+          }
           delta = discardDamagedVersions(delta);
           if (delta.equals(KeyState.EMPTY)) {
             return;
           }
         }
         if (!retainValueSegments(delta)) {
+          skippedWrites.addDelta(address);
           dataLoss.recordLoss();
           return;
         }
@@ -403,43 +421,6 @@ final class Recovery {
     }
   }
 
-  /**
-   * Ignores a write below the watermark, whose successor may be forgotten: all replicas hold one of
-   * the two, or the operator has acknowledged their loss.
-   */
-  private boolean mergeSkippedWrite(SkippedWrites.Write write) throws IOException {
-    PartitionKey key = write.key();
-    KeyState delta = write.delta();
-    long horizonMs =
-        delta.versions().stream()
-            .mapToLong(
-                it -> it.dot().actor().origin().isForeign() ? it.timestampMs() : it.horizonMs())
-            .max()
-            .orElse(0);
-    if (horizonMs < index.getWatermarkMs(key.partitionIndex())) {
-      return true;
-    }
-    stagingQuotaBytes -= RecordFormat.getLoadedBytes(delta);
-    if (stagingQuotaBytes <= 0) {
-      return false;
-    }
-    KeyState current;
-    try {
-      current = loadState(key);
-    } catch (RuntimeException e) {
-      index.errors.recordReadError(e);
-      return false;
-    }
-    replayDelta(new LoggedDelta(key, delta, write.address()), current);
-    if (!index.getCurrentState(key, current).equals(current)) {
-      hasMergedSkippedWrite = true;
-      index.changeLog.addChange(key.partitionIndex(), key.key(), delta);
-      convertFormat1Merge(key, current, delta, write.body());
-    }
-    awaitValueWriter();
-    return true;
-  }
-
   private void replayImport(ImportRecord imported) throws IOException {
     long runId = imported.stored().run.getId();
     resources.runs.skipRunId(runId);
@@ -447,6 +428,7 @@ final class Recovery {
     List<KeyEntry> entries = readImportedEntries(imported);
     if (entries == null) {
       LOG.error("dropped a damaged imported run for repair: runId={}", runId);
+      skippedWrites.addRunEntries(imported.stored(), 0, imported.stored().getLayout().entryCount());
       dataLoss.recordLoss();
       return;
     }
@@ -503,6 +485,10 @@ final class Recovery {
     try {
       return cached != null ? cached : resources.storedStates.readStates(List.of(key)).get(0);
     } catch (LostEntriesException e) {
+      StoredRun stored = resources.runs.findRun(e.runId);
+      if (stored != null) {
+        skippedWrites.addRunEntries(stored, e.firstIndex, e.endIndex);
+      }
       dataLoss.dropEntries(e);
       return loadState(key);
     }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Finds the logged deltas that were refused, before a replay reaches them. The replay cannot repeat
@@ -28,10 +29,10 @@ final class RefusalScan {
     }
   }
 
-  List<Long> listRefusedAddresses(int segmentId) {
+  List<Long> listRefusedAddresses(Set<Integer> segmentIds) {
     return refusedAddresses
         .longStream()
-        .filter(it -> Addresses.getSegmentId(it) == segmentId)
+        .filter(it -> segmentIds.contains(Addresses.getSegmentId(it)))
         .boxed()
         .toList();
   }

@@ -1,219 +1,251 @@
 package dev.weir.storage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.weir.core.codec.Codec;
+import dev.weir.core.migration.Format1Conversion;
+import dev.weir.core.migration.Format1Settings;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.SkippedWriteSink;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Version;
-import dev.weir.storage.RecordFormat.Frame;
-import dev.weir.storage.index.Manifest;
-import dev.weir.storage.index.PartitionKey;
-import dev.weir.storage.index.Rows;
+import dev.weir.storage.SkippedWriteReader.Write;
 import dev.weir.storage.io.ChecksummedFile;
+import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentFiles;
-import dev.weir.storage.log.SegmentReader;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import dev.weir.storage.run.StoredRun;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Retains the log segments in which a replay has skipped unreadable blocks, and lets each later
- * start merge the writes that have become readable.
+ * Retains the segments of the writes that a replay has dropped because of unreadable blocks. Each
+ * later process passes those that have become readable to a {@link SkippedWriteSink}.
  *
  * <p>Invariant: a retained segment is a hard link that no checkpoint lists, so no operation of the
- * store waits for it, and a failure to read it fails no start. The link is deleted only once a
- * checkpoint holds its writes. Used by the opening thread, and then by the event loop.
+ * store waits for it, and a failure to read it fails no start. The link is deleted only once the
+ * sink has accepted all its writes. Used by the opening thread, and then by the event loop.
  */
 final class SkippedWrites {
   private static final Logger LOG = LoggerFactory.getLogger(SkippedWrites.class);
+  private static final String RECORD_SUFFIX = ".record";
 
-  /** A logged delta, with the values that its segment holds. */
-  record Write(PartitionKey key, KeyState delta, byte[] body, long address) {}
+  /**
+   * What one replay has dropped.
+   *
+   * @param segmentIds the links that it needs
+   * @param blockAddresses the unreadable blocks
+   * @param deltaAddresses readable deltas whose values the replay did not find
+   * @param refusedAddresses refused deltas, whose refusal may be in a segment that is not retained
+   * @param runs each an encoded {@link StoredRun}, in which only the dropped entries are live
+   */
+  record SkipRecord(
+      Set<Integer> segmentIds,
+      List<Long> blockAddresses,
+      List<Long> deltaAddresses,
+      List<Long> refusedAddresses,
+      List<byte[]> runs) {
+    static final Codec<SkipRecord> CODEC = Codec.json(SkipRecord.class);
 
-  interface Merger {
-    /** Returns false if the write must be offered again by the next start. */
-    boolean mergeWrite(Write write) throws IOException;
+    static SkipRecord readFile(Path file) throws IOException {
+      return CODEC.fromBytes(ChecksummedFile.readContent(file));
+    }
   }
-
-  /** The refusal of a delta may be in a later segment, which is not retained. */
-  private record SkipRecord(List<Long> blockAddresses, List<Long> refusedAddresses) {}
-
-  private static final Codec<SkipRecord> CODEC = Codec.json(SkipRecord.class);
 
   private final StoreResources resources;
-  private final Manifest initialManifest;
-  private final IntList mergedSegmentIds = new IntArrayList();
+  private final KeyIndex index;
+  private final Path directory;
+  private final List<Path> earlierRecordFiles = new ArrayList<>();
+  private final List<Long> droppedDeltaAddresses = new ArrayList<>();
+  private final List<StoredRun> droppedRuns = new ArrayList<>();
 
-  SkippedWrites(StoreResources resources, Manifest initialManifest) {
+  /** Blocks. Keeps new segments from reusing the ids of retained ones. */
+  SkippedWrites(StoreResources resources, KeyIndex index) {
     this.resources = resources;
-    this.initialManifest = initialManifest;
-  }
-
-  private Path getAddressFile(int segmentId) {
-    return resources.files.getRetainedDirectory().resolve(segmentId + ".addresses");
-  }
-
-  /** Blocks. Retains the log segment if the replay has skipped a block of it. */
-  void retainSegment(int segmentId, RefusalScan refusals) {
-    List<Long> blockAddresses = resources.files.listSkippedBlocks(segmentId);
-    if (blockAddresses.isEmpty()) {
+    this.index = index;
+    directory = resources.files.getRetainedDirectory();
+    if (Files.notExists(directory)) {
       return;
     }
+    try {
+      earlierRecordFiles.addAll(listRecordFiles());
+      for (int segmentId : listRetainedIds()) {
+        if (Addresses.isRunSegment(segmentId)) {
+          resources.runs.skipSegmentId(segmentId);
+        } else if (!Addresses.isLogSegment(segmentId)) {
+          index.valueLog.skipSegmentId(segmentId);
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot list {}: {}", directory, e.toString());
+    }
+  }
+
+  private List<Path> listRecordFiles() throws IOException {
+    return DurableFiles.listFiles(directory).stream()
+        .filter(file -> file.toString().endsWith(RECORD_SUFFIX))
+        .toList();
+  }
+
+  private List<Integer> listRetainedIds() throws IOException {
+    try (SegmentFiles retained = resources.files.openRetainedSegments()) {
+      return retained.getInitialSegmentIds();
+    }
+  }
+
+  /** Records that the replay has dropped values of the delta at {@code address}. */
+  void addDelta(long address) {
+    droppedDeltaAddresses.add(address);
+  }
+
+  /**
+   * Records that the replay will drop the entries from {@code firstIndex} to {@code endIndex},
+   * exclusive.
+   */
+  void addRunEntries(StoredRun stored, int firstIndex, int endIndex) {
+    StoredRun copy = StoredRun.decode(stored.encode());
+    IntStream.range(0, firstIndex).forEach(copy::markDead);
+    IntStream.range(endIndex, copy.getLayout().entryCount()).forEach(copy::markDead);
+    droppedRuns.add(copy);
+  }
+
+  /**
+   * Blocks. Retains the segments of all that the replay has dropped.
+   *
+   * @param extendedSegmentIds the segments of values and runs that a skipped log record can refer
+   *     to
+   */
+  void retainSegments(Collection<Integer> extendedSegmentIds, RefusalScan refusals) {
+    List<Long> blockAddresses = resources.files.listSkippedBlocks();
+    var segmentIds = new TreeSet<Integer>();
+    Stream.concat(blockAddresses.stream(), droppedDeltaAddresses.stream())
+        .forEach(address -> segmentIds.add(Addresses.getSegmentId(address)));
+    if (segmentIds.stream().anyMatch(Addresses::isLogSegment)) {
+      segmentIds.addAll(extendedSegmentIds);
+    }
+    for (StoredRun stored : droppedRuns) {
+      stored.getLayout().listShares().forEach(share -> segmentIds.add(share.segmentId()));
+    }
+    segmentIds.retainAll(Set.copyOf(resources.files.getInitialSegmentIds()));
     byte[] content =
-        CODEC.toBytes(new SkipRecord(blockAddresses, refusals.listRefusedAddresses(segmentId)));
+        SkipRecord.CODEC.toBytes(
+            new SkipRecord(
+                segmentIds,
+                blockAddresses,
+                droppedDeltaAddresses,
+                refusals.listRefusedAddresses(segmentIds),
+                droppedRuns.stream().map(StoredRun::encode).toList()));
+    Path file = directory.resolve(UUID.randomUUID() + RECORD_SUFFIX);
     try {
-      Path link =
-          resources.reserve.callWithSpace(
-              () -> {
-                Path created = resources.files.retainSegment(segmentId);
-                ChecksummedFile.replaceContent(getAddressFile(segmentId), content);
-                return created;
-              });
-      LOG.error(
-          "skipped blockCount={} unreadable blocks of the log; a later start merges their writes"
-              + " from {} if it can read them",
-          blockAddresses.size(),
-          link);
-    } catch (IOException e) {
-      LOG.error("cannot retain the unreadable blocks of segmentId={}: {}", segmentId, e.toString());
-    }
-  }
-
-  /** Blocks. Passes the readable writes that earlier replays have skipped to {@code merger}. */
-  void mergeWrites(Merger merger) throws IOException {
-    if (Files.notExists(resources.files.getRetainedDirectory())) {
-      return;
-    }
-    SegmentFiles retained;
-    try {
-      retained = resources.files.openRetainedSegments();
-    } catch (IOException e) {
-      LOG.warn("cannot list {}: {}", resources.files.getRetainedDirectory(), e.toString());
-      return;
-    }
-    try (retained) {
-      for (int segmentId : retained.getInitialSegmentIds()) {
-        if (initialManifest.replayStart().isReplayed(segmentId)
-            && resources.files.getInitialSegmentIds().contains(segmentId)) {
-          if (resources.files.listSkippedBlocks(segmentId).isEmpty()) {
-            mergedSegmentIds.add(segmentId); // This replay has read all of it.
-          }
-        } else {
-          mergeSegment(retained, segmentId, merger);
-        }
-      }
-    }
-  }
-
-  private void mergeSegment(SegmentFiles retained, int segmentId, Merger merger)
-      throws IOException {
-    var writes = new ArrayList<Write>();
-    boolean isComplete = false;
-    try {
-      SkipRecord skipped = CODEC.fromBytes(ChecksummedFile.readContent(getAddressFile(segmentId)));
-      if (skipped.blockAddresses().stream().anyMatch(retained::isBlockReadable)) {
-        retained.runReplay(() -> writes.addAll(readWrites(retained, segmentId, skipped)));
-        isComplete = retained.listSkippedBlocks(segmentId).isEmpty();
-      }
-    } catch (IOException e) {
-      LOG.warn("cannot read the retained segmentId={}: {}", segmentId, e.toString());
-    }
-    for (Write write : writes) {
-      isComplete &= merger.mergeWrite(write);
-    }
-    if (isComplete) {
-      mergedSegmentIds.add(segmentId);
-    } else {
-      LOG.warn(
-          "segmentId={} in {} still has writes that no start has merged",
-          segmentId,
-          resources.files.getRetainedDirectory());
-    }
-  }
-
-  /** Returns the writes whose delta or values overlap a skipped block. */
-  private List<Write> readWrites(SegmentFiles retained, int segmentId, SkipRecord skipped)
-      throws IOException {
-    NavigableSet<Long> blockAddresses = new TreeSet<>(skipped.blockAddresses());
-    var refusedAddresses = new TreeSet<>(skipped.refusedAddresses());
-    Long2ObjectMap<byte[]> valuesByAddress = new Long2ObjectOpenHashMap<>();
-    var writes = new ArrayList<Write>();
-    var reader = new SegmentReader(retained, resources.format);
-    reader.seek(Addresses.of(segmentId, 0));
-    while (reader.skipToIntactFrame(RecordFormat::isPayloadPrefix) || reader.nextCommit()) {
-      for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
-        Frame frame = RecordFormat.decodeFrame(payload);
-        long address = reader.getFrameAddress();
-        switch (frame.type()) {
-          case RecordFormat.VALUE, RecordFormat.STAGED_VALUE, RecordFormat.HISTORY_VALUE ->
-              valuesByAddress.put(address, frame.copyBody());
-          case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
-          case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
-            long startAddress = valuesByAddress.keySet().longStream().min().orElse(address);
-            Long blockAddress = blockAddresses.lower(Addresses.of(segmentId, reader.getOffset()));
-            if (blockAddress != null && blockAddress + Addresses.BLOCK_BYTES > startAddress) {
-              byte[] body = frame.copyBody();
-              KeyState delta = attachValues(Rows.decodeState(body), valuesByAddress);
-              writes.add(new Write(frame.owner(), delta, body, address));
+      resources.reserve.callWithSpace(
+          () -> {
+            for (int segmentId : segmentIds) {
+              resources.files.retainSegment(segmentId);
             }
-            valuesByAddress.clear();
-          }
-          default -> {}
-        }
-      }
+            ChecksummedFile.replaceContent(file, content);
+            return file;
+          });
+      LOG.error(
+          "skipped blockCount={} unreadable blocks; a later start merges their writes from"
+              + " segmentIds={} in {} if it can read them",
+          blockAddresses.size(),
+          segmentIds,
+          directory);
+    } catch (IOException e) {
+      LOG.error("cannot retain the skipped writes of segmentIds={}: {}", segmentIds, e.toString());
     }
-    writes.removeIf(write -> refusedAddresses.contains(write.address()));
-    return writes;
   }
 
-  /** Omits the versions whose values are damaged or in a value segment. */
-  private static KeyState attachValues(KeyState delta, Long2ObjectMap<byte[]> valuesByAddress) {
-    return delta
-        .discardVersions(
-            delta.versions().stream()
-                .filter(version -> version.kind() == Version.Kind.VALUE)
-                .filter(version -> !valuesByAddress.containsKey(version.location()))
-                .map(Version::dot)
-                .collect(Collectors.toSet()))
-        .mapVersions(
-            version -> {
-              byte[] value = valuesByAddress.get(version.location());
-              return value == null ? version : version.withValue(value);
-            });
+  /** Passes the readable writes that earlier replays have dropped to {@code sink}. */
+  CompletableFuture<Void> offerWrites(SkippedWriteSink sink) {
+    return Futures.forEachItem(
+        resources.loop,
+        earlierRecordFiles,
+        1,
+        file ->
+            offerRecord(file, sink)
+                .exceptionally(
+                    failure -> {
+                      LOG.warn(
+                          "the writes of {} stay until the next start: {}",
+                          file,
+                          resources.translateFailure(failure).getMessage());
+                      return null;
+                    }));
   }
 
-  /** Deletes the merged segments if {@code durableManifest} is of a checkpoint of this process. */
-  void deleteMergedSegments(Manifest durableManifest) {
-    if (mergedSegmentIds.isEmpty()
-        || durableManifest.generation() == initialManifest.generation()) {
-      return;
-    }
-    int[] segmentIds = mergedSegmentIds.toIntArray();
-    mergedSegmentIds.clear();
-    resources
-        .fileThread
-        .run(
-            () -> {
-              for (int segmentId : segmentIds) {
-                resources.files.deleteRetainedSegment(segmentId);
-                Files.deleteIfExists(getAddressFile(segmentId));
+  private CompletableFuture<Void> offerRecord(Path file, SkippedWriteSink sink) {
+    return resources
+        .skippedWriteThread
+        .call(() -> new SkippedWriteReader(resources, SkipRecord.readFile(file)))
+        .thenCompose(
+            reader ->
+                Futures.repeatUntilDone(resources.loop, () -> offerPage(reader, sink))
+                    .whenComplete(
+                        (unused, failure) -> resources.skippedWriteThread.execute(reader::close)))
+        .thenCompose(unused -> resources.skippedWriteThread.run(() -> deleteRecord(file)));
+  }
+
+  /** Returns whether {@code reader} had no further write. */
+  private CompletableFuture<Boolean> offerPage(SkippedWriteReader reader, SkippedWriteSink sink) {
+    return resources
+        .skippedWriteThread
+        .call(reader::readPage)
+        .exceptionallyCompose(failure -> failedFuture(resources.translateFailure(failure)))
+        .thenCompose(
+            writes -> {
+              if (writes.isEmpty()) {
+                return completedFuture(true);
               }
-            })
-        .exceptionally(
-            failure -> {
-              LOG.warn("a merged segment stays until the next start: {}", failure.getMessage());
-              return null;
+              Map<Integer, List<KeyEntry>> deltasByPartition = new TreeMap<>();
+              for (Write write : writes) {
+                deltasByPartition
+                    .computeIfAbsent(write.key().partitionIndex(), unused -> new ArrayList<>())
+                    .add(new KeyEntry(write.key().key(), convertDelta(write)));
+              }
+              return Futures.awaitAll(
+                      deltasByPartition.entrySet().stream()
+                          .map(it -> sink.mergeWrites(it.getKey(), it.getValue()))
+                          .toList())
+                  .thenApply(unused -> false);
             });
+  }
+
+  private KeyState convertDelta(Write write) {
+    return write.isFormat1()
+        ? new Format1Conversion(
+                index.getWatermarkMs(write.key().partitionIndex()),
+                Format1Settings.getGraceMs(resources.settings))
+            .convertState(write.delta())
+        : write.delta();
+  }
+
+  /** Blocks. Deletes the record {@code file}, and the links that no other record needs. */
+  private void deleteRecord(Path file) throws IOException {
+    Files.delete(file);
+    var unusedIds = new HashSet<>(listRetainedIds());
+    for (Path otherFile : listRecordFiles()) {
+      unusedIds.removeAll(SkipRecord.readFile(otherFile).segmentIds());
+    }
+    for (int segmentId : unusedIds) {
+      resources.files.deleteRetainedSegment(segmentId);
+    }
+    LOG.info("merged the writes that a replay had skipped, and deleted segmentIds={}", unusedIds);
   }
 }

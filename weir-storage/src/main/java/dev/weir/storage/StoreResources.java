@@ -100,6 +100,10 @@ final class StoreResources implements AutoCloseable {
 
   final IoExecutor importThread;
   final IoExecutor fileThread;
+
+  /** Its reads of bad sectors can take seconds, so no other work shares it. */
+  final IoExecutor skippedWriteThread;
+
   final IndexDatabase database;
   final RunTable runs;
   final StoredStates storedStates;
@@ -168,6 +172,7 @@ final class StoreResources implements AutoCloseable {
     mergeThread =
         createExecutor("merge", 1, ThreadClass.BATCH, backgroundMailbox, errors::recordReadError);
     BlockCodec.loadNativeLibrary();
+    skippedWriteThread = createBackgroundExecutor("skipped-writes", 1);
     importThread =
         createExecutor("import", 1, ThreadClass.BATCH, backgroundMailbox, errors::recordReadError);
     fileThread = createExecutor("files", 2);

@@ -22,7 +22,6 @@ final class StoreTicker {
   private final BadSectorCheck badSectorCheck;
   private final DamagedSegmentsFile damagedSegments;
   private final UnreadableValues unreadableValues;
-  private final SkippedWrites skippedWrites;
   private volatile boolean isStopped;
 
   StoreTicker(
@@ -38,8 +37,7 @@ final class StoreTicker {
       SegmentFileCheck fileCheck,
       BadSectorCheck badSectorCheck,
       DamagedSegmentsFile damagedSegments,
-      UnreadableValues unreadableValues,
-      SkippedWrites skippedWrites) {
+      UnreadableValues unreadableValues) {
     this.resources = resources;
     this.index = index;
     this.log = log;
@@ -53,7 +51,6 @@ final class StoreTicker {
     this.badSectorCheck = badSectorCheck;
     this.damagedSegments = damagedSegments;
     this.unreadableValues = unreadableValues;
-    this.skippedWrites = skippedWrites;
   }
 
   void handleSealedCommit() {
@@ -88,7 +85,6 @@ final class StoreTicker {
       unreadableValues.startReplacement();
       badSectorCheck.startCheck();
       damagedSegments.saveIfChanged();
-      skippedWrites.deleteMergedSegments(checkpointer.getDurableManifest());
       fileCheck.startCheck(checkpointer.getDurableManifest().segments());
       startReclamation();
       resources.loop.scheduleMillis(

@@ -14,6 +14,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.storage.index.Rows;
+import dev.weir.storage.log.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs whose values go to value segments before their deltas are logged. */
 class BulkWritesTest extends StoreTestBase {
@@ -89,6 +92,26 @@ class BulkWritesTest extends StoreTestBase {
       fixture.verifyKeys(0, 2000, BulkWritesTest::createMixedPut);
     }
     fixture.verifySummary(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 5, 9})
+  void keepsValuesWhoseRecordsAreUnreadableDuringWholeStart(int blockIndex) throws IOException {
+    assertResults(startRepair(0, 500, BulkWritesTest::createMixedPut), ApplyResult.DURABLE);
+    fixture.isRedundant = false;
+    fixture.disk.badSectorOffsets.put(
+        fixture.listSegments(".log").get(0), blockIndex * Addresses.BLOCK_BYTES);
+    fixture.restart();
+    assertThat(fixture.scanPartition(0)).hasSizeLessThan(500);
+    assertResults(startRepair(500, 700, BulkWritesTest::createMixedPut), ApplyResult.DURABLE);
+    fixture.writeCheckpoint();
+    fixture.disk.badSectorOffsets.clear();
+
+    fixture.restart();
+
+    fixture.verifyKeys(0, 700, BulkWritesTest::createMixedPut);
+    fixture.verifySummary(0);
+    assertThat(fixture.store.resources.files.getRetainedDirectory()).isEmptyDirectory();
   }
 
   @Test

@@ -10,6 +10,8 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
+import dev.weir.core.store.SkippedWriteSink;
+import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -711,7 +713,6 @@ class CorruptionTest extends StoreTestBase {
 
     fixture.verifyKeys(0, 100, StoreTestBase::createFirstPut);
     fixture.verifySummary(0);
-    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
   }
 
   @Test
@@ -730,7 +731,7 @@ class CorruptionTest extends StoreTestBase {
     fixture.isRedundant = false;
     Path file = makeValueUnreadable(4);
     Path link = fixture.store.resources.files.getRetainedDirectory().resolve(file.getFileName());
-    fixture.disk.badSectorOffsets.put(link, fixture.disk.badSectorOffsets.get(file));
+    fixture.linkBadSectors();
     fixture.restart();
     fixture.writeKeys(5, 100, StoreTestBase::createFirstPut);
     fixture.loop.execute(fixture.store::confirmRepair);
@@ -749,28 +750,67 @@ class CorruptionTest extends StoreTestBase {
 
     fixture.restart();
 
-    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
     fixture.verifyKeys(4, 100, StoreTestBase::createFirstPut);
-    fixture.restartAfterPowerLoss();
-    fixture.writeCheckpoint();
-    StoreFixture.waitUntil(() -> Files.notExists(link));
+    assertThat(link).doesNotExist();
     fixture.restartAfterPowerLoss();
     fixture.verifyKeys(4, 100, StoreTestBase::createFirstPut);
     fixture.verifySummary(0);
   }
 
   @Test
-  void ignoresSkippedWriteBelowTheWatermark() throws IOException {
+  void leavesTheMergeOfASkippedWriteToTheSink() throws IOException {
     Path link = skipBlockAndRemoveSegment();
-    fixture.setWatermarkMs(createFirstPut(4).versions().get(0).timestampMs() + 1);
+    fixture.skippedWriteSink = (partitionIndex, deltas) -> CompletableFuture.completedFuture(null);
     fixture.disk.badSectorOffsets.clear();
 
     fixture.restart();
 
     assertThat(fixture.read(0, getKey(4))).isEqualTo(KeyState.EMPTY);
     assertThat(fixture.getStatus().corruptionCount()).isZero();
+    assertThat(link).doesNotExist();
+  }
+
+  @Test
+  void keepsSkippedWriteUntilTheSinkAcceptsIt() throws IOException {
+    skipBlockAndRemoveSegment();
+    SkippedWriteSink mergingSink = fixture.skippedWriteSink;
+    fixture.skippedWriteSink =
+        (partitionIndex, deltas) -> CompletableFuture.failedFuture(new StoreException("refused"));
+    fixture.disk.badSectorOffsets.clear();
+    fixture.restart();
     fixture.writeCheckpoint();
-    StoreFixture.waitUntil(() -> Files.notExists(link));
+    fixture.skippedWriteSink = mergingSink;
+
+    fixture.restart();
+
+    fixture.verifyKeys(4, 100, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void blockThatNeverRecoversMakesNoLaterStartReportALoss() throws IOException {
+    writeSeparateCommits(5);
+    fixture.isRedundant = false;
+    Path file = makeValueUnreadable(2);
+    Path link = fixture.store.resources.files.getRetainedDirectory().resolve(file.getFileName());
+    fixture.linkBadSectors();
+    fixture.diskListener = disk -> disk.badByteCount = 2 * Addresses.BLOCK_BYTES + 1;
+    fixture.restart();
+    assertThat(fixture.read(0, getKey(4))).isEqualTo(KeyState.EMPTY);
+    fixture.loop.execute(fixture.store::confirmRepair);
+    fixture.writeCheckpoint();
+    fixture.diskListener = disk -> {};
+
+    for (int start = 0; start < 2; start++) {
+      fixture.restart();
+
+      assertThat(fixture.getStatus().corruptionCount()).isZero();
+      assertThat(fixture.store.getRecoveredPosition()).isNotEqualTo(LogPosition.EMPTY);
+      assertThat(link).exists();
+      fixture.verifyKeys(4, 5, StoreTestBase::createFirstPut);
+      List<KeyEntry> hint = List.of(new KeyEntry(getKey(4), fixture.read(0, getKey(4))));
+      assertThat(fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, hint))).isOne();
+      fixture.writeCheckpoint();
+    }
   }
 
   @Test

@@ -51,6 +51,9 @@ final class FaultyDisk implements ChannelOpener {
   /** The offset of a sector in each file that no read can pass. */
   final Map<Path, Integer> badSectorOffsets = new ConcurrentHashMap<>();
 
+  /** The length of the unreadable range at each of {@link #badSectorOffsets}. */
+  volatile int badByteCount = 1;
+
   private final Set<Path> syncedEntries = new HashSet<>();
 
   /** For each entry that a failed directory sync dropped, a hard link that identifies its file. */
@@ -191,10 +194,12 @@ final class FaultyDisk implements ChannelOpener {
 
     @Override
     public int read(ByteBuffer target, long readPosition) throws IOException {
-      long distance = badSectorOffsets.getOrDefault(file, -1) - readPosition;
+      Integer badOffset = badSectorOffsets.get(file);
       if (isReadFailing
           || readFault.getAsBoolean()
-          || (distance >= 0 && distance < target.remaining())) {
+          || (badOffset != null
+              && badOffset + badByteCount > readPosition
+              && badOffset < readPosition + target.remaining())) {
         throw new IOException("Input/output error");
       }
       int byteCount = delegate.read(target, readPosition);

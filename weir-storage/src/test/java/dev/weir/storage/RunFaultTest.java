@@ -37,7 +37,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunFaultTest extends RunTestBase {
   private enum Damage {
@@ -266,13 +265,37 @@ class RunFaultTest extends RunTestBase {
   }
 
   @Test
-  @ExpectedToFail("ST-33: a replay drops the keys of a run's unreadable block after the timeout")
   void keepsRunThatIsUnreadableDuringWholeStart() throws IOException {
     skipBlockOfRun();
     fixture.writeCheckpoint();
 
     restartWithReadableDisk();
 
+    verifyStore();
+  }
+
+  @Test
+  void keepsSkippedRunAfterItsSegmentsAreFreed() throws IOException {
+    skipBlockOfRun();
+    Path retainedDirectory = fixture.store.resources.files.getRetainedDirectory();
+    List<Path> runFiles = fixture.listSegments(".runs");
+    fixture.linkBadSectors();
+    fixture.isRedundant = true;
+    fixture.writeCheckpoint();
+    fixture.restart();
+    for (int i = 0; i < 3; i++) {
+      fixture.runMaintenance();
+      fixture.writeCheckpoint();
+    }
+    assertThat(runFiles).anyMatch(Files::notExists);
+    fixture.restart();
+    flushReports(1, 3);
+
+    restartWithReadableDisk();
+
+    assertThat(retainedDirectory).isEmptyDirectory();
+    verifyStore();
+    fixture.restartAfterPowerLoss();
     verifyStore();
   }
 

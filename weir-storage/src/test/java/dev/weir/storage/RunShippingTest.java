@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ships the runs of a second store to the store of the fixture. */
 class RunShippingTest extends RunTestBase {
@@ -116,7 +115,6 @@ class RunShippingTest extends RunTestBase {
   }
 
   @Test
-  @ExpectedToFail("ST-33: a replay that skips the record of an import removes its run")
   void keepsImportedRunWhoseRecordIsUnreadableDuringWholeStart() throws IOException {
     assertThat(shipRuns()).isEqualTo(expected.size());
     fixture.isRedundant = false;
@@ -130,6 +128,28 @@ class RunShippingTest extends RunTestBase {
     fixture.restart();
 
     verifyStore();
+  }
+
+  @Test
+  void keepsImportedRunThatIsUnreadableDuringWholeStart() throws IOException {
+    assertThat(shipRuns()).isEqualTo(expected.size());
+    fixture.isRedundant = false;
+    long address = listRuns().get(0).getLayout().directory().address();
+    String fileName = "%010d.runs".formatted(Addresses.getSegmentId(address));
+    fixture.disk.badSectorOffsets.put(
+        fixture.directory.resolve("segments").resolve(fileName), Addresses.getOffset(address));
+    fixture.restart();
+    assertThat(countKeys()).isLessThan(expected.size());
+    fixture.writeCheckpoint();
+    fixture.disk.badSectorOffsets.clear();
+
+    fixture.restart();
+
+    verifyStore();
+  }
+
+  private long countKeys() {
+    return fixture.loop.get(() -> fixture.store.getKeyCount(0));
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.SkippedWriteSink;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
@@ -61,6 +62,7 @@ final class StoreFixture implements AutoCloseable {
   LogStore store;
   Consumer<LogStore.Start> startListener = start -> {};
   Consumer<FaultyDisk> diskListener = newDisk -> {};
+  SkippedWriteSink skippedWriteSink = this::mergeSkippedWrites;
   private long seed;
 
   StoreFixture(Path directory, long seed) {
@@ -93,6 +95,22 @@ final class StoreFixture implements AutoCloseable {
           .getBadSectors()
           .confirmRedundancy(System.nanoTime() + TimeUnit.DAYS.toNanos(1));
     }
+    loop.call(() -> store.skippedWrites.offerWrites(skippedWriteSink));
+  }
+
+  private CompletableFuture<Void> mergeSkippedWrites(int partitionIndex, List<KeyEntry> deltas) {
+    var result = new CompletableFuture<ApplyResult>();
+    store.applyRepairs(partitionIndex, deltas, Origin.REPAIR, result::complete);
+    return result.thenAccept(it -> assertThat(it).isEqualTo(ApplyResult.DURABLE));
+  }
+
+  /** {@link FaultyDisk} goes by paths, so this repeats the bad sectors for their retained links. */
+  void linkBadSectors() {
+    Path retainedDirectory = store.resources.files.getRetainedDirectory();
+    Map.copyOf(disk.badSectorOffsets)
+        .forEach(
+            (file, offset) ->
+                disk.badSectorOffsets.put(retainedDirectory.resolve(file.getFileName()), offset));
   }
 
   void restartAfterPowerLoss() throws IOException {

@@ -12,6 +12,7 @@ import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.RepairCounters;
+import dev.weir.core.repair.sync.SkippedWriteMerger;
 import dev.weir.core.repair.sync.SyncSource;
 import dev.weir.core.repair.watermark.CollectionHolds;
 import dev.weir.core.repair.watermark.Watermarks;
@@ -86,6 +87,7 @@ public final class Repair {
     exchange.start();
     catchUpMeter.start();
     new Backfill(context, sync).start();
+    context.store().offerSkippedWrites(new SkippedWriteMerger(context, sync, catchUp::isCaughtUp));
   }
 
   /** A replica owes reads every acknowledged write, also after a pause that kept it caught up. */

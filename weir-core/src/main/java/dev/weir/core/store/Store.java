@@ -366,6 +366,12 @@ public interface Store {
   default void setValueSource(ValueSource source) {}
 
   /**
+   * Starts passing to {@code sink} the writes that an earlier start could not read, if they have
+   * become readable. The store does not merge them itself.
+   */
+  default void offerSkippedWrites(SkippedWriteSink sink) {}
+
+  /**
    * {@code lossRisks} lists the reasons why this store may hold the last copy of a write. It gives
    * up unreadable data while there is none.
    */

@@ -15,6 +15,7 @@ import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.PurgeRule;
 import dev.weir.core.store.RunStore;
 import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.SkippedWriteSink;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
@@ -33,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +72,7 @@ public final class MemoryStore implements Store {
   /** A tenth of the default heap lets tests reach the limits with little data. */
   private final ValueBudget valueBudget = new ValueBudget(/* heapBytes= */ 64 << 20);
 
+  private @Nullable SkippedWriteSink skippedWriteSink;
   private long peakLoadBytes;
   private ExpiryTime expiryTime = ExpiryTime.NONE;
   private ReadTime readTime = ReadTime.INITIAL;
@@ -442,6 +445,16 @@ public final class MemoryStore implements Store {
   @Override
   public void setPurgeTimeMs(int partitionIndex, long timeMs) {
     purgeTimesMs.put(partitionIndex, timeMs);
+  }
+
+  @Override
+  public void offerSkippedWrites(SkippedWriteSink sink) {
+    skippedWriteSink = sink;
+  }
+
+  /** This store skips no write, so tests offer their own. */
+  public SkippedWriteSink getSkippedWriteSink() {
+    return Objects.requireNonNull(skippedWriteSink);
   }
 
   @Override

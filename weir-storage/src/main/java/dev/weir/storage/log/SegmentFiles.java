@@ -178,8 +178,11 @@ public final class SegmentFiles implements AutoCloseable {
     return opener.getFreeBytes(directory);
   }
 
+  /** Leaves a retained segment whole. */
   public void truncateSegment(int segmentId, long fileBytes) throws IOException {
-    getChannel(segmentId).truncate(fileBytes);
+    if (!isRetained(segmentId)) {
+      getChannel(segmentId).truncate(fileBytes);
+    }
   }
 
   /** Returns the size of a log segment's file before this process wrote to it. Does not block. */
@@ -362,9 +365,9 @@ public final class SegmentFiles implements AutoCloseable {
     return !skippedAddresses.isEmpty();
   }
 
-  /** Returns the addresses of the segment's blocks that {@link #runReplay} has skipped. */
-  public List<Long> listSkippedBlocks(int segmentId) {
-    return skippedAddresses.stream().filter(it -> Addresses.getSegmentId(it) == segmentId).toList();
+  /** Returns the addresses of the blocks that {@link #runReplay} has skipped. */
+  public List<Long> listSkippedBlocks() {
+    return List.copyOf(skippedAddresses);
   }
 
   public Path getRetainedDirectory() {
@@ -376,13 +379,14 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   /**
-   * Returns a hard link of the segment in {@link #getRetainedDirectory}, which the caller syncs.
+   * Creates a hard link of the segment in {@link #getRetainedDirectory}, which the caller syncs.
    * While it exists, the segment's file is neither recycled nor truncated.
    */
-  public Path retainSegment(int segmentId) throws IOException {
+  public void retainSegment(int segmentId) throws IOException {
     DurableFiles.createDirectories(getRetainedDirectory());
-    Path link = getRetainedPath(segmentId);
-    return Files.exists(link) ? link : Files.createLink(link, getPath(segmentId));
+    if (!isRetained(segmentId)) {
+      Files.createLink(getRetainedPath(segmentId), getPath(segmentId));
+    }
   }
 
   private boolean isRetained(int segmentId) {

@@ -176,10 +176,22 @@ public final class PartitionSync {
       NodeId owner, int partitionIndex, List<Key> keys) {
     return keys.isEmpty()
         ? CompletableFuture.completedFuture(List.of())
-        : getPuller(WorkClass.HANDOFF)
-            .getSource(owner)
-            .lookUpKeys(partitionIndex, WorkClass.HANDOFF, keys)
-            .thenApply(SyncProtocol.LookupResponse::keyStates);
+        : lookUpKeys(owner, partitionIndex, keys).thenApply(SyncProtocol.LookupResponse::keyStates);
+  }
+
+  CompletableFuture<SyncProtocol.LookupResponse> lookUpKeys(
+      NodeId owner, int partitionIndex, List<Key> keys) {
+    return getPuller(WorkClass.HANDOFF)
+        .getSource(owner)
+        .lookUpKeys(partitionIndex, WorkClass.HANDOFF, keys);
+  }
+
+  /** Durably merges {@code deltas}, which have their values, as if this node had fetched them. */
+  CompletableFuture<Void> applyOwnEntries(int partitionIndex, List<KeyEntry> deltas) {
+    Puller puller = getPuller(WorkClass.HANDOFF);
+    SourceClient self = puller.getSource(context.node().selfId());
+    return puller.fetcher.applyEntries(
+        new EntryFetcher.Target(self, partitionIndex, WorkClass.HANDOFF), deltas);
   }
 
   /**
