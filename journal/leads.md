@@ -38,7 +38,6 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 
 - Three released Java clients had failures in a heavy `multiGet`, with no control on 0.4.0 nodes. The client of 0.2.0 still gets CL-64's unknown outcome.
 - In `SaturatedLoopTest`, hints are not deleted while two of their owners stay cooled down, although all owners confirm offers ([CK-11](bugs/CK-11.md)).
-- Seed 820003432 fails on 55c9dbb8: after a forced removal and an aborted transfer, a write got `UNAVAILABLE` beside two healthy nodes.
 - A cluster with members of 0.4.0 was not `HEALTHY` 60 s after random faults, once and without a control. Its copies were equal at 89 s.
 - Under a leader of 0.4.0, a restoration's target stops at 80%, discards its copy and starts again without a pause.
 - A restarted replica with free space may stop purging while its peer continues. One whose partners are dead and full has no source for its purge.
@@ -49,4 +48,3 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - In the script of [ME-46](bugs/ME-46.md), the key count still rose by 750 a second after the watermark had resumed.
 - Once, on a host at a load average of 130, 177 of 500 reads got `UNAVAILABLE` just after `dead_host_cannot_be_replaced.py` had seen `HEALTHY`.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
-- If one block of a retained segment never recovers, each start merges its other blocks again. For a hint or a moved partition, every clean restart may then count as a lost disk.

@@ -17,7 +17,7 @@ a removal modifies the directory, and a running process syncs its log in each wa
 A clock that was already fast under the former release made it remove such segments itself, which no later start can tell from an expiry. A copy that resets the file times under a fast clock leaves the same state.
 A segment that expires in the minute after the stop, and is then lost, passes for expired if its loss modified the directory after that expiry by the host's clock.
 
-**Tests.** `CorruptionTest.reportsLostSegmentWhenWallClockIsFast` failed before the fix. `KeyStateTest.copyWithPayloadWinsInEitherOrder` covers the merge. `reportsLostSegmentOfFormat2WhenWallClockIsFast` failed before the second fix. Its store now has the file times of a process that stopped before the expiry; with the former times, a correct removal leaves the same state. That case remains as the expected failure `…InADirectoryThatWasCopiedUnderAFastClock`.
+**Tests.** `CorruptionTest.reportsLostSegmentWhenWallClockIsFast` failed before the fix. `KeyStateTest.copyWithPayloadWinsInEitherOrder` covers the merge. `reportsLostSegmentOfFormat2WhenWallClockIsFast` failed before the second fix. Its store now has the file times of a process that stopped before the expiry, and in that form it fails too if recovery goes by the wall clock alone; with the former times, a correct removal leaves the same state. That case remains as the expected failure `…InADirectoryThatWasCopiedUnderAFastClock`.
 `fast_clock_hides_lost_segment.py` passes, also with `--upgrade`.
 
 **Cost.** See ST-1. A former process that removed a segment while it could not write its log for a minute causes a needless catch-up.

@@ -33,25 +33,32 @@ That proof does not depend on a control read, so it also works without direct I/
 The mistake was to make checkpoints, which every write needs, depend on other nodes.
 
 *The fix.* Invariant: nothing waits for a skipped block, and its bytes stay. `SkippedWrites` keeps a hard link of the log segment outside the manifest, with the addresses of its skipped blocks and refused deltas.
-Each later start reads those blocks once, and merges the writes that overlap them. If that changes a key, the start reports a loss, so the node passes the write on as an old disk does.
-A gap in the commit sequence makes a replay before the next checkpoint report it too. The link is deleted after that checkpoint.
+After each later start, the node reads those blocks once, and merges the writes that overlap them. A gap in the commit sequence makes a replay before the next checkpoint report a loss, so the node passes its writes on as an old disk does.
 
-A write below its partition's watermark is ignored, since its successor may be forgotten. A `DATA_LOSS` stops the watermark, so a last copy stays above it until the operator acknowledges the loss.
-A hint has no watermark on its fallback, and neither has a copy that is catching up after a loss. Such a write can return a value whose successor is forgotten, as an old directory can ([ME-1](ME-1.md)).
+A write is ignored once a replica is complete to it, since its successor may be forgotten. A `DATA_LOSS` stops the complete times, so a last copy stays above them until the operator acknowledges the loss.
+The first version merged during the start, by the store's own watermark, and caused [ST-49](ST-49.md).
 
 | Option for the start | Why not |
 |---|---|
 | Refuse all operations until the proof | After a power loss, the peers need a sync from this node before they can give it. |
 | Give the block up once the state cache is full | Load would decide whether a last copy survives. |
-| Read the link while the node runs | Each failed read can stall the device for seconds, for as long as the sector is bad. |
+| Read the link repeatedly while the node runs | Each failed read can stall the device for seconds, for as long as the sector is bad. |
 | Delete the link once the data loss check lists no risk | A peer's catch-up from this node would pass for the proof. |
 | Keep the entries of a run's unreadable block, and skip the delta that needs it | The replicas would differ in a key that this node cannot list, so catch-up and the proof could wait for each other. |
 
-`CorruptionTest.keepsLastCopyThatIsUnreadableDuringWholeStart` and `mergesSkippedWriteAfterCheckpointsAndRestarts` fail without the merge, and `ignoresSkippedWriteBelowTheWatermark` without the watermark's check.
-The script is `unreadable_log_at_start_loses_last_copies.py`. A sector that never recovers keeps one log segment on the disk until the operator deletes it.
+`CorruptionTest.keepsLastCopyThatIsUnreadableDuringWholeStart` and `mergesSkippedWriteAfterCheckpointsAndRestarts` fail without the merge.
+The script is `unreadable_log_at_start_loses_last_copies.py`. A sector that never recovers keeps the retained files on the disk until the operator deletes them.
 
-*What remains.* Only values in the log are recovered. A replay still drops the keys of a run's block that it cannot read, and the run or the value segment that only a skipped record refers to.
-`RunFaultTest.keepsRunThatIsUnreadableDuringWholeStart` and `RunShippingTest.keepsImportedRunWhoseRecordIsUnreadableDuringWholeStart` are the expected failures. The undone attempt passed both.
+*Runs and bulk repair.* At first only values in the log were recovered. The record of a start now also has a copy of each run whose entries the replay drops, in which only those entries are live, and the addresses of deltas whose value segment it did not find.
+It links that run's segments. After a skipped log block it also links every segment of values or runs that has grown since the checkpoint, since the block may refer to any of them. A linked file is not truncated, and its id is not reused.
+The store still drops the entries at once, so no checkpoint waits. They return as ordinary writes under the rule of ST-49.
+
+`RunFaultTest.keepsRunThatIsUnreadableDuringWholeStart`, `RunShippingTest.keepsImportedRunWhoseRecordIsUnreadableDuringWholeStart` and `keepsImportedRunThatIsUnreadableDuringWholeStart`, and all 5 cases of `BulkWritesTest.keepsValuesWhoseRecordsAreUnreadableDuringWholeStart` failed before.
+`RunFaultTest.keepsSkippedRunAfterItsSegmentsAreFreed` covers the links. No script covers runs on real processes.
+
+*What remains.* The loss of both disks of a `HINTED` write raises no `DATA_LOSS`, so the watermark passes its last copy after about the grace period. `SkippedWriteTest.lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt` is the expected failure.
+The replicas then have no trace of the key, as when the other holder has delivered the write and its successor is forgotten. Merging would be right in the first history, which needs two disk faults, and ST-49 in the second, which needs one.
+A durable record of lost fallbacks could tell them apart, and was not tried.
 
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
 `RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.

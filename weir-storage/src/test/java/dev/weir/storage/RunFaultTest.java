@@ -293,8 +293,8 @@ class RunFaultTest extends RunTestBase {
 
     restartWithReadableDisk();
 
-    assertThat(retainedDirectory).isEmptyDirectory();
     verifyStore();
+    assertThat(retainedDirectory).isEmptyDirectory();
     fixture.restartAfterPowerLoss();
     verifyStore();
   }
