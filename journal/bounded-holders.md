@@ -51,7 +51,7 @@ The fallbacks give each of the replicas' zones a second holder on another host, 
 | Model | Code |
 |---|---|
 | The placement epoch | `FormerHolders.viewEpoch`. A new placement epoch would restart catch-ups, transfers and the watermark for a change of fallbacks. |
-| A reply from a later epoch does not count. | It names the later holders, and only their copies count. |
+| A reply from a later epoch does not count. | It names the later holders, and only their copies count, until the coordinator's view has that holder epoch ([ME-69](bugs/ME-69.md)). |
 | The reports | `HolderReport`, in the leader's poll. A replica names those from which it has not pulled, and they count as omitted. |
 | A lost disk | `LastCopyTracker` polls the related nodes. An old disk's view may lack some, so it first reads the committed epoch from the leader. |
 | Not modelled | A banned node is a former holder. That replaces the voters' record of its loss. |

@@ -3,6 +3,7 @@ package dev.weir.core.coordinator;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.version.DotGenerator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,19 @@ final class WriteCopies {
     return write.delta.isDotWitness(node)
         && !dispatcher.topology.isUnrecorded(node)
         && write.getLatestView().getHolders().countsCopy(write.placement.partitionIndex(), node)
-        && (newerHolders == null || newerHolders.nodes().contains(node));
+        && !isExcludedByReply(node);
+  }
+
+  /**
+   * A holder epoch rises only when a holder is dropped. A view that has reached it replaces the
+   * reply's list, which lacks the nodes that have become holders since.
+   */
+  private boolean isExcludedByReply(NodeId node) {
+    if (newerHolders == null || newerHolders.nodes().contains(node)) {
+      return false;
+    }
+    Placement latest = write.getLatestView().getPlacement(write.placement.partitionIndex());
+    return newerHolders.holderEpoch() > latest.formerHolders().viewEpoch();
   }
 
   /** A later write covers a refused dot, so no node may hold it, whatever the client was told. */

@@ -4,21 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.ring.Absence.Phase;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk.Condition;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundedHoldersTest {
   private static final String KEY = "key0";
+  private static final int DESCRIBE_MESSAGE_ID = 50;
 
   private AbsenceFixture fixture;
   private SimulatedCluster cluster;
@@ -111,6 +116,62 @@ class BoundedHoldersTest {
         response);
 
     assertThat(cluster.waitForResponse(response).isSuccess()).isEqualTo(isHolder);
+  }
+
+  /** With this many partitions, the planner can make the target a fallback in a later view. */
+  @Test
+  void copyOfAnAbortedTargetCountsOnceItIsAFallback() {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(6).partitionCount(4096));
+    cluster = driver.cluster;
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != DESCRIBE_MESSAGE_ID);
+    SimulatedHost removed = cluster.getHost(5);
+    removed.cutPower();
+    driver.runOperation(it -> it.removeNode(removed.getId(), true, false));
+
+    assertThat(IntStream.range(0, 10).anyMatch(attempt -> writeAcrossAbort(driver))).isTrue();
+  }
+
+  /** Returns whether the coordinator had a view in which the target was no holder. */
+  private boolean writeAcrossAbort(ClusterDriver driver) {
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedHost leader = driver.waitForLeader();
+    String key =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "key" + index)
+            .filter(it -> cluster.getPlacement(it).transfer() != null)
+            .findFirst()
+            .orElseThrow();
+    Placement placement = cluster.getPlacement(key);
+    NodeId target = placement.requireTransfer().target();
+    replica =
+        cluster.getReplicas(key).stream()
+            .filter(it -> it.isRunning() && it != leader)
+            .findFirst()
+            .orElseThrow();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != DESCRIBE_MESSAGE_ID
+                    && (id != ReplicaProtocol.WRITE.id() || receiver.equals(target)));
+    replica.getDisk().setCondition(Condition.STALLED);
+    Response<WriteOutcome> response =
+        cluster.submitWrite(
+            replica, new WriteRequest(Key.of(key), new byte[1], new byte[1], 1, null, 0));
+    cluster.runFor(Duration.ofMillis(20));
+
+    cluster.submitCall(
+        cluster.getHost(target),
+        node -> node.getOperations().abortTransfer(placement.requireTransfer().id(), false));
+    int partitionIndex = placement.partitionIndex();
+    cluster.runUntil(
+        () -> replica.getView().getPlacement(partitionIndex).transfer() == null,
+        Duration.ofSeconds(1));
+    boolean wasDropped = !replica.getView().getHolders().countsCopy(partitionIndex, target);
+    replica.getDisk().setCondition(Condition.HEALTHY);
+
+    assertThat(cluster.waitForResponse(response).getResult()).isEqualTo(WriteOutcome.HINTED);
+    return wasDropped;
   }
 
   private SimulatedHost findPeerThatIsNoHolder() {
