@@ -11,7 +11,7 @@ import signal
 import sys
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main
+from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main
 from lib.operator_tools import LAUNCHER, ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
 from lib.storage_clocks import install_clock_offsets, set_clock_offset
 
@@ -22,6 +22,15 @@ def count_values(stage, port):
     counts = dict(collections.Counter(map(str, read_values(port, KEYS))))
     log_message(f"{stage}: {counts}")
     return counts
+
+
+def restore_after_activation(cluster, backup_directory):
+    """`weir status --wait` would also wait for the repair of n2, so this repeats the refused restore instead."""
+    deadline = time.monotonic() + 30
+    while True:
+        exit_status, output = cluster.run_cli("n0", "restore", "--dir", backup_directory)
+        if "finish the upgrade" not in output or time.monotonic() > deadline:
+            return require_precondition(exit_status == 0, f"weir restore exited with {exit_status}: {output}")
 
 
 def run_scenario():
@@ -56,7 +65,7 @@ def run_scenario():
         count_values("before the restore", port)
         if not HAS_FAST_CLOCK:
             cluster.start_nodes(names[2:])
-        cluster.require_cli("n0", "restore", "--dir", backup_directory)
+        restore_after_activation(cluster, backup_directory)
         count_values("after the restore", port)
         cluster.run_cli("n0", "status", "--wait", "--timeout", 30)
         time.sleep(5)

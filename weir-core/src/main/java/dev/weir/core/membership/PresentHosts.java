@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a handshake precedes each reply of a process, so its identity is known when its
  * copy is counted.
  *
+ * <p>Invariant: handshakes never raise a cluster to three hosts. That of a stopped node can precede
+ * its machine's reboot, so one machine can appear under several boot ids.
+ *
  * <p>Thread ownership: the event loop.
  */
 final class PresentHosts {
@@ -39,7 +42,7 @@ final class PresentHosts {
 
   @SuppressWarnings("ReferenceEquality") // Member lists are immutable.
   boolean sharesHost(ClusterView view, NodeId left, NodeId right) {
-    if (!view.getControl().protocol().isUpgraded()) {
+    if (!view.getControl().protocol().isUpgraded() || !view.spansThreeHosts()) {
       return false;
     }
     if (view.getMemberList() != cachedMemberList) {
@@ -55,7 +58,7 @@ final class PresentHosts {
         .filter(Objects::nonNull)
         .map(Member::descriptor)
         .allMatch(it -> applyPresentIdentity(it).equals(it))) {
-      return view.spansThreeHosts() ? view.getMemberList().getHosts() : null;
+      return view.getMemberList().getHosts();
     }
     var presentHosts =
         new HostMap(

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five nodes have distinct addresses, and the first two run on one machine. */
 class HostIdentityTest {
@@ -143,6 +144,28 @@ class HostIdentityTest {
 
     assertThat(cluster.writeValue(cluster.getHost(0), "key", "value"))
         .isEqualTo(WriteOutcome.HINTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialRebootOfOneOfTwoHostsLeavesTheOtherWritable(boolean hasMetadataQuorum) {
+    getPair().forEach(host -> restartNode(host, KERNEL));
+    List<SimulatedHost> otherNodes = cluster.getHosts().subList(2, 5);
+    otherNodes.forEach(host -> restartNode(host, new HostIdentity("", "other machine")));
+    assertThat(cluster.getView().countHosts()).isEqualTo(2);
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, id) -> hasMetadataQuorum || id != RAFT_MESSAGE_ID);
+    getPair().forEach(SimulatedHost::cutPower);
+
+    restartNode(cluster.getHost(1), new HostIdentity("", "next boot"));
+    cluster.getHost(1).crash();
+    cluster.runFor(SETTLE_TIME);
+
+    for (int index = 0; index < 20; index++) {
+      var response = cluster.submitWrite(otherNodes.get(0), createRequest("key" + index));
+      assertThat(cluster.waitForResponse(response).isSuccess()).isTrue();
+    }
   }
 
   @Test
