@@ -54,7 +54,7 @@ It links that run's segments. After a skipped log block it also links every segm
 The store still drops the entries at once, so no checkpoint waits. They return as ordinary writes under the rule of ST-49.
 
 `RunFaultTest.keepsRunThatIsUnreadableDuringWholeStart`, `RunShippingTest.keepsImportedRunWhoseRecordIsUnreadableDuringWholeStart` and `keepsImportedRunThatIsUnreadableDuringWholeStart`, and all 5 cases of `BulkWritesTest.keepsValuesWhoseRecordsAreUnreadableDuringWholeStart` failed before.
-`RunFaultTest.keepsSkippedRunAfterItsSegmentsAreFreed` covers the links. No script covers runs on real processes.
+`RunFaultTest.keepsSkippedRunAfterItsSegmentsAreFreed` covers the links. On real processes, `unreadable_run_at_start_loses_last_copies.py` lost all 4,900 keys before, and passes (1 run each).
 
 *What remains.* The loss of both disks of a `HINTED` write raises no `DATA_LOSS`, so the watermark passes its last copy after about the grace period. `SkippedWriteTest.lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt` is the expected failure.
 The replicas then have no trace of the key, as when the other holder has delivered the write and its successor is forgotten. Merging would be right in the first history, which needs two disk faults, and ST-49 in the second, which needs one.
