@@ -13,6 +13,7 @@ import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
@@ -119,7 +120,8 @@ final class ClientUpstream implements Upstream {
                         new ReadResult(
                             result.context().getBytes(ISO_8859_1),
                             result.siblings().stream().map(ClientUpstream::convertSibling).toList(),
-                            result.source())),
+                            result.source(),
+                            ReadTime.INITIAL)),
         ClientUpstream::estimateResultBytes,
         deadlineStartNanos,
         callback);

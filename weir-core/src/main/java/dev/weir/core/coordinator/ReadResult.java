@@ -17,8 +17,9 @@ import java.util.function.Supplier;
  *
  * @param context the token, in ASCII, that covers what this read saw
  * @param siblings the live versions with their values, newest first
+ * @param time the time at which {@code siblings} were live; {@link ReadTime#INITIAL} in a proxy
  */
-public record ReadResult(byte[] context, List<Version> siblings, ReadSource source) {
+public record ReadResult(byte[] context, List<Version> siblings, ReadSource source, ReadTime time) {
 
   /** No budget counts error messages. */
   private static final int MAX_ERROR_CONTEXT_BYTES = 3800;
@@ -54,7 +55,7 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
     siblings.removeIf(version -> !keyTime.isLive(version));
     siblings.sort(NEWEST_FIRST);
     return new ReadResult(
-        issuer.createToken(key, state, watermarkMs, keyTime, copies), siblings, source);
+        issuer.createToken(key, state, watermarkMs, keyTime, copies), siblings, source, keyTime);
   }
 
   public long getValueBytes() {

@@ -66,7 +66,8 @@ final class ReadValues {
     return new ReadResult(
         result.context(),
         result.siblings().stream().map(it -> StateParts.attachValue(it, values::get)).toList(),
-        result.source());
+        result.source(),
+        result.time());
   }
 
   List<Dot> listDots() {

@@ -98,10 +98,56 @@ public record ReadTime(
     long countedMs = stampMs - lagMs;
     long overdueMs = countedMs - version.getExpiryStampMs();
     return (version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version, lagMs))
-        ? overdueMs < version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS
+        ? overdueMs < getMaxDelayMs(version)
         : overdueMs < 0
             && !downtime.hasExpired(version, lagMs, stampMs, offsets)
             && !restores.hasExpired(version, countedMs);
+  }
+
+  /**
+   * Returns the wall time from which reads hide {@code version}, which must be live, if all clocks
+   * run on. That is its own expiry time unless the two differ by more than the clock skew.
+   */
+  public long estimateExpiryMs(Version version) {
+    long expiresAtMs = version.expiresAtMs();
+    if (expiresAtMs == Version.NEVER_EXPIRES
+        || (isLiveAfter(version, expiresAtMs - Version.MAX_CLOCK_SKEW_MS - wallMs)
+            && !isLiveAfter(version, expiresAtMs + Version.MAX_CLOCK_SKEW_MS - wallMs))) {
+      return expiresAtMs;
+    }
+    long liveDelayMs = 0;
+    long hiddenDelayMs =
+        version.getExpiryStampMs()
+            + lag.getLagMs(keyHash, version)
+            + getMaxDelayMs(version)
+            - stampMs;
+    while (hiddenDelayMs - liveDelayMs > 1) {
+      long delayMs = (liveDelayMs + hiddenDelayMs) >>> 1;
+      if (isLiveAfter(version, delayMs)) {
+        liveDelayMs = delayMs;
+      } else {
+        hiddenDelayMs = delayMs;
+      }
+    }
+    return wallMs + hiddenDelayMs;
+  }
+
+  private boolean isLiveAfter(Version version, long delayMs) {
+    return delayMs <= 0
+        || new ReadTime(
+                wallMs + delayMs,
+                stampMs + delayMs,
+                lag,
+                downtime,
+                restores,
+                offsets,
+                backwardStep,
+                keyHash)
+            .isLive(version);
+  }
+
+  private static long getMaxDelayMs(Version version) {
+    return version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS;
   }
 
   /**

@@ -212,20 +212,24 @@ public final class DataRoutes {
   private static ReadBody createReadBody(ReadResult result, boolean showsExpiry) {
     return new ReadBody(
         new String(result.context(), US_ASCII),
-        result.siblings().stream().map(it -> describeSibling(it, showsExpiry)).toList(),
+        result.siblings().stream()
+            .map(
+                it ->
+                    describeSibling(
+                        it,
+                        showsExpiry ? result.time().estimateExpiryMs(it) : Version.NEVER_EXPIRES))
+            .toList(),
         result.source());
   }
 
-  private static SiblingBody describeSibling(Version sibling, boolean showsExpiry) {
+  private static SiblingBody describeSibling(Version sibling, long expiryMs) {
     Actor actor = sibling.dot().actor();
     return new SiblingBody(
         sibling.value(),
         actor.isWriter() ? actor.id() : null,
         actor.isWriter() ? Long.toString(sibling.dot().sequence()) : null,
         sibling.writtenAtMs(),
-        showsExpiry && sibling.expiresAtMs() != Version.NEVER_EXPIRES
-            ? sibling.expiresAtMs()
-            : null);
+        expiryMs == Version.NEVER_EXPIRES ? null : expiryMs);
   }
 
   private static <T> ResultCallback<T> createCallback(

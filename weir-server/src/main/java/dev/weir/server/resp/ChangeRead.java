@@ -58,12 +58,12 @@ final class ChangeRead extends PageRead<ChangeResult> {
         ReplyWriter.ofBytes(entry.key().getBytes()),
         DataCommands.describeResult(entry.result()),
         ReplyWriter.ofArray(
-            entry.result().siblings().stream().map(ChangeRead::describeExpiry).toList()));
+            entry.result().siblings().stream()
+                .map(it -> describeExpiry(entry.result().time().estimateExpiryMs(it)))
+                .toList()));
   }
 
-  private static ReplyWriter describeExpiry(Version sibling) {
-    return sibling.expiresAtMs() == Version.NEVER_EXPIRES
-        ? ReplyWriter.NULL
-        : ReplyWriter.ofInteger(sibling.expiresAtMs());
+  private static ReplyWriter describeExpiry(long expiryMs) {
+    return expiryMs == Version.NEVER_EXPIRES ? ReplyWriter.NULL : ReplyWriter.ofInteger(expiryMs);
   }
 }
