@@ -43,7 +43,8 @@ public final class RestoreTarget {
   }
 
   /** As {@link PageClient#restorePage}. */
-  long restorePage(int partitionIndex, RestorePage body) {
+  long restorePage(int partitionIndex, RestorePage request) {
+    var body = new RestorePage(request.page(), cluster.adaptSource(request.source()));
     List<KeyEntry> entries =
         body.page().entries().stream()
             .filter(it -> RestoreRule.canPresumeReplacement(it.state()))

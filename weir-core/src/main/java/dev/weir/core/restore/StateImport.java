@@ -33,7 +33,9 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
     long shiftMs = time.stampMs() - estimateSourceStampMs(state);
     KeyState limited = limitWriters(state, getCopyStampMs());
     if (source.stampOffsetMs() != BackupSource.NO_OFFSET) {
-      limited = CoverBounds.addCopyTimes(limited, source.stampOffsetMs());
+      limited =
+          CoverBounds.addCopyTimes(
+              limited, source.stampOffsetMs(), source.wallHistory().preStepOffsetMs());
     }
     KeyState renamed = OriginMapper.mapOrigins(limited, this::renameOrigin);
     Map<Actor, Long> valueBoundsMs = new HashMap<>();

@@ -73,15 +73,16 @@ public final class CoverBounds {
    * Gives a {@link Marker#copiedAtMs} to the markers that {@link #limitWriters} has limited.
    *
    * @param stampOffsetMs the source's stamp clock minus wall time
+   * @param preStepOffsetMs see {@link Marker#preStepOffsetMs}
    */
-  public static KeyState addCopyTimes(KeyState limited, long stampOffsetMs) {
+  public static KeyState addCopyTimes(KeyState limited, long stampOffsetMs, long preStepOffsetMs) {
     return mapMarkers(
         limited,
         writer ->
             isOwnWriter(writer) && writer.markers.stream().anyMatch(Marker::hasLimitedCoverBound),
         it ->
             it.hasLimitedCoverBound() && it.coverBoundMs() > stampOffsetMs
-                ? it.withCopyTime(it.coverBoundMs() - stampOffsetMs)
+                ? it.withCopyTime(it.coverBoundMs() - stampOffsetMs, preStepOffsetMs)
                 : it);
   }
 
@@ -90,7 +91,7 @@ public final class CoverBounds {
     return mapMarkers(
         state,
         writer -> writer.markers.stream().anyMatch(Marker::hasCopyTime),
-        it -> it.withCopyTime(Marker.NO_COPY_TIME));
+        it -> it.withCopyTime(Marker.NO_COPY_TIME, Marker.NO_STEP));
   }
 
   private static KeyState mapMarkers(

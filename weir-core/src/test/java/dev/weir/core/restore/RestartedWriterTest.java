@@ -7,6 +7,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Dot;
@@ -391,7 +392,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-57: the same states follow from a backward step of the wall clocks")
   void restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp() {
     primary.writeSequence(100, NO_TTL);
     Backup earlier = primary.createBackup();
@@ -401,6 +401,82 @@ class RestartedWriterTest {
     standby.restoreBackup(primary.createBackup());
 
     standby.restoreBackup(earlier);
+
+    assertThat(standby.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void standbyFollowsRestartAfterLaterRestoreOfSequenceWithHigherStamp(
+      boolean hasTtl, boolean isDeleted) {
+    long ttlMs = hasTtl ? 10 * TTL_MS : NO_TTL;
+    primary.writeSequence(99, ttlMs);
+    Backup oldest = primary.createBackup();
+    primary.writeSequence(100, ttlMs);
+    if (isDeleted) {
+      primary.deleteWithContext();
+    }
+    Backup earlier = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      primary.writeSequence(sequence, ttlMs);
+      standby.restoreBackup(primary.createBackup());
+      standby.restoreBackup(earlier);
+      standby.restoreBackup(oldest);
+      assertThat(standby.readSequences())
+          .isEqualTo(isDeleted ? List.of(sequence) : List.of(sequence, 100L));
+    }
+    primary.writeSequence(101, ttlMs);
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(101L);
+  }
+
+  /** After {@code delayMs}, the stamp clock has passed the backup's stamps again. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, 0",
+    "false, true, 0",
+    "true, false, 0",
+    "true, true, 0",
+    "false, false, 900000",
+    "false, true, 900000",
+    "true, false, 900000",
+    "true, true, 900000"
+  })
+  void restartAfterRollbackSurvivesLaterRestoreIntoItsOwnCluster(
+      boolean hasTtl, boolean isDeleted, long delayMs) {
+    long ttlMs = hasTtl ? 10 * TTL_MS : NO_TTL;
+    primary.writeSequence(100, ttlMs);
+    if (isDeleted) {
+      primary.deleteWithContext();
+    }
+    Backup earlier = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      primary.writeSequence(sequence, ttlMs);
+      wallMs += delayMs;
+      primary.restoreBackup(earlier);
+      assertThat(primary.readSequences())
+          .isEqualTo(isDeleted ? List.of(sequence) : List.of(sequence, 100L));
+    }
+    primary.writeSequence(101, ttlMs);
+    assertConvergence(List.of(101L));
+  }
+
+  /** The highest wall time alone would date the copy after the restart. */
+  @ParameterizedTest
+  @ValueSource(longs = {200_000, 900_000})
+  void restartAfterBackwardStepAndRollbackReachesTheStandby(long rollbackMs) {
+    primary.setClocksBack(TTL_MS);
+    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, rollbackMs);
+    primary.writeSequence(1, NO_TTL);
+
+    standby.restoreBackup(primary.createBackup());
 
     assertThat(standby.readSequences()).containsExactly(1L, 100L);
   }
@@ -427,8 +503,7 @@ class RestartedWriterTest {
   void backwardStepOfWallClocksKeepsNoReplacedSequenceInTheStandby() {
     primary.writeSequence(1, NO_TTL);
     standby.restoreBackup(primary.createBackup());
-    wallMs -= TTL_MS;
-    primary.offsetMs += TTL_MS;
+    primary.setClocksBack(TTL_MS);
     standby.offsetMs += TTL_MS;
     primary.writeSequence(2, NO_TTL);
 
@@ -438,12 +513,24 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-57: a value that was backed up under fast clocks passes for a later restart")
   void backupUnderFastClocksRevivesNoReplacedSequence() {
+    assertEarlierBackupRevivesNoSequence(/* stepCount= */ 1);
+  }
+
+  @Test
+  @ExpectedToFail("BK-57: a node records only one backward step")
+  void backupBeforeTwoBackwardStepsRevivesNoReplacedSequence() {
+    assertEarlierBackupRevivesNoSequence(/* stepCount= */ 2);
+  }
+
+  private void assertEarlierBackupRevivesNoSequence(int stepCount) {
     primary.writeSequence(1, NO_TTL);
     Backup earlier = primary.createBackup();
-    wallMs -= TTL_MS;
-    primary.offsetMs += TTL_MS;
+    for (int index = 1; index < stepCount; index++) {
+      primary.setClocksBack(TTL_MS);
+      wallMs += WRITE_INTERVAL_MS;
+    }
+    primary.setClocksBack(TTL_MS);
     primary.writeSequence(2, NO_TTL);
     Backup later = primary.createBackup();
     wallMs += 2 * TTL_MS;
@@ -674,6 +761,7 @@ class RestartedWriterTest {
     final long id;
     long offsetMs;
     long maxHorizonMs = Long.MAX_VALUE;
+    BackwardStep step = BackwardStep.NONE;
     KeyState state = KeyState.EMPTY;
 
     Cluster(long id) {
@@ -683,6 +771,12 @@ class RestartedWriterTest {
     WriteTime getTime() {
       return new WriteTime(
           wallMs + offsetMs, Math.min(maxHorizonMs, wallMs + offsetMs - 3_000), wallMs);
+    }
+
+    void setClocksBack(long stepMs) {
+      step = step.merge(new BackwardStep(wallMs, getTime().stampMs()));
+      wallMs -= stepMs;
+      offsetMs += stepMs;
     }
 
     void advanceOutage() {
@@ -737,7 +831,9 @@ class RestartedWriterTest {
 
     Backup createBackup() {
       return new Backup(
-          new BackupSource(id, wallMs, false, offsetMs), CoverBounds.removeCopyTimes(state));
+          new BackupSource(id, wallMs, false, offsetMs)
+              .withWallHistory(WallHistory.of(step, wallMs)),
+          CoverBounds.removeCopyTimes(state));
     }
 
     void restoreBackup(Backup backup) {

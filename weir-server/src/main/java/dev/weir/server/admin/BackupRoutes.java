@@ -18,6 +18,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeException;
 import dev.weir.core.repair.watermark.CollectionHolds;
+import dev.weir.core.restore.WallHistory;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.OperationException;
@@ -50,6 +51,7 @@ final class BackupRoutes {
       String clusterId,
       long stampOffsetMs,
       long timeMs,
+      WallHistory wallHistory,
       boolean changeFeed,
       boolean completenessChecks,
       List<NodeAddress> nodes,
@@ -98,7 +100,8 @@ final class BackupRoutes {
             "probe",
             "yield_before",
             "previous_stamp",
-            "confirm"),
+            "confirm",
+            "wall_history"),
         0,
         this::readChanges);
     router.addBulkRoute(
@@ -168,6 +171,7 @@ final class BackupRoutes {
   private CompletableFuture<HttpReply> readChanges(HttpCall call) {
     ClusterView view = requireCluster(call);
     boolean isProbe = call.getFlag("probe");
+    boolean needsWallHistory = call.getFlag("wall_history");
     long startStampMs = coordinator.getStampMs();
     long incrementStampMs = parseStampMs(call, "yield_before");
     long previousStampMs = parseStampMs(call, "previous_stamp");
@@ -205,8 +209,14 @@ final class BackupRoutes {
                   isProbe
                       ? ProbeCursors.advanceResolvedStamp(result.cursor(), startStampMs)
                       : result.cursor();
+              WallHistory history =
+                  needsWallHistory
+                      ? coordinator.getWallHistory().omitMaxWallTime()
+                      : WallHistory.UNKNOWN;
               return ChangedStates.of(
-                  cursor.encodeToken(), coordinator.describeSource(view), result.states());
+                  cursor.encodeToken(),
+                  coordinator.describeSource(view).withWallHistory(history),
+                  result.states());
             })
         .thenCompose(
             body ->
@@ -309,6 +319,7 @@ final class BackupRoutes {
         formatClusterId(view),
         coordinator.getStampOffsetMs(),
         coordinator.describeSource(view).startedAtMs(),
+        coordinator.getWallHistory(),
         coordinator.hasChangeFeed(),
         delivery.isSupported(),
         nodes.stream()
