@@ -2,25 +2,34 @@ package dev.weir.sim.repair;
 
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.feed.ChangeQuery;
+import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.PartRequest;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -268,6 +277,84 @@ class EndedSequenceTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     assertReplicasHold("writer:4", "other:1");
     assertThat(readValues(ReadPath.RANGE, replicas)).contains("writer:4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupBeforeRepairIsRefusedUntilTheRestartIsDecided(boolean readsPart) {
+    showRestartAndHealWithoutRepair();
+    var part = new PartRequest(Key.of(KEY), KeyState.EMPTY, KeyState.EMPTY);
+    Supplier<KeyState> export =
+        () ->
+            cluster.callNode(
+                third,
+                node ->
+                    readsPart
+                        ? node.getBackup().readPart(cluster.getView(), part)
+                        : node.getBackup()
+                            .readPage(cluster.getView(), fixture.getPartitionIndex(KEY), null)
+                            .thenApply(page -> page.entries().get(0).state()));
+
+    assertThatThrownBy(export::get).hasMessageContaining("awaits repair");
+    cluster.getNetwork().heal();
+    assertReplicasHold("writer:4", "other:1");
+
+    assertThat(SimulatedCluster.decodeValues(export.get().versions()))
+        .containsExactlyInAnyOrder("writer:4", "other:1");
+  }
+
+  /** A backup's query serves increments and links. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void feedBeforeRepairSkipsNoKeyAndResumesAfterTheDecision(
+      boolean startsWithScan, boolean isBackup) {
+    var query = new ChangeQuery(ChangeFeedTest.ALL_KEYS, null, startsWithScan, 100, 0, isBackup);
+    Map<String, List<String>> values = new HashMap<>();
+    if (!startsWithScan) {
+      query = applyPages(query, values);
+    }
+    showRestartAndHealWithoutRepair();
+    String laterKey = "{" + KEY + "}later";
+    cluster.writeValue(first, laterKey, "later");
+
+    query = applyPages(query, values);
+
+    assertThat(values).doesNotContainKey(KEY);
+    assertThat(cluster.waitForResponse(ChangeFeedTest.submitQuery(third, query)).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.getNetwork().heal();
+    assertReplicasHold("writer:4", "other:1");
+    assertThat(applyPages(query, values).cursor().isCaughtUp()).isTrue();
+    assertThat(values.get(KEY)).containsExactlyInAnyOrder("writer:4", "other:1");
+    assertThat(values.get(laterKey)).containsExactly("later");
+  }
+
+  /** Returns the query that follows the caught-up page, or the query that has failed. */
+  private ChangeQuery applyPages(ChangeQuery firstQuery, Map<String, List<String>> values) {
+    ChangeQuery query = firstQuery;
+    for (int pageIndex = 0; pageIndex < 100; pageIndex++) {
+      Response<ChangeResult> response =
+          cluster.waitForResponse(ChangeFeedTest.submitQuery(third, query));
+      if (!response.isSuccess()) {
+        break;
+      }
+      ChangeResult page = response.getResult();
+      page.entries()
+          .forEach(
+              it ->
+                  values.put(
+                      it.key().toString(), SimulatedCluster.decodeValues(it.result().siblings())));
+      page.states()
+          .forEach(
+              it ->
+                  values.put(
+                      it.key().toString(), SimulatedCluster.decodeValues(it.state().versions())));
+      query = query.withCursor(page.cursor(), 0);
+      if (page.cursor().isCaughtUp()) {
+        break;
+      }
+    }
+    return query;
   }
 
   @Test
