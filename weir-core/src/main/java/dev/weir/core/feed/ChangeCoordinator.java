@@ -206,16 +206,30 @@ public final class ChangeCoordinator {
               context, isUsable, deadlineNanos, context.stamps().getSuspensionCount());
       var dependencies = new PageReads.Dependencies(scope, coordinator, view, query.isBackup());
       ChangeQuery page = query.withCursor(cursor, 0).limitKeyCount(admission.pageKeyLimit);
-      if (cursor != null && query.isConfirmation()) {
-        return new HistoryCheck(dependencies, page.filter(), new CursorRule(view, page.filter()))
-            .confirmExport(cursor);
+      if (cursor == null) {
+        return new ChangePoll(dependencies, page).readPage();
       }
-      if (cursor == null || cursor.scan() == null) {
+      var history =
+          new HistoryCheck(dependencies, page.filter(), new CursorRule(view, page.filter()));
+      return history
+          .checkFormerReplicas(cursor)
+          .thenCompose(
+              checked ->
+                  query.isConfirmation()
+                      ? history.confirmExport(cursor)
+                      : readNextPage(dependencies, page, cursor));
+    }
+
+    private CompletableFuture<ChangeResult> readNextPage(
+        PageReads.Dependencies dependencies, ChangeQuery page, ChangeCursor cursor) {
+      if (cursor.scan() == null) {
         return new ChangePoll(dependencies, page).readPage();
       }
       return ranges
           .listKeys(
-              view, new ScanQuery(page.filter(), cursor.scan(), page.maxKeyCount()), deadlineNanos)
+              dependencies.view(),
+              new ScanQuery(page.filter(), cursor.scan(), page.maxKeyCount()),
+              dependencies.scope().deadlineNanos())
           .thenCompose(
               listing ->
                   new ScanPoll(dependencies, cursor, listing, page.maxKeyCount()).readPage());

@@ -55,7 +55,9 @@ final class ChangePoll {
     long startNanos = loop.getNanos();
     var calls =
         new NodeCalls<>(
-            dependencies.scope(),
+            dependencies
+                .scope()
+                .includeNodes(node -> HistoryCheck.awaitsAnswer(query.cursor(), node)),
             ChangeProtocol.LIST,
             requests,
             replies -> rule.hasAllQuorums(replies.keySet()),

@@ -188,10 +188,13 @@ final class CursorRule {
     components.forEach((node, it) -> hashedComponents.put(ChangeCursor.hashNode(node), it));
     long resolvedMs = Math.max(cursor.resolvedMs(), computeResolvedMs(finishedListings, gapNodes));
     SortedMap<Long, Witness> witnesses = new TreeMap<>(cursor.witnesses());
-    for (NodeId node : listings.keySet()) {
-      witnesses.computeIfPresent(
-          ChangeCursor.hashNode(node), (hash, it) -> it.resolveSoleCopy(resolvedMs));
-    }
+    listings.forEach(
+        (node, listing) -> {
+          if (!HistoryCheck.lacksPosition(listing)) {
+            witnesses.computeIfPresent(
+                ChangeCursor.hashNode(node), (hash, it) -> it.resolveSoleCopy(resolvedMs));
+          }
+        });
     return new ChangeCursor(
         cursor.clusterId(),
         filter,

@@ -16,16 +16,19 @@ import dev.weir.core.store.PositionStatus;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Slots;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,10 +91,13 @@ final class HistoryCheck {
       long nodeHash = ChangeCursor.hashNode(node);
       Witness previous = cursor.witnesses().get(nodeHash);
       long soleCopyStampMs = previous == null ? 0 : previous.soleCopyStampMs();
-      if (soleCopyStampMs != 0 && lacksPosition(listings.get(node))) {
+      Listing listing = listings.get(node);
+      boolean lacksSoleCopy = soleCopyStampMs != 0 && lacksPosition(listing);
+      // A process that does not count may be an older clone of the node.
+      if (lacksSoleCopy && Objects.requireNonNull(listing).status().countsForQuorums()) {
         throw createExpiryError("node " + node + " has lost the only copy of a delivered write");
       }
-      History history = findFinalHistory(listings.get(node));
+      History history = lacksSoleCopy ? null : findFinalHistory(listing);
       if (history == null) {
         if (previous != null) {
           witnesses.put(nodeHash, previous);
@@ -99,7 +105,8 @@ final class HistoryCheck {
         continue;
       }
       if (previous != null) {
-        if (previous.isPeerLost() && history.status().isUnreported()) {
+        if ((previous.isPeerLost() && history.status().isUnreported())
+            || history.status().isUndetectedLossWith(previous.peerStatus())) {
           throw createRollbackError(node);
         }
         histories.put(node, history);
@@ -110,7 +117,8 @@ final class HistoryCheck {
               history.durablePosition(),
               soleCopyStampMs,
               /* isPeerLost= */ false,
-              replicas.contains(node)));
+              replicas.contains(node),
+              PositionStatus.PRESENT));
     }
     cursor
         .witnesses()
@@ -122,11 +130,81 @@ final class HistoryCheck {
             });
     histories.forEach(
         (node, history) -> {
-          if (history.status().isUnreported()) {
+          if (history.status() != PositionStatus.PRESENT) {
             checkPeers(cursor, node, history, histories, witnesses);
           }
         });
     return cursor.withWitnesses(witnesses);
+  }
+
+  /**
+   * Fails if the slots have left the replicas that {@code cursor} has read by a rollback of the
+   * ring, and not by transfers. The present replicas show that only if each quorum has a witness.
+   */
+  CompletableFuture<Void> checkFormerReplicas(ChangeCursor cursor) {
+    if (cursor.witnesses().isEmpty()
+        || rule.getPlacements().stream()
+            .allMatch(it -> listWitnessedReplicas(cursor, it).size() >= Placement.QUORUM_SIZE)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ClusterView view = dependencies.view();
+    // An answer is final once the node counts for its own partitions.
+    var allSlots = new ScanFilter(0, Slots.SLOT_COUNT - 1, filter.glob(), false);
+    Map<NodeId, ListRequest> requests = new LinkedHashMap<>();
+    for (Member member : view.getMembers()) {
+      NodeId node = member.id();
+      Witness witness = cursor.witnesses().get(ChangeCursor.hashNode(node));
+      if (witness != null
+          && witness.isReplica()
+          && !rule.getOwners().contains(node)
+          && !hasLeft(node)) {
+        requests.put(node, createHistoryRequest(allSlots, cursor, node));
+      }
+    }
+    // Two of them had each delivered write, so one may be silent.
+    Predicate<Map<NodeId, Listing>> isSufficient =
+        replies -> listFinalHistories(replies).size() >= requests.size() - 1;
+    return new NodeCalls<>(
+            dependencies.scope(), ChangeProtocol.LIST, requests, isSufficient, Set.of())
+        .collectReplies()
+        .thenAccept(
+            replies -> {
+              if (listFinalHistories(replies).stream()
+                  .anyMatch(it -> it.status() == PositionStatus.UNDETECTED)) {
+                throw createExpiryError(
+                    "the ring was rolled back to before the nodes %s were replicas of this cursor"
+                        .formatted(requests.keySet()));
+              }
+              if (!isSufficient.test(replies)) {
+                throw new RangeException(
+                    ErrorCode.UNAVAILABLE,
+                    "the cursor has read the former replicas %s, of which two do not answer or are not caught up"
+                        .formatted(requests.keySet()));
+              }
+            });
+  }
+
+  private static List<History> listFinalHistories(Map<NodeId, Listing> listings) {
+    return listings.values().stream()
+        .flatMap(it -> Stream.ofNullable(findFinalHistory(it)))
+        .toList();
+  }
+
+  private static List<NodeId> listWitnessedReplicas(ChangeCursor cursor, Placement placement) {
+    return placement.replicas().stream()
+        .filter(it -> cursor.witnesses().containsKey(ChangeCursor.hashNode(it)))
+        .toList();
+  }
+
+  private boolean hasLeft(NodeId node) {
+    return dependencies.view().isBanned(node)
+        || dependencies.view().getOverdueNodes().contains(node);
+  }
+
+  private ListRequest createHistoryRequest(
+      ScanFilter slots, @Nullable ChangeCursor cursor, NodeId node) {
+    return new ListRequest(
+        slots, null, 0, ChangeLog.NO_STAMP, 0, findWitnessPosition(cursor, node));
   }
 
   /** A ring keeps the id of every node that has ever been a member. */
@@ -168,12 +246,18 @@ final class HistoryCheck {
     if (view.getMembers().stream()
         .map(Member::id)
         .filter(node -> ChangeCursor.hashNode(node) == nodeHash)
-        .allMatch(node -> view.isBanned(node) || view.getOverdueNodes().contains(node))) {
+        .allMatch(this::hasLeft)) {
       throw createExpiryError("the node with the only copy of a delivered write has left");
     }
   }
 
-  private static boolean lacksPosition(@Nullable Listing listing) {
+  /** Returns whether another replica has lost its position since {@code node} last answered. */
+  static boolean awaitsAnswer(@Nullable ChangeCursor cursor, NodeId node) {
+    Witness witness = cursor == null ? null : cursor.witnesses().get(ChangeCursor.hashNode(node));
+    return witness != null && witness.peerStatus() != PositionStatus.PRESENT;
+  }
+
+  static boolean lacksPosition(@Nullable Listing listing) {
     History history = listing == null ? null : listing.status().history();
     return history != null && history.status() != PositionStatus.PRESENT;
   }
@@ -189,7 +273,8 @@ final class HistoryCheck {
   }
 
   /**
-   * Looks for a second lost replica beside {@code lostNode}, whose position is unreported.
+   * Looks for a second lost replica beside {@code lostNode}, which lacks its position. The witness
+   * of a silent replica records the answer, so the order of the answers has no effect.
    *
    * @param histories the final answers of the nodes that have a witness in {@code cursor}
    */
@@ -206,11 +291,8 @@ final class HistoryCheck {
         continue;
       }
       List<NodeId> peers =
-          placement.replicas().stream()
-              .filter(
-                  it ->
-                      !it.equals(lostNode)
-                          && cursor.witnesses().containsKey(ChangeCursor.hashNode(it)))
+          listWitnessedReplicas(cursor, placement).stream()
+              .filter(it -> !it.equals(lostNode))
               .toList();
       if (isUndetected && peers.isEmpty()) {
         throw createRollbackError(lostNode);
@@ -224,11 +306,14 @@ final class HistoryCheck {
           witnesses.computeIfPresent(
               ChangeCursor.hashNode(peer),
               (hash, it) ->
-                  isExcluded || lost.remembersPosition(peer, it.position())
-                      ? it
-                      : it.withLostPeer());
-        } else if (history.status().isUnreported()
-            || (isUndetected && history.status() == PositionStatus.REPORTED)) {
+                  (!lost.status().isUnreported()
+                              || isExcluded
+                              || lost.remembersPosition(peer, it.position())
+                          ? it
+                          : it.withLostPeer())
+                      .withPeerStatus(lost.status()));
+        } else if ((lost.status().isUnreported() && history.status().isUnreported())
+            || lost.status().isUndetectedLossWith(history.status())) {
           throw createRollbackError(lostNode);
         }
       }
@@ -353,10 +438,7 @@ final class HistoryCheck {
     Map<NodeId, ListRequest> requests = new LinkedHashMap<>();
     for (NodeId node : rule.getOwners()) {
       if (nodes.contains(node)) {
-        requests.put(
-            node,
-            new ListRequest(
-                filter, null, 0, ChangeLog.NO_STAMP, 0, findWitnessPosition(cursor, node)));
+        requests.put(node, createHistoryRequest(filter, cursor, node));
       }
     }
     var calls =

@@ -36,6 +36,11 @@ final class NodeCalls<Q, R> {
    */
   record Scope(
       NodeContext context, Predicate<NodeId> isUsable, long deadlineNanos, int suspensionCount) {
+    /** Returns a scope that also asks the cooled nodes which {@code filter} selects. */
+    Scope includeNodes(Predicate<NodeId> filter) {
+      return new Scope(context, isUsable.or(filter), deadlineNanos, suspensionCount);
+    }
+
     Scope extendDeadline(long nanos) {
       return new Scope(context, isUsable, deadlineNanos + nanos, suspensionCount);
     }

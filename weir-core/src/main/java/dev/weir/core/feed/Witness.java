@@ -3,6 +3,7 @@ package dev.weir.core.feed;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.PositionStatus;
 
 /**
  * A cursor's record of the history that it has read from one node. See {@link HistoryCheck}.
@@ -13,9 +14,15 @@ import dev.weir.core.store.LogPosition;
  *     since this node last answered
  * @param isReplica whether the node was a replica of one of the slots, and not only a transfer
  *     target
+ * @param peerStatus the worst answer of another replica of one of its partitions since this node
+ *     last answered
  */
 public record Witness(
-    LogPosition position, long soleCopyStampMs, boolean isPeerLost, boolean isReplica) {
+    LogPosition position,
+    long soleCopyStampMs,
+    boolean isPeerLost,
+    boolean isReplica,
+    PositionStatus peerStatus) {
   static final Codec<LogPosition> POSITION_CODEC =
       Codec.of(
           (position, output) -> {
@@ -31,7 +38,8 @@ public record Witness(
             POSITION_CODEC.encode(witness.position, output);
             Wire.writeVarLong(
                 output,
-                witness.soleCopyStampMs << 2
+                witness.soleCopyStampMs << 4
+                    | (long) witness.peerStatus.ordinal() << 2
                     | (witness.isReplica ? 2 : 0)
                     | (witness.isPeerLost ? 1 : 0));
           },
@@ -39,25 +47,38 @@ public record Witness(
             LogPosition position = POSITION_CODEC.decode(input);
             long stampAndFlags = Wire.readVarLong(input);
             return new Witness(
-                position, stampAndFlags >>> 2, (stampAndFlags & 1) != 0, (stampAndFlags & 2) != 0);
+                position,
+                stampAndFlags >>> 4,
+                (stampAndFlags & 1) != 0,
+                (stampAndFlags & 2) != 0,
+                PositionStatus.values()[(int) (stampAndFlags >>> 2 & 3)]);
           });
 
   Witness withPosition(LogPosition nextPosition) {
-    return new Witness(nextPosition, soleCopyStampMs, isPeerLost, isReplica);
+    return new Witness(nextPosition, soleCopyStampMs, isPeerLost, isReplica, peerStatus);
   }
 
   Witness withSoleCopy(long stampMs) {
-    return new Witness(position, Math.max(soleCopyStampMs, stampMs), isPeerLost, isReplica);
+    return new Witness(
+        position, Math.max(soleCopyStampMs, stampMs), isPeerLost, isReplica, peerStatus);
   }
 
   /**
    * Every replica has the writes below {@code resolvedMs}, if the node has not lost them before.
    */
   Witness resolveSoleCopy(long resolvedMs) {
-    return soleCopyStampMs < resolvedMs ? new Witness(position, 0, isPeerLost, isReplica) : this;
+    return soleCopyStampMs < resolvedMs
+        ? new Witness(position, 0, isPeerLost, isReplica, peerStatus)
+        : this;
   }
 
   Witness withLostPeer() {
-    return new Witness(position, soleCopyStampMs, /* isPeerLost= */ true, isReplica);
+    return new Witness(position, soleCopyStampMs, /* isPeerLost= */ true, isReplica, peerStatus);
+  }
+
+  Witness withPeerStatus(PositionStatus status) {
+    return status.compareTo(peerStatus) > 0
+        ? new Witness(position, soleCopyStampMs, isPeerLost, isReplica, status)
+        : this;
   }
 }

@@ -1,6 +1,9 @@
 package dev.weir.core.store;
 
-/** What a node knows of a {@link LogPosition} that a process with its name once made durable. */
+/**
+ * What a node knows of a {@link LogPosition} that a process with its name once made durable. The
+ * constants are in the order of severity.
+ */
 public enum PositionStatus {
   /** The data directory has every commit up to the position. */
   PRESENT,
@@ -16,5 +19,10 @@ public enum PositionStatus {
 
   public boolean isUnreported() {
     return this == UNKNOWN || this == UNDETECTED;
+  }
+
+  /** Returns whether two replicas lack their positions, and no {@code DATA_LOSS} can report it. */
+  public boolean isUndetectedLossWith(PositionStatus other) {
+    return this != PRESENT && other != PRESENT && (this == UNDETECTED || other == UNDETECTED);
   }
 }

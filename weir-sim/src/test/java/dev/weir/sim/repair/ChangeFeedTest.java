@@ -34,7 +34,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -251,11 +254,51 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail("BK-36: only the present owners of a cursor's slots check their witnesses")
   void expiresACursorOfOneSlotAfterARollbackToThreeFormerReplicas() {
     rollBackReplicaRemovals(3);
 
     assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void expiresACursorAfterARollbackToFormerReplicasWhileTwoOfItsOwnAreDown() {
+    rollBackReplicaRemovals(3);
+    List<SimulatedHost> stopped = cluster.getFallbacks("undone").subList(0, 2);
+    coordinator = cluster.getReplicas("undone").get(0);
+    stopped.forEach(SimulatedHost::crash);
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void resumesAfterTransfersToOtherReplicasWhileAFormerOneIsDown() {
+    startCluster(SimulatedCluster.builder().nodeCount(3).partitionCount(8));
+    List<SimulatedHost> oldHosts = List.copyOf(cluster.getHosts());
+    Map<String, ChangeCursor> cursors = new TreeMap<>();
+    for (int index = 0; index < 16; index++) {
+      selectSlotOf("k" + index);
+      cursor = null;
+      readEntries();
+      cursors.put("k" + index, cursor);
+    }
+    List<NodeId> added =
+        Stream.generate(cluster::addHost).limit(6).map(SimulatedHost::getId).toList();
+    fixture.runSeconds(3);
+    cluster.callNode(coordinator, node -> node.getOperations().addNodes(added, false));
+    fixture.runSeconds(60);
+    cluster.waitUntilConverged();
+    cursors
+        .keySet()
+        .removeIf(key -> cluster.getReplicas(key).stream().filter(oldHosts::contains).count() > 1);
+    cursors.keySet().forEach(key -> cluster.writeValue(coordinator, key, "unread"));
+    fixture.third.crash();
+
+    assertThat(cursors).isNotEmpty();
+    cursors.forEach(
+        (key, saved) -> {
+          selectSlotOf(key);
+          cursor = saved;
+          assertThat(readEntries()).contains(key + "=[unread]");
+        });
   }
 
   /** The new replicas of the cursor's slot were already members when the snapshots were taken. */
@@ -490,25 +533,47 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "FE-19: an older clone's answer counts as the loss of the sole copy",
-      withExceptions = AssertionError.class)
-  void cloneOfTheNodeWithASoleCopyExpiresNoCursor() {
+  void cloneOfTheNodeWithASoleCopyExpiresNoCursorBeforeItCounts() {
+    SimulatedHost clone = startCloneOfSoleHolder();
+    for (int attempt = 0; attempt < 6; attempt++) {
+      fixture.runSeconds(0.25);
+      coordinator = attempt % 2 == 0 ? clone : fixture.second;
+      assertThat(readErrorCode()).isNotEqualTo(ErrorCode.CURSOREXPIRED);
+    }
+
+    clone.cutPower();
+    fixture.third.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(coordinator, "k0")).containsExactly("writer:1");
+    assertThat(readEntries()).isSubsetOf("k0=[writer:1]");
+    assertThat(cursor.isCaughtUp()).isTrue();
+  }
+
+  /** The clone is then the node, with a disk that was rolled back. */
+  @Test
+  void cloneOfTheNodeWithASoleCopyExpiresACursorOnceReadsLackTheWrite() {
+    startCloneOfSoleHolder();
+    coordinator = fixture.second;
+    for (int attempt = 0; attempt < 20 && readErrorCode() == null; attempt++) {
+      readEntries();
+      fixture.runSeconds(0.5);
+    }
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+    assertThat(cluster.readValues(coordinator, "k0")).isEmpty();
+  }
+
+  private SimulatedHost startCloneOfSoleHolder() {
     startCluster(RepairFixture.configureThreeNodes());
     DiskImage image = fixture.first.getDisk().getImage().copy();
     fillTwoDisks();
     fixture.storeKeys("k", 1, fixture.first);
     readEntries();
-
     fixture.second.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
     cluster.isolateHost(fixture.first);
-    SimulatedHost clone = cluster.startClone(fixture.first, image);
-
-    for (int attempt = 0; attempt < 10; attempt++) {
-      fixture.runSeconds(0.5);
-      coordinator = attempt % 2 == 0 ? clone : fixture.second;
-      assertThat(readErrorCode()).isNotEqualTo(ErrorCode.CURSOREXPIRED);
-    }
+    return cluster.startClone(fixture.first, image);
   }
 
   @Test
@@ -906,7 +971,6 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail("BK-36: a reported position is left to the loss detection, which needs both")
   void expiresACursorAfterARollbackWhoseUndetectedReplicaAnswersLater() {
     SimulatedHost second = rollBackTwoReplicas(/* nodeCount= */ 3, /* isFirstReported= */ true);
     second.crash();
@@ -916,6 +980,38 @@ class ChangeFeedTest {
     cluster.waitUntilConverged();
 
     assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void expiresACursorAfterARollbackWhoseReportedReplicaAnswersLater() {
+    coordinator = rollBackTwoReplicas(/* nodeCount= */ 3, /* isFirstReported= */ true);
+    SimulatedHost first = cluster.getReplicas("undone").get(0);
+    first.crash();
+    fixture.runSeconds(3);
+    readEntries();
+    first.start();
+    cluster.waitUntilConverged();
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void resumesAfterADetectedRollbackBesideAStoppedNode() {
+    startCluster(RepairFixture.configureThreeNodes());
+    DiskImage snapshot = fixture.third.getDisk().getImage().copy();
+    cluster.writeValue(coordinator, "read", "1");
+    assertThat(readEntries()).containsOnly("read=[1]");
+    fixture.runSeconds(3);
+    replaceDisk(fixture.third, snapshot);
+    fixture.second.crash();
+    fixture.runSeconds(3);
+    readEntries();
+    assertThat(cursor.isCaughtUp()).isTrue();
+
+    replaceDisk(fixture.second, new DiskImage());
+    cluster.writeValue(coordinator, "unread", "2");
+
+    assertThat(readEntries()).contains("unread=[2]");
   }
 
   /**
