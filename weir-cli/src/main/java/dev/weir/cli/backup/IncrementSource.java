@@ -52,8 +52,12 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
       return largeKeys.element().readPart();
     }
     SlotRange slots = SlotRange.ofPartition(file.partitionIndex(), cluster.getPartitionCount());
+    if (hasLargeKey) {
+      cursor = cluster.confirmExport(slots, cursor);
+      hasLargeKey = false;
+    }
     if (hasRead && CursorFlags.isCaughtUp(cursor)) {
-      file.writeCursor(hasLargeKey ? cluster.confirmExport(slots, cursor) : cursor);
+      file.writeCursor(cursor);
       return new BackupPage(List.of(), null);
     }
     if (System.nanoTime() - progressNanos > cluster.getTimeout().toNanos()) {

@@ -7,14 +7,16 @@ import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.backup.Export;
 import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.restore.WallHistory;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.PartRequest;
 import dev.weir.server.backup.SlotRange;
 import java.net.HttpURLConnection;
@@ -64,6 +66,10 @@ public class PageClient {
   private final AtomicLong layoutTimeNanos = new AtomicLong(System.nanoTime());
   private final Map<NodeAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
   private final Set<NodeAddress> holdAddresses = ConcurrentHashMap.newKeySet();
+
+  /** By partition: the nodes that had the only copy of a write which this client has read. */
+  private final Map<Integer, Set<String>> soleHolders = new ConcurrentHashMap<>();
+
   private volatile AdminClient seed;
 
   /** Until then a link's requests get {@link #REQUEST_TIMEOUT}. */
@@ -200,9 +206,26 @@ public class PageClient {
 
   /** Returns {@code cursor} so that it also expires if a state that was exported since is lost. */
   String confirmExport(SlotRange slots, String cursor) {
-    return hasCompletenessChecks
-        ? readChanges(slots, cursor, Map.of("confirm", true)).cursor()
-        : cursor;
+    if (!hasCompletenessChecks) {
+      return cursor;
+    }
+    Set<String> holders =
+        soleHolders.getOrDefault(
+            SlotRange.getPartitionIndex(slots.first(), getPartitionCount()), Set.of());
+    return readChanges(
+            slots, cursor, Map.of("confirm", true, "sole_holders", String.join(",", holders)))
+        .cursor();
+  }
+
+  private <T> T acceptExport(
+      int partitionIndex, AdminClient client, byte[] reply, Codec<Export<T>> codec) {
+    Export<T> export = decodeReply(client, reply, bytes -> BackupPage.decodeBody(codec, bytes));
+    for (NodeId node : export.soleHolders()) {
+      soleHolders
+          .computeIfAbsent(partitionIndex, unused -> ConcurrentHashMap.newKeySet())
+          .add(node.name());
+    }
+    return export.content();
   }
 
   String getClusterId() {
@@ -247,8 +270,11 @@ public class PageClient {
     return callWithRetries(
         partitionIndex,
         client ->
-            decodeReply(
-                client, client.getBytes("/v1/backup/page", parameters), BackupPage::fromBytes));
+            acceptExport(
+                partitionIndex,
+                client,
+                client.getBytes("/v1/backup/page", parameters),
+                Export.PAGE_CODEC));
   }
 
   /** Throws {@link CursorExpiredException} if only a full copy can follow {@code cursor}. */
@@ -294,10 +320,11 @@ public class PageClient {
     return callWithRetries(
         partitionIndex,
         client ->
-            decodeReply(
+            acceptExport(
+                partitionIndex,
                 client,
                 client.exchangeBytes("/v1/backup/part", Map.of("cluster_id", clusterId), body),
-                bytes -> BackupPage.decodeBody(KeyStateCodec.WITH_LOADED_VALUES, bytes)));
+                Export.PART_CODEC));
   }
 
   private static <T> T decodeReply(AdminClient client, byte[] bytes, Function<byte[], T> decoder) {

@@ -8,6 +8,7 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Actor;
@@ -119,15 +120,21 @@ class CompletenessTest {
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);
   }
 
-  @Test
-  void fullBackupSavesCursorThatCoversItsExport() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullBackupSavesCursorThatCoversItsExport(boolean hasSoleCopy) throws IOException {
+    source.soleHolders = hasSoleCopy ? List.of(new NodeId("n2")) : List.of();
     new BackupWriter(new PageClient(source.createClient()), pass)
         .writeBackup(directory, ALL_SLOTS, false, null);
 
     try (Stream<Path> paths = Files.walk(directory)) {
       assertThat(paths.filter(it -> it.toString().endsWith(".cursor")).toList())
           .singleElement()
-          .satisfies(path -> assertThat(path).content().endsWith("confirmed"));
+          .satisfies(
+              path ->
+                  assertThat(path)
+                      .content()
+                      .endsWith(hasSoleCopy ? "soleconfirmed" : "0confirmed"));
     }
   }
 

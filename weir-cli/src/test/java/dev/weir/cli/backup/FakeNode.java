@@ -9,7 +9,9 @@ import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.Polling;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.backup.Export;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.protocol.CursorFlags;
@@ -30,6 +32,7 @@ final class FakeNode implements AutoCloseable {
   volatile boolean hasCompletenessChecks = true;
   volatile boolean hasGap;
   volatile List<KeyEntry> entries = List.of();
+  volatile List<NodeId> soleHolders = List.of();
   volatile Duration restoreDelay = Duration.ZERO;
   volatile String password = "";
 
@@ -73,7 +76,7 @@ final class FakeNode implements AutoCloseable {
     String cursor = CursorFlags.encodePrefix(false, true) + "loss" + lossCount;
     requestedPaths.add(path);
     if (query.contains("confirm=true")) {
-      cursor += "confirmed";
+      cursor += (query.contains("sole_holders=n2") ? "sole" : "") + "confirmed";
     }
     if (errorStatus != 0) {
       sendJson(exchange, errorStatus, "{}");
@@ -104,7 +107,11 @@ final class FakeNode implements AutoCloseable {
           200,
           hasGap ? "{'gaps': [{'partition_index': 0, 'nodes': ['n0', 'n1']}]}" : "{'gaps': []}");
     } else if (path.equals("/v1/backup/page")) {
-      sendReply(exchange, 200, new BackupPage(entries, null).toBytes());
+      sendReply(
+          exchange,
+          200,
+          BackupPage.encodeBody(
+              Export.PAGE_CODEC, new Export<>(new BackupPage(entries, null), soleHolders), 0));
     } else if (!path.equals("/v1/backup/changes")) {
       if (path.equals("/v1/restore/page")) {
         restoredPages.add(RestorePage.fromBytes(exchange.getRequestBody().readAllBytes()));

@@ -91,10 +91,16 @@ public final class BackupCoordinator {
    */
   public CompletableFuture<BackupPage> readPage(
       ClusterView view, int partitionIndex, @Nullable Key afterKey) {
+    return exportPage(view, partitionIndex, afterKey).thenApply(Export::content);
+  }
+
+  /** As {@link #readPage}, with the holders of the writes that no second replica can store. */
+  public CompletableFuture<Export<BackupPage>> exportPage(
+      ClusterView view, int partitionIndex, @Nullable Key afterKey) {
     Placement placement = view.getPlacement(partitionIndex);
     return new PageRead(context, placement, calls, listSources(view, placement), afterKey)
         .exportState()
-        .thenApply(BackupPage::removeCopyTimes);
+        .thenApply(it -> it.mapContent(BackupPage::removeCopyTimes));
   }
 
   /**
@@ -145,7 +151,14 @@ public final class BackupCoordinator {
 
   /** Answers {@code request} with the merged state of a quorum, which may leave the cluster. */
   public CompletableFuture<KeyState> readPart(ClusterView view, PartRequest request) {
-    return createPartRead(view, request).exportState().thenApply(CoverBounds::removeCopyTimes);
+    return exportPart(view, request).thenApply(Export::content);
+  }
+
+  /** As {@link #exportPage}, for a part. */
+  public CompletableFuture<Export<KeyState>> exportPart(ClusterView view, PartRequest request) {
+    return createPartRead(view, request)
+        .exportState()
+        .thenApply(it -> it.mapContent(CoverBounds::removeCopyTimes));
   }
 
   private PartRead createPartRead(ClusterView view, PartRequest request) {

@@ -15,10 +15,11 @@ import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,7 +90,11 @@ final class PageRead extends QuorumExport<BackupPage> {
   }
 
   @Override
-  CompletableFuture<WriteBack.Outcome> writeBack(BackupPage page) {
+  Collection<List<ReplicaCopy>> listUnreplicatedCopies(BackupPage page) {
+    return findUnreplicatedCopies(page).values();
+  }
+
+  private Map<Key, List<ReplicaCopy>> findUnreplicatedCopies(BackupPage page) {
     List<ReplicaPage> pages = List.copyOf(copies);
     List<Map<Key, KeyState>> states =
         pages.stream()
@@ -98,8 +103,7 @@ final class PageRead extends QuorumExport<BackupPage> {
                     it.page().entries().stream()
                         .collect(Collectors.toMap(KeyEntry::key, KeyEntry::state)))
             .toList();
-    Map<Key, List<ReplicaCopy>> copiesByKey = new HashMap<>();
-    List<KeyEntry> unreplicated = new ArrayList<>();
+    Map<Key, List<ReplicaCopy>> copiesByKey = new LinkedHashMap<>();
     for (KeyEntry entry : page.entries()) {
       List<ReplicaCopy> keyCopies = new ArrayList<>();
       for (int i = 0; i < pages.size(); i++) {
@@ -108,9 +112,16 @@ final class PageRead extends QuorumExport<BackupPage> {
       }
       if (!WriteBack.isOnQuorum(placement, entry.state(), keyCopies)) {
         copiesByKey.put(entry.key(), keyCopies);
-        unreplicated.add(entry);
       }
     }
+    return copiesByKey;
+  }
+
+  @Override
+  CompletableFuture<WriteBack.Outcome> writeBack(BackupPage page) {
+    Map<Key, List<ReplicaCopy>> copiesByKey = findUnreplicatedCopies(page);
+    List<KeyEntry> unreplicated =
+        page.entries().stream().filter(it -> copiesByKey.containsKey(it.key())).toList();
     Set<WriteBack.Outcome> outcomes = EnumSet.of(WriteBack.Outcome.STORED);
     return Futures.forEachItem(
             context.loop(),

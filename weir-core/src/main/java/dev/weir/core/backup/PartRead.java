@@ -13,6 +13,7 @@ import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,11 @@ final class PartRead extends QuorumExport<KeyState> {
   CompletableFuture<WriteBack.Outcome> writeBack(KeyState merged) {
     var entry = new KeyEntry(request.key(), selectStorableWrites(merged));
     return createWriteBack().storeState(placement, entry, List.copyOf(copies));
+  }
+
+  @Override
+  Collection<List<ReplicaCopy>> listUnreplicatedCopies(KeyState merged) {
+    return List.of(copies);
   }
 
   /** A replica gets the record of a replacement with the last value that it lacks, not before. */

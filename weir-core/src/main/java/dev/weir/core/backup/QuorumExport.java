@@ -2,9 +2,11 @@ package dev.weir.core.backup;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.WriteBack;
 import dev.weir.core.ring.Placement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Invariant: the result is durable on a quorum, unless no second replica that answers can store
  * it, and all have been asked. Full disks must not prevent a backup, least of all that of a last
- * copy.
+ * copy. The result then names the nodes whose loss would undo it.
  */
 abstract class QuorumExport<T> {
   final NodeContext context;
@@ -37,6 +39,9 @@ abstract class QuorumExport<T> {
 
   abstract CompletableFuture<WriteBack.Outcome> writeBack(T merged);
 
+  /** Returns the copies of each key of {@code merged} that no quorum had. */
+  abstract Collection<List<ReplicaCopy>> listUnreplicatedCopies(T merged);
+
   final CompletableFuture<T> readQuorum() {
     return callSources().thenRun(quorum::requireReached).thenApply(answered -> mergeCopies());
   }
@@ -49,7 +54,7 @@ abstract class QuorumExport<T> {
         source -> readCopy(source).thenRun(() -> unansweredSources.remove(source)));
   }
 
-  final CompletableFuture<T> exportState() {
+  final CompletableFuture<Export<T>> exportState() {
     return readQuorum()
         .thenCompose(
             merged ->
@@ -57,12 +62,13 @@ abstract class QuorumExport<T> {
                     .thenCompose(
                         outcome ->
                             outcome == WriteBack.Outcome.STORED
-                                ? CompletableFuture.completedFuture(merged)
+                                ? CompletableFuture.completedFuture(
+                                    new Export<>(merged, List.<NodeId>of()))
                                 : exportFromAllReplicas()));
   }
 
   /** A quorum has answered already, so the read is complete without the remaining sources. */
-  private CompletableFuture<T> exportFromAllReplicas() {
+  private CompletableFuture<Export<T>> exportFromAllReplicas() {
     quorum.requireAllReplies();
     return callSources()
         .thenCompose(
@@ -74,9 +80,20 @@ abstract class QuorumExport<T> {
                         if (outcome == WriteBack.Outcome.UNANSWERED) {
                           quorum.requireReached();
                         }
-                        return merged;
+                        return new Export<>(
+                            merged,
+                            outcome == WriteBack.Outcome.STORED
+                                ? List.of()
+                                : listSoleHolders(merged));
                       });
             });
+  }
+
+  private List<NodeId> listSoleHolders(T merged) {
+    return listUnreplicatedCopies(merged).stream()
+        .flatMap(it -> WriteBack.listSoleHolders(it, ReplicaCopy.getWatermarkMs(it)).stream())
+        .distinct()
+        .toList();
   }
 
   final WriteBack createWriteBack() {

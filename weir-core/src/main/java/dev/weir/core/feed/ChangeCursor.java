@@ -11,6 +11,7 @@ import dev.weir.core.version.Key;
 import dev.weir.protocol.CursorFlags;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -94,6 +95,19 @@ public record ChangeCursor(
         nextScan,
         /* hasBacklog= */ true,
         /* isCaughtUp= */ false);
+  }
+
+  /**
+   * Records that {@code holders} had the only copies of writes that were exported by {@code
+   * stampMs}.
+   */
+  ChangeCursor withSoleCopies(Collection<NodeId> holders, long stampMs) {
+    var next = new TreeMap<>(witnesses);
+    for (NodeId node : holders) {
+      next.put(
+          hashNode(node), next.getOrDefault(hashNode(node), Witness.EMPTY).withSoleCopy(stampMs));
+    }
+    return withWitnesses(next);
   }
 
   ChangeCursor withWitnesses(SortedMap<Long, Witness> nextWitnesses) {

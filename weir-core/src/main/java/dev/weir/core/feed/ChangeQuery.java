@@ -1,6 +1,8 @@
 package dev.weir.core.feed;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.store.ScanFilter;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +43,14 @@ public record ChangeQuery(
   /**
    * Asks for {@code cursor} at the same log positions, so that it also expires if a state that was
    * exported since its creation is lost.
+   *
+   * @param soleHolders those of all exported pages and parts
+   * @param stampMs the present time of the stamp clock
    */
-  public ChangeQuery toConfirmationQuery() {
+  public ChangeQuery toConfirmationQuery(Collection<NodeId> soleHolders, long stampMs) {
     return new ChangeQuery(
         filter,
-        cursor,
+        cursor == null ? null : cursor.withSoleCopies(soleHolders, stampMs),
         /* startsWithScan= */ false,
         /* maxKeyCount= */ 0,
         /* blockMs= */ 0,

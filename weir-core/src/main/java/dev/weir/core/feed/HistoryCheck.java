@@ -391,31 +391,41 @@ final class HistoryCheck {
   }
 
   /**
-   * Advances the witnesses of {@code cursor} past an export of its slots. The export has taken
-   * writes from one disk only if no two replicas could store them.
+   * Advances the witnesses of {@code cursor} past an export of its slots. The loss of a sole copy
+   * expires only the result, because the export may then be the last copy.
    */
   CompletableFuture<ChangeResult> confirmExport(ChangeCursor cursor) {
-    return listOwners(cursor, rule.getPlacements(), Set.of())
+    Set<NodeId> holders = new HashSet<>(rule.getOwners());
+    holders.removeIf(node -> !hasSoleCopy(cursor, node));
+    return listOwners(cursor, rule.getPlacements(), holders)
         .thenApply(
             listings -> {
-              var witnesses = new TreeMap<>(advanceWitnesses(cursor, listings).witnesses());
-              for (Placement placement : rule.getPlacements()) {
-                selectSoleHolders(placement, listings)
-                    .forEach(node -> addSoleCopy(node, witnesses));
-              }
+              var resolved = new TreeMap<>(cursor.witnesses());
+              resolved.replaceAll((hash, it) -> it.resolveSoleCopy(Long.MAX_VALUE));
+              var witnesses =
+                  new TreeMap<>(
+                      advanceWitnesses(cursor.withWitnesses(resolved), listings).witnesses());
+              Map<Long, Witness> intact = new HashMap<>(witnesses);
+              holders.stream()
+                  .filter(node -> lacksPosition(listings.get(node)))
+                  .forEach(node -> intact.remove(ChangeCursor.hashNode(node)));
+              cursor
+                  .witnesses()
+                  .forEach(
+                      (hash, it) -> {
+                        if (it.soleCopyStampMs() != 0) {
+                          witnesses.put(
+                              hash,
+                              intact.getOrDefault(hash, it).withSoleCopy(it.soleCopyStampMs()));
+                        }
+                      });
               return new ChangeResult(cursor.withWitnesses(witnesses), List.of());
             });
   }
 
-  private static List<NodeId> selectSoleHolders(
-      Placement placement, Map<NodeId, Listing> listings) {
-    List<NodeId> replicas = placement.replicas().stream().filter(listings::containsKey).toList();
-    List<NodeId> writable =
-        replicas.stream().filter(node -> !refusesWrites(listings.get(node))).toList();
-    if (writable.size() >= Placement.QUORUM_SIZE) {
-      return List.of();
-    }
-    return writable.isEmpty() ? replicas : writable;
+  private static boolean hasSoleCopy(ChangeCursor cursor, NodeId node) {
+    Witness witness = cursor.witnesses().get(ChangeCursor.hashNode(node));
+    return witness != null && witness.soleCopyStampMs() != 0;
   }
 
   static boolean refusesWrites(@Nullable Listing listing) {

@@ -8,7 +8,6 @@ import dev.weir.core.feed.ChangeProtocol.Listing;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeException;
-import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.WriteBack;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -273,19 +272,9 @@ final class PageReads {
             });
   }
 
-  /** A copy of {@code merged} is a sole holder unless another one has all of its writes. */
   private void addRefusedRead(KeyRead read, Merged merged) {
-    List<NodeId> holders = new ArrayList<>();
-    for (ReplicaCopy copy : merged.copies()) {
-      KeyState state = copy.state().collect(merged.watermarkMs());
-      if (merged.copies().stream()
-          .allMatch(
-              other -> other.node().equals(copy.node()) || other.state().lacksWritesOf(state))) {
-        holders.add(copy.node());
-      }
-    }
     failures.remove(read.key());
-    soleHolders.put(read.key(), holders);
+    soleHolders.put(read.key(), WriteBack.listSoleHolders(merged.copies(), merged.watermarkMs()));
     reads.put(read.key(), read);
   }
 

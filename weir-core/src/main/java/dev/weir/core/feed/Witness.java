@@ -23,6 +23,14 @@ public record Witness(
     boolean isPeerLost,
     boolean isReplica,
     PositionStatus peerStatus) {
+  static final Witness EMPTY =
+      new Witness(
+          LogPosition.EMPTY,
+          0,
+          /* isPeerLost= */ false,
+          /* isReplica= */ true,
+          PositionStatus.PRESENT);
+
   static final Codec<LogPosition> POSITION_CODEC =
       Codec.of(
           (position, output) -> {

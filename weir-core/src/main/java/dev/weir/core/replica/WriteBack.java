@@ -4,6 +4,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.net.MessageSafety;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.Placement;
@@ -42,6 +43,19 @@ public record WriteBack(NodeContext context, long timeoutMs) {
 
   public static boolean isOnQuorum(Placement placement, KeyState merged, List<ReplicaCopy> copies) {
     return placement.isQuorum(getHolderMask(placement, merged, copies));
+  }
+
+  /** Returns the node of each copy whose writes no other of {@code copies} has. */
+  public static List<NodeId> listSoleHolders(List<ReplicaCopy> copies, long watermarkMs) {
+    List<NodeId> holders = new ArrayList<>();
+    for (ReplicaCopy copy : copies) {
+      KeyState state = copy.state().collect(watermarkMs);
+      if (copies.stream()
+          .allMatch(it -> it.node().equals(copy.node()) || it.state().lacksWritesOf(state))) {
+        holders.add(copy.node());
+      }
+    }
+    return holders;
   }
 
   /** A copy may have collected what the watermark has passed. */

@@ -6,15 +6,18 @@ import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.ChangedStates;
 import dev.weir.core.backup.DeliveryCheck;
+import dev.weir.core.backup.Export;
 import dev.weir.core.backup.LargeKeyException;
 import dev.weir.core.backup.RestoreCheck;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.codec.Codec;
 import dev.weir.core.feed.ChangeCoordinator;
 import dev.weir.core.feed.ChangeCursor;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.feed.ProbeCursors;
 import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeException;
 import dev.weir.core.repair.watermark.CollectionHolds;
@@ -24,7 +27,6 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.PartRequest;
 import dev.weir.server.data.ChangeArguments;
 import dev.weir.server.data.ScanArguments;
@@ -32,6 +34,7 @@ import dev.weir.server.http.DataRoutes;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.HttpReply;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +104,7 @@ final class BackupRoutes {
             "yield_before",
             "previous_stamp",
             "confirm",
+            "sole_holders",
             "wall_history"),
         0,
         this::readChanges);
@@ -151,8 +155,8 @@ final class BackupRoutes {
             ? null
             : parseInput("after", () -> new Key(HexFormat.of().parseHex(afterHex)));
     return coordinator
-        .readPage(view, getPartitionIndex(call, view), afterKey)
-        .thenApply(BackupRoutes::createReply)
+        .exportPage(view, getPartitionIndex(call, view), afterKey)
+        .thenApply(page -> createReply(Export.PAGE_CODEC, page, page.content().getCostBytes()))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -195,7 +199,9 @@ final class BackupRoutes {
     }
     var callback = new FutureCallback<ChangeResult>();
     changes.readChanges(
-        call.getFlag("confirm") ? query.toConfirmationQuery() : query.toBackupQuery(),
+        call.getFlag("confirm")
+            ? query.toConfirmationQuery(parseSoleHolders(call), startStampMs)
+            : query.toBackupQuery(),
         call.deadlineStartNanos(),
         callback);
     return callback
@@ -236,17 +242,14 @@ final class BackupRoutes {
   private CompletableFuture<HttpReply> readPart(HttpCall call) {
     ClusterView view = requireCluster(call);
     return coordinator
-        .readPart(
+        .exportPart(
             view, parseInput("body", () -> BackupPage.decodeBody(PartRequest.CODEC, call.body())))
         .thenApply(
-            part -> {
-              long valueBytes = part.getValueBytes(version -> version.value() != null);
-              return new HttpReply(
-                  200,
-                  "application/octet-stream",
-                  () -> BackupPage.encodeBody(KeyStateCodec.WITH_LOADED_VALUES, part, valueBytes),
-                  valueBytes);
-            });
+            part ->
+                createReply(
+                    Export.PART_CODEC,
+                    part,
+                    part.content().getValueBytes(version -> version.value() != null)));
   }
 
   private CompletableFuture<HttpReply> restorePage(HttpCall call) {
@@ -275,6 +278,21 @@ final class BackupRoutes {
 
   private static HttpReply createReply(BackupPage page) {
     return new HttpReply(200, "application/octet-stream", page::toBytes, page.getCostBytes());
+  }
+
+  private static <T> HttpReply createReply(Codec<T> codec, T value, long resultBytes) {
+    return new HttpReply(
+        200,
+        "application/octet-stream",
+        () -> BackupPage.encodeBody(codec, value, resultBytes),
+        resultBytes);
+  }
+
+  private static List<NodeId> parseSoleHolders(HttpCall call) {
+    String names = call.getParameter("sole_holders");
+    return names == null
+        ? List.of()
+        : Arrays.stream(names.split(",")).filter(it -> !it.isEmpty()).map(NodeId::new).toList();
   }
 
   private static void requirePartition(

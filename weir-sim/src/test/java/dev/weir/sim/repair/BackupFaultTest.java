@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.Export;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
@@ -36,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a backup exports during faults, and whether it waits for a node that it does not need. */
 class BackupFaultTest {
@@ -90,9 +90,10 @@ class BackupFaultTest {
     }
     source.storeState(KEY, createWrite("writer", 1, source.getNowMs()), source.first);
     source.runSeconds(0.01);
-    assertThat(exportValues(source, /* readsPart= */ true)).containsExactly("writer:1");
-    query =
-        query.withCursor(readChanges(source, query.toConfirmationQuery()).getResult().cursor(), 0);
+    Export<KeyState> export = exportState(source, /* readsPart= */ true);
+    assertThat(SimulatedCluster.decodeValues(export.content().versions()))
+        .containsExactly("writer:1");
+    query = confirmExport(source, query, export);
 
     source.first.cutPower();
     source.first.replaceDisk(new DiskImage());
@@ -109,11 +110,11 @@ class BackupFaultTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "BK-35: the confirmation goes by the disks' state after the export",
-      withExceptions = AssertionError.class)
-  void incrementFailsAfterTheLossOfASoleCopyIfDisksGotSpaceDuringTheExport() {
+  /** The backup itself succeeds, because it may be the last copy. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void incrementFailsAfterTheLossOfASoleCopyIfDisksGotSpaceDuringTheExport(
+      boolean readsPart, boolean isLostDuringExport) {
     var source = new RepairFixture(configureThreeNodes());
     source.disableExchange();
     List<SimulatedHost> peers = List.of(source.second, source.third);
@@ -122,20 +123,29 @@ class BackupFaultTest {
     peers.forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.FULL));
     source.storeState(KEY, createWrite("writer", 1, source.getNowMs()), source.first);
     source.runSeconds(0.01);
-    List<String> exportedValues = exportValues(source, /* readsPart= */ true);
+    Export<KeyState> export = exportState(source, readsPart);
+    assertThat(SimulatedCluster.decodeValues(export.content().versions()))
+        .containsExactly("writer:1");
     peers.forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY));
-    query =
-        query.withCursor(readChanges(source, query.toConfirmationQuery()).getResult().cursor(), 0);
+    query = isLostDuringExport ? query : confirmExport(source, query, export);
 
     source.first.cutPower();
     source.first.replaceDisk(new DiskImage());
     source.first.start();
     source.cluster.getNetwork().heal();
     source.cluster.waitUntilConverged();
+    query = isLostDuringExport ? confirmExport(source, query, export) : query;
 
-    if (readChanges(source, query).isSuccess()) {
-      assertThat(exportedValues).isEqualTo(source.cluster.readValues(source.second, KEY));
-    }
+    assertThat(source.cluster.readValues(source.second, KEY)).isEmpty();
+    assertThat(readChanges(source, query).getErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  private static ChangeQuery confirmExport(
+      RepairFixture source, ChangeQuery query, Export<?> export) {
+    ChangeQuery confirmation =
+        query.toConfirmationQuery(
+            export.soleHolders(), source.second.getNode().getBackup().getStampMs());
+    return query.withCursor(readChanges(source, confirmation).getResult().cursor(), 0);
   }
 
   @ParameterizedTest
@@ -465,17 +475,22 @@ class BackupFaultTest {
   }
 
   private static List<String> exportValues(RepairFixture source, boolean readsPart) {
+    return SimulatedCluster.decodeValues(exportState(source, readsPart).content().versions());
+  }
+
+  private static Export<KeyState> exportState(RepairFixture source, boolean readsPart) {
     ClusterView view = source.cluster.getView();
     var request = new PartRequest(Key.of(KEY), KeyState.EMPTY, KeyState.EMPTY);
-    KeyState state =
-        source.cluster.callNode(
-            source.first,
-            node ->
-                readsPart
-                    ? node.getBackup().readPart(view, request)
-                    : node.getBackup()
-                        .readPage(view, source.getPartitionIndex(KEY), null)
-                        .thenApply(page -> page.entries().get(0).state()));
-    return SimulatedCluster.decodeValues(state.versions());
+    return source.cluster.callNode(
+        source.first,
+        node ->
+            readsPart
+                ? node.getBackup().exportPart(view, request)
+                : node.getBackup()
+                    .exportPage(view, source.getPartitionIndex(KEY), null)
+                    .thenApply(
+                        page ->
+                            new Export<>(
+                                page.content().entries().get(0).state(), page.soleHolders())));
   }
 }
