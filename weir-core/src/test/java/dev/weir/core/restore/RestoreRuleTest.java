@@ -258,6 +258,22 @@ class RestoreRuleTest {
     assertThat(listLiveDots(state)).containsExactly(restarted.dot());
   }
 
+  /** The rule gets the same arguments as after the outage above, and the opposite is right. */
+  @Test
+  void ownMarkerWithoutExpiryTimeHidesEarlierImportWithTheSameLeadAndNoOutage() {
+    var target = new Cluster(2, 21 * HOUR_MS);
+    long writtenAtMs = NOW_MS - HOUR_MS;
+    long stampMs = writtenAtMs + target.offsetMs();
+    Version higher =
+        createValue(WRITER, 3, writtenAtMs, writtenAtMs + 1_000).withStamp(stampMs, stampMs);
+    KeyState current = deleteValues(KeyState.ofWrite(higher, VersionVector.EMPTY));
+    Version replaced = createValue(WRITER, 1, NOW_MS - 2 * HOUR_MS, NEVER);
+
+    KeyState state = restoreBackup(PRIMARY, NOW_MS, createWrite(replaced), target, current);
+
+    assertThat(listLiveDots(state)).isEmpty();
+  }
+
   @Test
   void ownMarkerWithoutExpiryTimeAndWithLeadingStampHidesEarlierImport() {
     var target = new Cluster(2, 24 * HOUR_MS);
@@ -291,6 +307,28 @@ class RestoreRuleTest {
             BackwardStep.NONE);
 
     assertThat(time.isLive(value)).isTrue();
+  }
+
+  /** Its stamp equals its write time, as that of a client's value from before the step does. */
+  @Test
+  void importThatIsAsOldAsTheForwardStepKeepsItsExpiryTime() {
+    long stampMs = START_MS + 2_000;
+    Version imported = createValue(WRITER, 1, stampMs, stampMs + HOUR_MS);
+    var restores =
+        new RestorePeriod(START_MS, START_MS, 0)
+            .merge(new RestorePeriod(stampMs, stampMs, -2 * HOUR_MS));
+
+    var time =
+        new ReadTime(
+            stampMs + 2 * HOUR_MS,
+            stampMs,
+            StampLag.NONE,
+            Downtime.NONE,
+            restores,
+            OffsetHistory.EMPTY,
+            BackwardStep.NONE);
+
+    assertThat(time.isLive(imported)).isFalse();
   }
 
   private void assertUndatedMarkerSparesRestart(long leadMs) {

@@ -556,8 +556,9 @@ class ChangeFeedTest {
   void cloneOfTheNodeWithASoleCopyExpiresACursorOnceReadsLackTheWrite() {
     startCloneOfSoleHolder();
     coordinator = fixture.second;
-    for (int attempt = 0; attempt < 20 && readErrorCode() == null; attempt++) {
-      readEntries();
+    for (int attempt = 0; attempt < 20; attempt++) {
+      Response<ChangeResult> response = cluster.waitForResponse(submitRead(0));
+      cursor = response.isSuccess() ? response.getResult().cursor() : cursor;
       fixture.runSeconds(0.5);
     }
 
