@@ -4,6 +4,7 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.backup.ReplicationState.Cluster;
 import dev.weir.cli.backup.ReplicationState.Confirmation;
+import dev.weir.core.backup.ChangedStates;
 import dev.weir.protocol.CursorFlags;
 import dev.weir.server.backup.SlotRange;
 import java.io.PrintWriter;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a reported time was reached before a check that found the same target cluster, with
  * a quorum for each partition and no data loss since the streams began their copies. A target of
  * release 0.4.0 shows only its cluster id, which suffices for the lag and for no wait request.
+ *
+ * <p>A probe shows no rollback to a snapshot from after the previous one. The streams therefore
+ * repeat the pages since that probe after a restart of a node, and only the positions that a probe
+ * has followed are saved.
  *
  * <p>Thread ownership: one thread runs {@link #watchTarget}, and another {@link #serveRequests}.
  */
@@ -45,6 +51,10 @@ final class LinkMonitor {
   private String targetCursor;
   private long lossCount;
   private long confirmedAtMs;
+
+  /** By stream: {@link #targetCursor} expires if the target loses a page up to this position. */
+  private List<ReplicationState.Stream> checkpoints;
+
   private @Nullable Delivery delivery;
   private List<String> answeredRequests = List.of();
   private boolean hasPosition;
@@ -65,6 +75,7 @@ final class LinkMonitor {
     targetCursor = saved.confirmation().targetCursor();
     lossCount = saved.confirmation().lossCount();
     confirmedAtMs = saved.findCaughtUpAtMs();
+    checkpoints = saved.streams();
     hasPosition = !targetCursor.isEmpty();
   }
 
@@ -86,8 +97,9 @@ final class LinkMonitor {
         Cluster.of(source),
         Cluster.of(target),
         slots,
-        streams.stream()
-            .map(ReplicationStream::getProgress)
+        IntStream.range(0, streams.size())
+            .mapToObj(
+                index -> streams.get(index).getProgress().withPositionOf(checkpoints.get(index)))
             .map(it -> it.withCaughtUpTime(Math.min(it.caughtUpAtMs(), confirmedAtMs)))
             .toList(),
         new Confirmation(
@@ -115,6 +127,7 @@ final class LinkMonitor {
     String cursor;
     long caughtUpAtMs;
     Set<String> requestIds;
+    List<ReplicationState.Stream> positions;
     synchronized (this) {
       Delivery latest = delivery;
       requestIds =
@@ -123,21 +136,25 @@ final class LinkMonitor {
               ? latest.requestIds
               : Set.of();
       cursor = targetCursor;
+      positions = streams.stream().map(ReplicationStream::getProgress).toList();
       caughtUpAtMs =
-          streams.stream()
-              .map(ReplicationStream::getProgress)
+          positions.stream()
               .mapToLong(it -> it.lossCount() == lossCount ? it.caughtUpAtMs() : 0)
               .min()
               .orElseThrow();
     }
     boolean isConfirmed;
+    boolean hasRestart = false;
     boolean isUnchecked = cursor.equals(UNCHECKED_CURSOR);
     if (isUnchecked && target.checkCompletenessSupport()) {
       recordLoss("release 0.4.0 did not report losses");
       return;
     }
     if (!isUnchecked && (!cursor.isEmpty() || target.checkCompletenessSupport())) {
-      cursor = target.skipChanges(slots, cursor.isEmpty() ? PageClient.NOW_CURSOR : cursor);
+      ChangedStates probe =
+          target.skipChanges(slots, cursor.isEmpty() ? PageClient.NOW_CURSOR : cursor);
+      cursor = probe.cursor();
+      hasRestart = probe.hasRestart();
       isConfirmed = CursorFlags.isCaughtUp(cursor);
     } else {
       // The feed of release 0.4.0 reports no loss. Reading the layout has checked the cluster id.
@@ -147,6 +164,14 @@ final class LinkMonitor {
     }
     synchronized (this) {
       targetCursor = cursor;
+      if (hasRestart) {
+        for (int index = 0; index < streams.size(); index++) {
+          streams.get(index).rewindTo(checkpoints.get(index));
+        }
+        isConfirmed = false;
+      } else {
+        checkpoints = positions;
+      }
       confirmedAtMs = isConfirmed ? caughtUpAtMs : confirmedAtMs;
       if (isConfirmed && !requestIds.isEmpty()) {
         answeredRequests = List.copyOf(requestIds);

@@ -200,8 +200,8 @@ public class PageClient {
    * As {@link #readChanges}, but it only advances {@code cursor}, which expires after a loss or a
    * rollback.
    */
-  String skipChanges(SlotRange slots, String cursor) {
-    return readChanges(slots, cursor, Map.of("probe", true)).cursor();
+  ChangedStates skipChanges(SlotRange slots, String cursor) {
+    return readChanges(slots, cursor, Map.of("probe", true));
   }
 
   /** Returns {@code cursor} so that it also expires if a state that was exported since is lost. */

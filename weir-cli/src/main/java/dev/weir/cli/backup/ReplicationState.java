@@ -59,7 +59,8 @@ public record ReplicationState(
   public record PendingCopy(int partitionCount, List<byte[]> afterKeys) {}
 
   /**
-   * The progress of one range of slots. The target has durably applied all of it.
+   * The progress of one range of slots. The target has durably applied all of it. In a saved state,
+   * {@link Confirmation#targetCursor} expires if it loses any.
    *
    * @param caughtUpAtMs the target has every write that got {@code OK} before this time; 0 until
    *     the first copy has ended
@@ -74,6 +75,11 @@ public record ReplicationState(
       long keyCount,
       long lossCount,
       String error) {
+    Stream withPositionOf(Stream other) {
+      return new Stream(
+          slots, other.cursor, other.copy, other.caughtUpAtMs, keyCount, other.lossCount, error);
+    }
+
     Stream withCaughtUpTime(long timeMs) {
       return new Stream(slots, cursor, copy, timeMs, keyCount, lossCount, error);
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a position advances only after its page is durable on a quorum of the target.
  *
- * <p>Thread ownership: its own thread, except for {@link #getProgress} and {@link
- * #isCaughtUpSince}.
+ * <p>Thread ownership: its own thread, except for {@link #getProgress}, {@link #rewindTo} and
+ * {@link #isCaughtUpSince}.
  */
 final class ReplicationStream {
   /** Lets the changes of one partition share a request. */
@@ -63,6 +64,10 @@ final class ReplicationStream {
   private long lossCount;
   private volatile ReplicationState.Stream progress;
 
+  /** The position from which the next step continues, or null. */
+  private final AtomicReference<ReplicationState.@Nullable Stream> pendingRewind =
+      new AtomicReference<>();
+
   /** The start of this process's last step that caught up, or null. */
   private volatile @Nullable Long caughtUpNanos;
 
@@ -89,12 +94,33 @@ final class ReplicationStream {
   }
 
   ReplicationState.Stream getProgress() {
-    return progress;
+    ReplicationState.Stream position = pendingRewind.get();
+    return position == null ? progress : progress.withPositionOf(position);
+  }
+
+  /**
+   * Repeats all pages after {@code position}, which is an earlier result of {@link #getProgress}.
+   */
+  void rewindTo(ReplicationState.Stream position) {
+    pendingRewind.set(position);
+  }
+
+  private void applyRewind() {
+    ReplicationState.Stream position = pendingRewind.get();
+    if (position != null) {
+      cursor = position.cursor();
+      copy = position.copy();
+      caughtUpAtMs = position.caughtUpAtMs();
+      lossCount = position.lossCount();
+      caughtUpNanos = null;
+      publishProgress(progress.error());
+      pendingRewind.compareAndSet(position, null);
+    }
   }
 
   /** Unlike {@link #getProgress}, this is right after a step of the wall clock. */
   boolean isCaughtUpSince(long nanos, long targetLossCount) {
-    if (progress.lossCount() != targetLossCount) {
+    if (pendingRewind.get() != null || progress.lossCount() != targetLossCount) {
       return false;
     }
     Long startNanos = caughtUpNanos;
@@ -130,6 +156,7 @@ final class ReplicationStream {
   private void runStep() {
     finishPage();
     long targetLossCount = targetLossCounts.getAsLong();
+    applyRewind();
     if (lossCount != targetLossCount) {
       lossCount = targetLossCount;
       copy = new PendingCopy(partitionIndexes.size(), List.of());

@@ -100,6 +100,35 @@ class CompletenessTest {
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linkRepeatsUnprobedPagesOnlyAfterRestartInStandby(boolean hasRestart) {
+    startLink(target.createSeeds());
+    target.refusesProbes = true;
+    assertIncomplete("no quorum");
+    String probedCursor = ReplicationState.readFrom(directory).streams().get(0).cursor();
+    source.changes.add(createEntry());
+    assertThat(
+            Polling.waitUntil(
+                SUCCESS_TIMEOUT, () -> ReplicationState.readFrom(directory).countKeys() == 1))
+        .isTrue();
+    assertThat(ReplicationState.readFrom(directory).streams().get(0).cursor())
+        .isEqualTo(probedCursor);
+
+    target.restartCount = hasRestart ? 1 : 0;
+    target.refusesProbes = false;
+
+    assertComplete();
+    assertThat(ReplicationState.readFrom(directory).countKeys()).isEqualTo(hasRestart ? 2 : 1);
+    assertThat(source.countRequests("/v1/backup/page")).isEqualTo(1);
+  }
+
+  private static KeyEntry createEntry() {
+    var dot = new Dot(new Actor(true, new byte[1]), 1, 0);
+    Version value = Version.ofValue(dot, 1, Version.NEVER_EXPIRES, new byte[1]);
+    return new KeyEntry(Key.of("key"), KeyState.ofWrite(value, VersionVector.EMPTY));
+  }
+
   @Test
   void waitFailsUntilStandbyOfRelease040IsUpgradedAndCopiedAgain() {
     target.hasCompletenessChecks = false;
@@ -296,10 +325,7 @@ class CompletenessTest {
   /** Each request takes longer than the link's timeout, and the node runs it all the same. */
   @Test
   void linkFinishesPageOnBusyStandbyWithoutReadingItAgain() {
-    var dot = new Dot(new Actor(true, new byte[1]), 1, 0);
-    Version value = Version.ofValue(dot, 1, Version.NEVER_EXPIRES, new byte[1]);
-    source.entries =
-        List.of(new KeyEntry(Key.of("key"), KeyState.ofWrite(value, VersionVector.EMPTY)));
+    source.entries = List.of(createEntry());
     target.restoreDelay = target.createClient().timeout().plusMillis(200);
 
     startLink(target.createSeeds());

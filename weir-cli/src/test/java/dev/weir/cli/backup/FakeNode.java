@@ -22,11 +22,17 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The operator API of a cluster with one partition, whose replies a test sets. */
 final class FakeNode implements AutoCloseable {
   final List<String> requestedPaths = new CopyOnWriteArrayList<>();
   final List<RestorePage> restoredPages = new CopyOnWriteArrayList<>();
+  final List<KeyEntry> changes = new CopyOnWriteArrayList<>();
+
+  volatile int restartCount;
+  volatile boolean refusesProbes;
   volatile String clusterId;
   volatile boolean isUpgraded = true;
   volatile boolean hasCompletenessChecks = true;
@@ -73,7 +79,15 @@ final class FakeNode implements AutoCloseable {
     String query = String.valueOf(exchange.getRequestURI().getQuery());
     String credentials =
         Base64.getEncoder().encodeToString(("operator:" + password).getBytes(UTF_8));
-    String cursor = CursorFlags.encodePrefix(false, true) + "loss" + lossCount;
+    List<KeyEntry> allChanges = List.copyOf(changes);
+    String start = "start" + restartCount;
+    String cursor =
+        CursorFlags.encodePrefix(false, true)
+            + start
+            + "loss"
+            + lossCount
+            + "index"
+            + allChanges.size();
     requestedPaths.add(path);
     if (query.contains("confirm=true")) {
       cursor += (query.contains("sole_holders=n2") ? "sole" : "") + "confirmed";
@@ -118,11 +132,20 @@ final class FakeNode implements AutoCloseable {
       }
       Polling.sleep(restoreDelay);
       sendJson(exchange, 200, "{}");
+    } else if (refusesProbes) {
+      sendJson(exchange, 503, "{'message': 'no quorum'}");
     } else if (query.contains("cursor=NOW") || query.contains("loss" + lossCount)) {
+      Matcher index = Pattern.compile("index([0-9]+)").matcher(query);
+      List<KeyEntry> unread =
+          allChanges.subList(
+              index.find() ? Integer.parseInt(index.group(1)) : allChanges.size(),
+              allChanges.size());
       sendReply(
           exchange,
           200,
-          ChangedStates.of(cursor, new BackupSource(1, 0, false), List.of()).toBytes());
+          ChangedStates.of(cursor, new BackupSource(1, 0, false), unread)
+              .withRestart(query.contains("start") && !query.contains(start))
+              .toBytes());
     } else {
       sendJson(exchange, 410, "{'message': 'expired'}");
     }

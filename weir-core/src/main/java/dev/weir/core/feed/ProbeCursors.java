@@ -17,6 +17,20 @@ public final class ProbeCursors {
   }
 
   /**
+   * Returns whether a node has restarted between two probes. It may then have returned to a
+   * snapshot from after {@code previous}, which expires neither.
+   */
+  public static boolean hasRestart(ChangeCursor previous, ChangeCursor next) {
+    return previous.witnesses().entrySet().stream()
+        .anyMatch(
+            entry -> {
+              Witness witness = next.witnesses().get(entry.getKey());
+              return witness == null
+                  || witness.position().incarnation() != entry.getValue().position().incarnation();
+            });
+  }
+
+  /**
    * A rollback expires a cursor only if it passes the resolved stamp. That is otherwise the
    * watermark, which can be minutes old, but a probe needs none of the changes since then.
    *

@@ -220,9 +220,13 @@ final class BackupRoutes {
                       ? coordinator.getWallHistory().omitMaxWallTime()
                       : WallHistory.UNKNOWN;
               return ChangedStates.of(
-                  cursor.encodeToken(),
-                  coordinator.describeSource(view).withWallHistory(history),
-                  result.states());
+                      cursor.encodeToken(),
+                      coordinator.describeSource(view).withWallHistory(history),
+                      result.states())
+                  .withRestart(
+                      isProbe
+                          && query.cursor() != null
+                          && ProbeCursors.hasRestart(query.cursor(), cursor));
             })
         .thenCompose(
             body ->

@@ -899,6 +899,22 @@ class ChangeFeedTest {
   }
 
   @Test
+  void probeShowsARestartOnce() {
+    startCluster(RepairFixture.configureThreeNodes());
+    ChangeCursor first = cursor;
+    fixture.second.crash();
+    fixture.second.start();
+    fixture.runSeconds(10);
+    readEntries();
+    ChangeCursor second = cursor;
+    cluster.writeValue(coordinator, "k", "1");
+    readEntries();
+
+    assertThat(ProbeCursors.hasRestart(first, second)).isTrue();
+    assertThat(ProbeCursors.hasRestart(second, cursor)).isFalse();
+  }
+
+  @Test
   void expiresAProbeAfterARollbackToRecentSnapshots() {
     long stampMs = writeAndRollBackToRecentSnapshots();
     cursor = ProbeCursors.advanceResolvedStamp(cursor, stampMs);
