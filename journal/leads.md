@@ -42,7 +42,7 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - Under a leader of 0.4.0, a restoration's target stops at 80%, discards its copy and starts again without a pause.
 - A restarted replica with free space may stop purging while its peer continues. One whose partners are dead and full has no source for its purge.
 - On a slow network, contexts reach 30 KB, which may exceed the header limit of an HTTP client.
-- A saved cursor may expire if two replaced nodes then restart 16 times each. A link saves its cursors ahead of the standby's probe, so a rollback of the standby while the probe fails may go unnoticed.
+- A saved cursor may expire if two replaced nodes then restart 16 times each. A link may miss a standby's return to memory snapshots of all nodes that were taken while its probe failed ([BK-69](bugs/BK-69.md)).
 - The `host run` of 0.4.0 cannot start a directory whose node was renamed to `NAME.2`.
 - Reads failed without a fault in three earlier runs: in read-backs, after `status --wait`, and with `KV.LOCAL` on one node. Cold disks are the guess. [The promise check](promise-check.md) has the runs.
 - In the script of [ME-46](bugs/ME-46.md), the key count still rose by 750 a second after the watermark had resumed.

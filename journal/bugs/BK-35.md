@@ -1,6 +1,6 @@
 # BK-35: A backup keeps deletes that a crash undoes
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed
 
 **Found by.** The independent backup tester (a model).
 
@@ -30,3 +30,13 @@ The backup is right when it is taken, and only a later increment could be wrong.
 
 **Cost.** One more request for each partition. The confirmation goes by the disks' state, not by the exported writes. After a backup beside two full disks, the loss or removal of the third therefore always needs a new full backup, and that of any replica if all three were full.
 It misses disks that get space during the export if the third is lost before repair has copied its writes. `incrementFailsAfterTheLossOfASoleCopyIfDisksGotSpaceDuringTheExport` is expected to fail.
+
+## The export names its sole copies
+
+**Fix.** A page or part names the nodes from which it took a write that no quorum has. The command passes them to the confirmation, which no longer looks at the disks' state.
+If such a disk is lost before the confirmation, the backup succeeds, because it may be the last copy, and the next increment is refused. An increment confirms after each page's large keys.
+
+**Tests.** `incrementFailsAfterTheLossOfASoleCopyIfDisksGotSpaceDuringTheExport` was an expected failure. It passes, and now demands the expiry for pages, parts and a loss during the export.
+`incrementFailsOnlyAfterTheLossOfAnExportedSoleCopy` and `fullBackupSavesCursorThatCoversItsExport` had not been seen failing. Both failed with the earlier confirmation disabled.
+
+**Cost.** None in requests. The names follow the page, where the commands of earlier releases ignore them. A backup beside full disks that exported no sole copy now survives the loss of the third.

@@ -1,6 +1,6 @@
 # BK-36: After a rollback of all disks, increments and links skip new writes
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed
 
 The independent backup tester (a model) found it on real processes. `weir backup --since` exited with 0, and the chain lacked 500 of 500 new keys.
 
@@ -72,3 +72,19 @@ A coordinator that has not yet heard of a new replica refuses the cursor until i
 
 - A cursor has some of the slots, and all their replicas have moved to nodes that were already members. Asking those former owners for their witnesses was not built.
 - One replica has detected its rollback, and the other has not and is silent at the next page. Waiting for silent replicas after every detected loss would let one stopped node fail increments, so it was not built.
+
+## The last two cases
+
+**Fix.** The result no longer depends on which replicas answer in which poll.
+
+- If a partition has fewer than two replicas with a witness, the former replicas that are still members are asked first. An undetected loss in one expires the cursor. Two of them had each write, so one may be silent.
+- The witness of a silent replica records the worst answer of its peers. Its own later answer is judged as if both had come in one poll. The cursor can catch up meanwhile, because that replica may still have the write, so one stopped node fails no increment.
+
+The second rule also fixes the opposite order, which was not listed: the undetected replica answers first, and the reported one later.
+
+**Tried.** With the record alone, the first page after the node's return still passed, because the coordinator had cooled that node. A listing now always asks a node whose answer it awaits.
+
+**Tests.** Both expected failures pass. `expiresACursorAfterARollbackWhoseReportedReplicaAnswersLater` and `expiresACursorAfterARollbackToFormerReplicasWhileTwoOfItsOwnAreDown` failed before too.
+`resumesAfterTransfersToOtherReplicasWhileAFormerOneIsDown` and `resumesAfterADetectedRollbackBesideAStoppedNode` cover the same histories. None ran on real processes.
+
+**Cost.** One more round trip after two replicas of a partition have moved between pages, and `UNAVAILABLE` if two former replicas are then down. A listing waits at least 60 ms for a silent replica whose peer has lost its position.

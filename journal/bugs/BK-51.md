@@ -25,3 +25,11 @@ Such a value under slow wall clocks equals an import by 0.3.0 in every field. Ke
 `restore_hides_unrelated_values.py` passes, also with `--fast` (one run each).
 
 **Cost.** The time in a point read's request omits the restore period, so a replica can send an expired import that the coordinator then drops. That was not measured.
+
+## A second attempt
+
+**Tried.** A client's value has a stamp that matches its write time, and an import usually has not. Exempting a local version with a match within 4 s passed the expected failure.
+It was undone, because a cluster's own backup matches too if its value is as old as the forward step. Such imports then outlived their expiry by the step, in every later release, whereas the values of 0.3.0 end with their TTL. `importThatIsAsOldAsTheForwardStepKeepsItsExpiryTime` failed with the attempt.
+
+The two versions differ only in whether a restore ran at their stamps. Once a node of 0.4.0 or earlier has merged two periods, nothing records that, and no fix is possible. The same holds for the downtime that such a node records.
+If the second restore runs after the upgrade, a gap in the period would separate them. It would have to travel with the period in every frame's trailer, and was not built.

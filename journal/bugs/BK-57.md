@@ -50,3 +50,32 @@ A marker that was imported while a member ran 0.4.0 has no copy time until its k
 
 **Cost.** An imported marker takes 6 more bytes on disk and in a context, behind the gate of protocol 7. Every marker takes 8 more bytes of heap. Exports omit the time, so the backup format is unchanged.
 Two separate backups around a backward step of the wall clocks can return a replaced value as a sibling, if the older is restored last. `backupUnderFastClocksRevivesNoReplacedSequence` passes on 0.4.0, and is expected to fail.
+
+## The source's record of a backward step
+
+Every node already saves the last backward step of its wall clock, so the sources could separate both pairs without a replicated record.
+
+**Fix.** A backup stores a `WallHistory`: the highest wall time so far, and the stamp offset before the step, if wall time has not passed it again.
+
+- An imported marker keeps that offset. A lower sequence that was written at that offset belongs to the marker's history, and is not spared. Links send the offset too.
+- A held version that is later than the backup's highest wall time follows a rollback. `LaterRestarts` moves the imported writer before it, in the cluster itself and in another one. The state then equals that after an ordinary loss.
+
+**Tried.**
+
+| Attempt | Result |
+|---|---|
+| The highest wall time as the copy time, on paper | After an hour of fast clocks, a standby would drop every restart after a rollback for an hour. `restartAfterBackwardStepAndRollbackReachesTheStandby` guards that. |
+| Lowering only the cover bound of another cluster's marker | It passed in a standby, and failed all 8 cases in the cluster itself, which moves a state from its future to another origin. The writer now stays in its origin, with an earlier timestamp. |
+| A field in the manifest, on paper | Release 0.4.0 refuses unknown fields, so the record is a file of its own. |
+
+**Tests.** `backupUnderFastClocksRevivesNoReplacedSequence` and `restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp` were expected failures, and pass now that their backups have the record. `restartAfterRollbackSurvivesLaterRestoreIntoItsOwnCluster` failed before `LaterRestarts`.
+On real processes, `restore_misorders_backups_around_clock_step.py` and `restore_drops_restart_after_rollback.py` had 100 of 100 wrong keys before, and none after.
+
+**Cost.** Every marker takes 8 more bytes of heap. One that was copied within a step's length after it takes 8 more on disk.
+A node that has missed a step gives its backups too low a wall time. Restoring them in order then keeps a replaced value as a sibling, which it did not before. That is preferred to a lost restart.
+
+**What remains.** The three tests are expected to fail.
+
+- A node merges its steps into one record, and backups by 0.4.0 have none. The two histories of each pair above are then still equal: `backupBeforeTwoBackwardStepsRevivesNoReplacedSequence`.
+- A replica that has missed the restart imports the whole bound: `restartAfterRollbackSurvivesLaterRestoreOnStaleReplica`. Only a merge that compares wall times could prevent that, and a marker would then no longer be ordered by one bound.
+- A standby's export has no copy times, so the higher sequence that it returns is undated: `restartAfterRollbackSurvivesLaterRestoreFromTheStandby`.

@@ -14,3 +14,15 @@ Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Cost.** Each fix prefers a sibling to a hidden value where two histories are equal. A value that was written and backed up under fast clocks looks like the restart of the first case. It already returned once its successor had expired, and now returns before that too.
 In the other cases, a cluster with slow wall clocks looks like one whose stamps lead, so its marker of 0.3.0 can spare a lower sequence of another cluster.
+
+## Why the last case has no fix
+
+| History of the target | Marker's stamp | Lead now | Import written at | Right result |
+|---|---|---|---|---|
+| Lead of 24 h, sequence 3 written 4 h ago, then an outage of 3 h | Now + 20 h | 21 h | 2 h ago | A restart: it stays. |
+| Lead of 21 h, sequence 3 written 1 h ago | Now + 20 h | 21 h | 2 h ago | It was replaced. |
+
+The rule gets equal arguments in both. The record of an outage does not help: releases 0.3.0 and 0.4.0 save the offset after it, but not the one before, and the second history can have had a short outage too.
+
+**Tried.** Treating such a marker as expired whenever the stamps lead passed the expected failure. It revived the replaced value in `ownMarkerWithoutExpiryTimeHidesEarlierImportWithTheSameLeadAndNoOutage` and `…WithLeadingStampHidesEarlierImport`.
+It was undone, because that needs no restart and no outage. It would also miss an outage that exceeds the lead.

@@ -1,6 +1,6 @@
 # FE-19: One refused write stops the feed and increments while two replicas are full
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed
 
 An independent feed tester (a model) found it on real processes. The fix of FE-14 caused it. After one refused `KV.PUT`, `START` stayed at 206 of 900 keys, and `weir backup --since` failed after 120 s.
 
@@ -28,3 +28,12 @@ The simulator's consumer restarts after an expiry only if its cursor has such a 
 
 **Cost.** A consumer that is paused from that page until the loss gets `CURSOREXPIRED`, although repair may have copied the write in between. A link then copies all keys again, and its standby keeps the write.
 An older clone of the node also expires the cursor, as in seeds 900000117 and 900000483. No fix was attempted. `cloneOfTheNodeWithASoleCopyExpiresNoCursor` is expected to fail.
+
+## An older clone
+
+**Fix.** Only a process that counts for quorums proves the loss of a sole copy. Until then its answer counts as silence: the witness stays, and the resolved stamp does not clear its record.
+
+**The test was wrong in part.** It demanded no expiry for 5 s, but the clone counts after 4 s. It is then the node, with a rolled-back disk, and reads lack the write, so the cursor must expire.
+`cloneOfTheNodeWithASoleCopyExpiresNoCursorBeforeItCounts` failed before the fix, and also checks that the cursor continues with the original. `cloneOfTheNodeWithASoleCopyExpiresACursorOnceReadsLackTheWrite` checks the expiry.
+
+**Cost.** After a real loss, the cursor expires only once the node has caught up. Until then the consumer keeps the write, as it does while that node is down.

@@ -18,6 +18,7 @@ Status: fixed
 Running the holder check in every read path was rejected by reasoning: its answer can differ from the one that repair gets a moment later.
 
 **Tests.** `EndedSequenceTest.readBeforeRepairShowsTheRestartAndRemovesItNowhere` and `bulkReadsBeforeRepairRemoveTheRestartNowhere` failed without the fix.
-The property test of `CopyMergerTest` now requires a refusal exactly where the two answers give different states. The script is `reads_miss_restart_until_holder_check.py`. The refusals of backups and the feed have no directed test.
+The property test of `CopyMergerTest` now requires a refusal exactly where the two answers give different states. The script is `reads_miss_restart_until_holder_check.py`.
+`backupBeforeRepairIsRefusedUntilTheRestartIsDecided` and `feedBeforeRepairSkipsNoKeyAndResumesAfterTheDecision` cover pages, parts, the feed, `START` and increments. All five cases fail if no copy counts as undecided.
 
 **Cost.** Those refusals, and that of a single key while the third replica is down. They last until the replicas have pulled the marker. No format changes.

@@ -482,6 +482,17 @@ class RestartedWriterTest {
   }
 
   @Test
+  @ExpectedToFail("BK-57: another cluster's copy has no time at which the source had the sequence")
+  void restartAfterRollbackSurvivesLaterRestoreFromTheStandby() {
+    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, TTL_MS);
+    primary.writeSequence(1, NO_TTL);
+
+    primary.restoreBackup(standby.createBackup());
+
+    assertThat(primary.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @Test
   @ExpectedToFail("BK-57: a replica that has missed the restart cannot spare it")
   void restartAfterRollbackSurvivesLaterRestoreOnStaleReplica() {
     primary.writeSequence(100, NO_TTL);
