@@ -116,7 +116,8 @@ class Sampler:
                 cpu, runqueue = (int(nanos) / 1e9 for nanos in (directory / "schedstat").read_text().split()[:2])
                 counters = Counter({"cpu": cpu, f"{group}_cpu": cpu, f"{group}_runqueue": runqueue})
                 if name != "generator" and group in ("loop", "log"):
-                    self.wait_channels[name, group] = directory / "wchan"
+                    # Threads are listed oldest first, and an unnamed thread inherits its creator's name.
+                    self.wait_channels.setdefault((name, group), directory / "wchan")
                     system_ticks = (directory / "stat").read_text().rpartition(")")[2].split()[12]
                     counters[f"{group}_system"] = int(system_ticks) / TICKS_PER_SECOND
                 self.threads[name][directory.name] = counters
