@@ -11,7 +11,13 @@ Status: partly fixed
 **Fix.** A peer's clock is not ahead of the timelines of its own unconfirmed writes, however often it has stopped. A node that has left such a timeline records no lag for it when it jumps to that peer.
 No message changes. A pair that a hypervisor paused, and whose nodes both reboot before they rejoin, is now within its [documented limit](../../docs/time.md#limits) after two reboots of the peer as after one.
 
-**What remains.** A peer names only its oldest and its latest such timeline. A list of all needs a new field in the trailer of every frame, and was not built. The seed was not replayed, because its build is gone. A late expiry is the safe error, since the same disk could hold writes that really lag.
+**The first fix was incomplete.** A peer named only its oldest and its latest such timeline. It now saves the 16 latest of the others too, and lists them at the end of each frame's trailer, once every member runs 0.4.1.
+That costs up to 137 bytes a frame, only while a clock is unconfirmed and has writes of several timelines.
 
-**Test.** `LaggingStampTest.oldDiskWithUnconfirmedWritesRevivesNoExpiredValue` failed without the fix. It needs two reboots of the other nodes; with fewer, no lag is recorded.
-`oldDiskWithWritesOfAMiddleTimelineRevivesNoExpiredValue` is expected to fail.
+**What remains.** A frame cannot list all timelines, and the first frame that the old disk gets causes its jump. A reboot of three nodes added one to three: a test with 16 reboots dropped the disk's timeline in the 13th.
+A timeline's id does not show whether a clock descends from it, so no shorter form exists. A late expiry is the safe error, since the same disk could hold writes that really lag.
+
+**The seed** cannot be replayed, because its build is gone. Of 31f376f2 and the 18 commits up to fdc76241 that change the core or the simulator, it passes on 16, all without the fix. On the three others a node failed to decode a message after 117 ms, which was not traced.
+
+**Tests.** `LaggingStampTest.oldDiskWithUnconfirmedWritesRevivesNoExpiredValue` failed without the first fix. It needs two reboots of the other nodes; with fewer, no lag is recorded.
+`oldDiskWithWritesOfAMiddleTimelineRevivesNoExpiredValue` failed without the second. `oldDiskOfAnUnlistedTimelineRevivesNoExpiredValue` is expected to fail.

@@ -17,5 +17,6 @@ A refusal of low horizons by the other replicas was rejected by reasoning: one s
 A directory from before the upgrade keeps the stalled horizon until it has saved the current view, like any node during an upgrade.
 
 **Test.** `LateSequenceTest.expiredHigherSequenceKeepsADirectWriteThatAlsoGoesToAnEmptyNode` lost a write that got `OK` without the fix.
+The seed fails again on a3569f6e, and passes on that commit with the fix alone.
 
 **Cost.** None. No format changes.

@@ -181,7 +181,11 @@ final class LagTracker {
     } else if (unconfirmed != null && unconfirmed.timelineId() == timelineId) {
       unconfirmed =
           new Unconfirmed(
-              newId, unconfirmed.writes(), unconfirmed.earlierLagMs(), unconfirmed.origin());
+              newId,
+              unconfirmed.writes(),
+              unconfirmed.earlierLagMs(),
+              unconfirmed.origin(),
+              unconfirmed.otherTimelineIds());
     } else if (unconfirmed != null && other.timelineId() == peer.id()) {
       unconfirmed = unconfirmed.mergeWrites(unconfirmed, newId);
     }

@@ -6,6 +6,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.StampLag;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -102,6 +103,11 @@ public record StampState(
   public StampState dropLag() {
     return withTimeline(
         new Timeline(timeline.id(), timeline.unconfirmed(), StampLag.NONE), extension);
+  }
+
+  /** See {@link Timeline#listOtherTimelineIds}. */
+  public StampState withOtherTimelineIds(List<Long> ids) {
+    return withTimeline(timeline.withOtherTimelineIds(ids), extension);
   }
 
   private void encodeFields(ByteBuf output, boolean hasWrites) {

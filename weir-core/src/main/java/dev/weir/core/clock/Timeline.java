@@ -10,8 +10,11 @@ import dev.weir.core.version.WriteRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +30,27 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
    * @param timelineId the timeline that stamped {@code writes}. A jump to it is no lag.
    * @param earlierLagMs the sum of the earlier jumps since the clock was last confirmed
    * @param origin null unless an earlier timeline stamped some of {@code writes}
+   * @param otherTimelineIds the latest of the other timelines that stamped some of {@code writes},
+   *     in descending order
    */
   public record Unconfirmed(
-      long timelineId, WriteRange writes, long earlierLagMs, @Nullable Origin origin) {
+      long timelineId,
+      WriteRange writes,
+      long earlierLagMs,
+      @Nullable Origin origin,
+      List<Long> otherTimelineIds) {
+    /** Every frame carries them. An omitted one can only delay an expiry. */
+    public static final int MAX_OTHER_TIMELINE_COUNT = 16;
+
     static final Unconfirmed EMPTY = new Unconfirmed(0, WriteRange.EMPTY, 0);
 
+    /** A blob of release 0.4.0 has no {@code otherTimelineIds}. */
+    public Unconfirmed {
+      otherTimelineIds = Objects.requireNonNullElse(otherTimelineIds, List.of());
+    }
+
     public Unconfirmed(long timelineId, WriteRange writes, long earlierLagMs) {
-      this(timelineId, writes, earlierLagMs, null);
+      this(timelineId, writes, earlierLagMs, null, List.of());
     }
 
     /** Returns a superset of the writes that the timeline {@code id} did not stamp. */
@@ -64,7 +81,24 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
           newId,
           writes.merge(other.writes),
           Math.max(earlierLagMs, other.earlierLagMs),
-          originId == newId || originId == 0 ? null : new Origin(originId, laterTags));
+          originId == newId || originId == 0 ? null : new Origin(originId, laterTags),
+          mergeTimelineIds(other, newId));
+    }
+
+    private List<Long> mergeTimelineIds(Unconfirmed other, long newId) {
+      if (timelineId == newId
+          && other.timelineId == newId
+          && otherTimelineIds.equals(other.otherTimelineIds)) {
+        return otherTimelineIds;
+      }
+      return Stream.of(
+              List.of(timelineId, other.timelineId), otherTimelineIds, other.otherTimelineIds)
+          .flatMap(List::stream)
+          .filter(id -> id != newId && id != 0)
+          .distinct()
+          .sorted(Comparator.reverseOrder())
+          .limit(MAX_OTHER_TIMELINE_COUNT)
+          .toList();
     }
 
     boolean hasWrites() {
@@ -101,7 +135,18 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
     return unconfirmed != null
         && unconfirmed.hasWrites()
         && (unconfirmed.timelineId == timelineId
-            || unconfirmed.getOldestTimelineId() == timelineId);
+            || unconfirmed.getOldestTimelineId() == timelineId
+            || unconfirmed.otherTimelineIds.contains(timelineId));
+  }
+
+  /** Returns {@link Unconfirmed#otherTimelineIds}, which no codec of this record writes. */
+  public List<Long> listOtherTimelineIds() {
+    return unconfirmed == null ? List.of() : unconfirmed.otherTimelineIds;
+  }
+
+  Timeline withOtherTimelineIds(List<Long> ids) {
+    return mapWrites(
+        lag, it -> new Unconfirmed(it.timelineId, it.writes, it.earlierLagMs, it.origin, ids));
   }
 
   /** Returns this timeline without its lag and its unconfirmed writes. */
@@ -158,7 +203,8 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
                 it.earlierLagMs,
                 input.readBoolean()
                     ? new Origin(input.readLong(), Interval.CODEC.decode(input))
-                    : null));
+                    : null,
+                List.of()));
   }
 
   private Timeline mapWrites(StampLag newLag, UnaryOperator<Unconfirmed> mapper) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.clock.StampState;
+import dev.weir.core.clock.Timeline;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.replica.ReplicaProtocol;
@@ -486,28 +487,46 @@ class LaggingStampTest extends SingleKeyScenario {
   @Test
   void oldDiskWithUnconfirmedWritesRevivesNoExpiredValue() {
     rebootAllHostsExceptOneFallback();
-    checkOldDiskRevivesNoExpiredValue(/* ttlSeconds= */ 2, () -> {});
+    checkOldDiskRevivesNoExpiredValue(/* ttlSeconds= */ 2, /* rebootCount= */ 2, () -> {});
+  }
+
+  @Test
+  void oldDiskWithWritesOfAMiddleTimelineRevivesNoExpiredValue() {
+    checkOldDiskOfAMiddleTimeline(/* rebootCount= */ 2);
+  }
+
+  /** In each reboot, each of the three nodes can add a timeline. */
+  @Test
+  void oldDiskOfAnEarlyListedTimelineRevivesNoExpiredValue() {
+    checkOldDiskOfAMiddleTimeline(Timeline.Unconfirmed.MAX_OTHER_TIMELINE_COUNT / 3);
   }
 
   @Test
   @ExpectedToFail(
-      value = "VE-70: a node remembers only the first and the last timeline of unconfirmed writes",
+      value = "VE-70: a node lists only the latest timelines of its unconfirmed writes",
       withExceptions = AssertionError.class)
-  void oldDiskWithWritesOfAMiddleTimelineRevivesNoExpiredValue() {
+  void oldDiskOfAnUnlistedTimelineRevivesNoExpiredValue() {
+    checkOldDiskOfAMiddleTimeline(Timeline.Unconfirmed.MAX_OTHER_TIMELINE_COUNT + 1);
+  }
+
+  private void checkOldDiskOfAMiddleTimeline(int rebootCount) {
     rebootAllHostsExceptOneFallback();
     writeKey(first, "other", 2, "other:2", null, 1).getResult();
     rebootAllHostsExceptOneFallback();
     checkOldDiskRevivesNoExpiredValue(
-        /* ttlSeconds= */ 15, () -> writeKey(second, "other", 3, "other:3", null, 1).getResult());
+        /* ttlSeconds= */ 15,
+        rebootCount,
+        () -> writeKey(second, "other", 3, "other:3", null, 1).getResult());
   }
 
-  private void checkOldDiskRevivesNoExpiredValue(long ttlSeconds, Runnable afterReboot) {
+  private void checkOldDiskRevivesNoExpiredValue(
+      long ttlSeconds, int rebootCount, Runnable afterReboot) {
     putSequence(first, 1, ttlSeconds).getResult();
     fixture.runSeconds(0.5);
     DiskImage oldImage = first.getDisk().getImage().copy();
     fixture.runSeconds(20);
     first.cutPower();
-    for (int rebootCount = 0; rebootCount < 2; rebootCount++) {
+    for (int i = 0; i < rebootCount; i++) {
       for (SimulatedHost host : List.of(second, third, fallbacks.get(1))) {
         host.cutPower();
         host.start();

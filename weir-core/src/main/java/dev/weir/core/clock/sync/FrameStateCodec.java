@@ -2,18 +2,23 @@ package dev.weir.core.clock.sync;
 
 import dev.weir.core.clock.StampState;
 import dev.weir.core.clock.Timeline;
+import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.StampLag;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the {@link StampState} of a frame in a size that does not depend on the number of lags. A
  * digest follows each lag, and replaces it for a peer whose last frame had the same digest.
+ *
+ * <p>In peer protocol 7, {@link Timeline#listOtherTimelineIds} can follow the digest. A state
+ * without a lag then has {@link #NO_DIGEST}.
  *
  * <p>Invariant: a state without its lag is decoded only if this process has sent that lag.
  *
@@ -23,6 +28,10 @@ final class FrameStateCodec {
   /** Covers the changes of the lag while a frame is in flight. */
   private static final int MAX_SENT_DIGEST_COUNT = 1_024;
 
+  private static final long NO_DIGEST = 0;
+  private static final Codec<List<Long>> IDS_CODEC =
+      Codec.listOf(Codec.of((id, output) -> output.writeLong(id), ByteBuf::readLong));
+
   private final Map<NodeId, Long> digestsByPeer = new HashMap<>();
 
   /** The first is the digest of {@link #sentLag}. */
@@ -30,15 +39,20 @@ final class FrameStateCodec {
 
   private StampLag sentLag = StampLag.NONE;
 
-  void encodeState(NodeId destination, StampState state, ByteBuf output) {
-    if (state.timeline().lag().equals(StampLag.NONE)) {
+  void encodeState(NodeId destination, StampState state, boolean hasProtocol7, ByteBuf output) {
+    List<Long> timelineIds = hasProtocol7 ? state.timeline().listOtherTimelineIds() : List.of();
+    boolean hasLag = !state.timeline().lag().equals(StampLag.NONE);
+    if (!hasLag && timelineIds.isEmpty()) {
       StampState.TRAILING_CODEC.encode(state, output);
       return;
     }
-    Long digest = recordSentLag(state.timeline());
+    Long digest = hasLag ? recordSentLag(state.timeline()) : Long.valueOf(NO_DIGEST);
     (digest.equals(digestsByPeer.get(destination)) ? state.dropLag() : state)
         .encodeAllFields(output);
     output.writeLong(digest);
+    if (!timelineIds.isEmpty()) {
+      IDS_CODEC.encode(timelineIds, output);
+    }
   }
 
   private Long recordSentLag(Timeline timeline) {
@@ -55,11 +69,14 @@ final class FrameStateCodec {
   /** Returns null if {@code sender} has omitted a lag that this process may not know. */
   @Nullable StampState decodeState(NodeId sender, ByteBuf input) {
     StampState state = StampState.TRAILING_CODEC.decode(input);
-    if (!input.isReadable()) {
+    long digest = input.isReadable() ? input.readLong() : NO_DIGEST;
+    if (input.isReadable()) {
+      state = state.withOtherTimelineIds(IDS_CODEC.decode(input));
+    }
+    if (digest == NO_DIGEST) {
       resetPeer(sender);
       return state;
     }
-    long digest = input.readLong();
     if (state.timeline().lag().equals(StampLag.NONE) && !sentDigests.contains(digest)) {
       resetPeer(sender);
       return null;

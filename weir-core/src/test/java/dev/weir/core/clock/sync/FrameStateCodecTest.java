@@ -11,9 +11,13 @@ import dev.weir.core.version.StampLag;
 import dev.weir.core.version.WriteRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FrameStateCodecTest {
   private static final NodeId SENDER_ID = new NodeId("n1");
@@ -64,19 +68,39 @@ class FrameStateCodecTest {
     assertThat(restarted.decodeState(SENDER_ID, encodeFrame(STATE))).isEqualTo(STATE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void sendsTheOtherTimelineIdsOnlyInProtocol7(int lagCount) {
+    StampState plain =
+        createState(
+            lagCount, new Timeline.Unconfirmed(10, WriteRange.EMPTY, /* earlierLagMs= */ 1));
+    StampState state = plain.withOtherTimelineIds(List.of(9L, 8L));
+    ByteBuf oldFrame = Unpooled.buffer();
+
+    sender.encodeState(RECIPIENT_ID, state, /* hasProtocol7= */ false, oldFrame);
+
+    assertThat(state).isNotEqualTo(plain);
+    assertThat(oldFrame).isEqualTo(encodeFrame(plain));
+    assertThat(recipient.decodeState(SENDER_ID, encodeFrame(state))).isEqualTo(state);
+  }
+
   private ByteBuf encodeFrame(StampState state) {
     ByteBuf frame = Unpooled.buffer();
-    sender.encodeState(RECIPIENT_ID, state, frame);
+    sender.encodeState(RECIPIENT_ID, state, /* hasProtocol7= */ true, frame);
     return frame;
   }
 
   private void sendReply(StampState state) {
     ByteBuf frame = Unpooled.buffer();
-    recipient.encodeState(SENDER_ID, state, frame);
+    recipient.encodeState(SENDER_ID, state, /* hasProtocol7= */ true, frame);
     assertThat(sender.decodeState(RECIPIENT_ID, frame)).isNotNull();
   }
 
   private static StampState createState(int lagCount) {
+    return createState(lagCount, /* unconfirmed= */ null);
+  }
+
+  private static StampState createState(int lagCount, Timeline.@Nullable Unconfirmed unconfirmed) {
     StampLag lag =
         LongStream.rangeClosed(1, lagCount)
             .map(index -> index * 60_000)
@@ -91,7 +115,7 @@ class FrameStateCodecTest {
         1,
         0,
         0,
-        new Timeline(1, null, lag),
+        new Timeline(1, unconfirmed, lag),
         Downtime.NONE,
         false,
         StampState.NOT_STARTED.extension());
