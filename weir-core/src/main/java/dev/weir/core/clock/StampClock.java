@@ -399,7 +399,9 @@ public final class StampClock {
         stampMs,
         getLag(),
         downtimeByStamp.apply(stampMs),
-        downtimes.getRestores(),
+        countsDowntime
+            ? downtimes.getRestores()
+            : downtimes.getRestores().addDowntime(downtimes.getDowntime(stampMs)),
         downtimes.getOffsets(),
         detectBackwardStep());
   }

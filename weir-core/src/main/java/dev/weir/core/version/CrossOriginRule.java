@@ -16,10 +16,14 @@ import org.jspecify.annotations.Nullable;
  * version is <em>freed</em> only by a proof that needs no wall clock.
  */
 public final class CrossOriginRule {
-  /** Of two copies of one write, reads show the last. */
+  /**
+   * Of two copies of one write, reads show the last. Of equal attempts, that is the earliest in
+   * every cluster.
+   */
   private static final Comparator<Version> COPY_ORDER =
       Comparator.comparing((Version it) -> it.kind() == Version.Kind.VALUE)
           .thenComparingLong(Version::expiresAtMs)
+          .thenComparingLong(it -> -it.writtenAtMs())
           .thenComparingLong(Version::timestampMs);
 
   private CrossOriginRule() {}

@@ -31,6 +31,13 @@ public record RestorePeriod(long minStampMs, long maxStampMs, long offsetMs) {
         Math.min(minStampMs, other.minStampMs), later.maxStampMs, later.offsetMs);
   }
 
+  /** An outage since the last restore has stopped the stamp clock, but not the imports' TTLs. */
+  public RestorePeriod addDowntime(Downtime downtime) {
+    return !equals(NONE) && downtime.endStampMs() > maxStampMs && downtime.offsetMs() < offsetMs
+        ? new RestorePeriod(minStampMs, maxStampMs, downtime.offsetMs())
+        : this;
+  }
+
   boolean hasExpired(Version version, long stampMs) {
     return version.mayHaveImportStamp()
         && version.timestampMs() >= minStampMs

@@ -243,6 +243,25 @@ class RestartedWriterTest {
         .containsExactly(hint.versions().get(0).expiresAtMs());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {NO_TTL, TTL_MS})
+  void bothClustersShowTheFirstAttemptAfterARetryInTheStandby(long ttlMs) {
+    primary.writeSequence(1, ttlMs);
+    long firstAttemptMs = wallMs;
+    standby.writeSequence(1, ttlMs);
+    wallMs += WRITE_INTERVAL_MS;
+
+    standby.restoreBackup(primary.createBackup());
+    primary.restoreBackup(standby.createBackup());
+
+    for (Cluster cluster : List.of(primary, standby)) {
+      assertThat(cluster.state.selectVisibleVersions(0).versions())
+          .filteredOn(it -> it.isLive(wallMs))
+          .extracting(Version::writtenAtMs)
+          .containsExactly(firstAttemptMs);
+    }
+  }
+
   @Test
   void restartAfterRollbackSurvivesLaterCopyOfDeletedSequence() {
     primary.writeSequence(100, NO_TTL);

@@ -291,6 +291,10 @@ class BackupTest {
     target.runSeconds(70);
     target.cluster.getHosts().forEach(SimulatedHost::start);
     target.runSeconds(10);
+    assertThat(target.cluster.readValues(target.first, "imported"))
+        .as("after the outage")
+        .isEmpty();
+    assertThat(target.cluster.readValues(target.first, "own")).hasSize(countsDowntime ? 0 : 1);
 
     restoreBackup(target, backup, () -> {});
 
