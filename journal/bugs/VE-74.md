@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The [preserved value](../restarted-sequences.md#a-preserved-value) has another dot, so the retry met only the late marker.
 
-**Fix.** A replica that shows the copy answers the retry and its sequence check as for any write that it holds, and stores nothing. Once a later sequence has replaced the copy, the retry is refused again.
+**Fix.** A replica that shows the copy answers the retry and its sequence check as for any write that it holds. It first stored nothing, which was [VE-79](VE-79.md). Once a later sequence has replaced the copy, the retry is refused again.
 A copy that 0.4.0 left without a writer is not recognized.
 
 **Test.** `LateMarkerTest.retryOfAPreservedValueGetsOk` failed without the fix.

@@ -53,8 +53,9 @@ public final class WriteRule {
     Version version = delta.versions().get(0);
     if (!isBelowWatermark(delta, watermarkMs)
         && LateMarkers.hasPreservedCopy(current, version, version.timestampMs())) {
-      // A retry, which the late marker would refuse although its value stays.
-      return new Decision(ApplyResult.DURABLE, current, null);
+      // The late marker would refuse the retry although its value stays.
+      KeyState retry = LateMarkers.moveRetry(current, delta);
+      return acceptDelta(current, retry, mergeUnchecked(current, retry));
     }
     KeyState write =
         ReplacedOriginals.extendContext(current, WriterBranches.routeWrite(current, delta));

@@ -2,6 +2,7 @@ package dev.weir.core.version;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -271,22 +272,39 @@ public final class LateMarkers {
         : null;
   }
 
-  /** The new marker's stamp separates the late markers from the successors. */
+  /**
+   * Returns a client's {@code retry} as one of the preserved copy in {@code state}. Its marker
+   * keeps the stamp of the copy's, so that the same successors replace it.
+   */
+  public static KeyState moveRetry(KeyState state, KeyState retry) {
+    Version version = retry.versions().get(0);
+    Marker marker = Objects.requireNonNull(state.vector().findMarker(moveDot(version.dot())));
+    return moveToBranch(retry, version, marker.timestampMs());
+  }
+
+  /** The store gives the loaded value a location of its own. */
   private static KeyState moveToBranch(KeyState copy, Version version) {
+    return moveToBranch(
+        copy,
+        version.withPayload(version.valueLength(), version.value(), /* newLocation= */ 0),
+        getStartMs(copy, version));
+  }
+
+  /** {@code markerStampMs} separates the late markers from the successors. */
+  private static KeyState moveToBranch(KeyState copy, Version version, long markerStampMs) {
     Dot movedDot = moveDot(version.dot());
     long boundMs = copy.getBoundMs(version);
     boolean hasTtl = version.expiresAtMs() != Version.NEVER_EXPIRES;
     var marker =
         new Marker(
             movedDot,
-            getStartMs(copy, version),
+            markerStampMs,
             boundMs,
             boundMs,
             hasTtl ? version.expiresAtMs() : Marker.NO_EXPIRY_TIME);
     Version moved =
         version
             .withDot(movedDot)
-            .withPayload(version.valueLength(), version.value(), /* newLocation= */ 0)
             .withTimelineTag(version.timelineTag())
             .withArrivals(version.arrival(), version.forwardedArrival());
     return new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of(moved));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
@@ -77,6 +78,24 @@ class CopyMergerTest {
 
     assertThat(listSequences(merged)).containsExactlyInAnyOrder(1L, 50L);
     assertThat(listSequences(WriteRule.mergeUnchecked(merged, createWrite(0, 51, 300_000, ttlMs))))
+        .containsExactly(51L);
+  }
+
+  @Test
+  void successorThatPrecedesALongerRetryReplacesThePreservedValue() {
+    KeyState preserved = mergeWithLateMarker(MERGER, createWrite(0, 1, 200_000, 500_000));
+    KeyState retry = createWrite(0, 1, 400_000, Version.NEVER_EXPIRES);
+
+    WriteRule.Decision decision = WriteRule.decideWrite(preserved, retry, Origin.CLIENT, 150_000);
+
+    assertThat(listValues(decision.state()))
+        .hasSize(2)
+        .allMatch(it -> it.expiresAtMs() == Version.NEVER_EXPIRES);
+    assertThat(WriteRule.decideWrite(preserved, decision.loggedDelta(), Origin.CLIENT, 0).state())
+        .as("a replay")
+        .isEqualTo(decision.state());
+    KeyState successor = createWrite(0, 51, 300_000, Version.NEVER_EXPIRES);
+    assertThat(listSequences(WriteRule.mergeUnchecked(decision.state(), successor)))
         .containsExactly(51L);
   }
 

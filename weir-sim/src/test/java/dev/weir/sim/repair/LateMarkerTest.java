@@ -290,6 +290,32 @@ class LateMarkerTest extends SingleKeyScenario {
     assertReplicasHold("writer:51");
   }
 
+  /** The first attempt expires after 30 s, and its period ends 5 s later. */
+  @ParameterizedTest
+  @CsvSource({"10, 3600, true", "10, 0, true", "31, 3600, true", "10, 30, false"})
+  void retryExtendsAPreservedValueOnlyWithALongerTtl(
+      int retrySeconds, long retryTtlSeconds, boolean isExtended) {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    putSequence(second, 1, 30).getResult();
+    restored.replaceDisk(oldImage);
+    restored.start();
+    fixture.runSeconds(retrySeconds);
+    assertThat(replicas).allMatch(it -> getState(it).vector().hasOrigins());
+    cluster.isolateHost(third);
+
+    assertThat(putSequence(second, 1, retryTtlSeconds).getResult()).isEqualTo(WriteOutcome.OK);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(33 - retrySeconds);
+
+    assertThat(cluster.readValues(second, KEY).contains("writer:1")).isEqualTo(isExtended);
+    fixture.runSeconds(60);
+    assertReplicasHold(
+        isExtended ? new String[] {"writer:1", "writer:50"} : new String[] {"writer:50"});
+    putSequence(second, 51, 0).getResult();
+    assertReplicasHold("writer:51");
+  }
+
   /** The third replica stores the lower sequence, and preserves it when the orphan arrives. */
   @Test
   void lowerSequenceIsNotSupersededWhileAReplicaLacksTheOrphan() {

@@ -1,0 +1,19 @@
+# VE-79: A longer retry of a preserved value got `OK` and was not stored
+
+Status: fixed
+
+**Found by** the independent core tester (a model). It came with the fix of [VE-74](VE-74.md); 0.4.0 answers `SUPERSEDED`.
+
+**How it showed.** A fenced node returned with sequence 100 after sequence 1 had got `OK` with a TTL of 20 s. A retry of sequence 1 with a TTL of an hour, or none, got `OK`, and 60 of 60 keys lost it at the first expiry.
+
+**Cause.** A replica that showed the preserved copy stored nothing for a retry. A dot's digest does not include the TTL.
+
+**Fix.** Invariant: a retry of a preserved value is an ordinary retry of its copy. The replica moves it to the copy's dot, and merges it.
+Its marker keeps the copy's stamp, because a successor that was stamped before the retry must still replace it.
+
+A refusal of only the longer retries was rejected by reasoning: reads would show a write that got `SUPERSEDED`.
+By reading, a retry that only fallbacks store is not moved. The late marker replaces it, like any lower sequence that got `HINTED`, and the first attempt stays.
+
+**Tests.** The three longer cases of `LateMarkerTest.retryExtendsAPreservedValueOnlyWithALongerTtl` and `CopyMergerTest.successorThatPrecedesALongerRetryReplacesThePreservedValue` failed without the fix. The script is `longer_retry_of_preserved_value_is_lost.py`.
+
+**Cost.** None. No format changes.
