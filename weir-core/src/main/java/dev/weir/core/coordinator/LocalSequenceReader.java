@@ -1,9 +1,12 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.range.RangeException;
+import dev.weir.core.range.ReadQueue;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -12,37 +15,82 @@ import dev.weir.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads writers' sequences from this node's index, in batches and without values.
  *
+ * <p>Invariant: a request reaches the store only with half of its timeout left, and behind at most
+ * one other. The store's queue has no deadlines, and repair shares it.
+ *
  * <p>Thread ownership: the event loop.
  */
 final class LocalSequenceReader {
-  /** Bounds the lookups that a stalled disk holds, also after their requests have timed out. */
+  /** Bounds the heap of the requests that wait or run. */
   private static final int MAX_PENDING_KEY_COUNT = 32_768;
+
+  /** One request can occupy all reader threads. The second covers the gaps between its pages. */
+  private static final int MAX_RUNNING_REQUEST_COUNT = 2;
 
   /** Bounds the decoded states of one request. */
   private static final int MAX_PARALLEL_LOOKUP_COUNT = 32;
 
   private final NodeContext context;
+  private final ReadQueue queue;
   private int pendingKeyCount;
 
   LocalSequenceReader(NodeContext context) {
     this.context = context;
+    queue = new ReadQueue(context.loop(), MAX_RUNNING_REQUEST_COUNT);
   }
 
   void readSequences(
       ClusterView view, List<Key> keys, long timeoutNanos, ResultCallback<long[]> callback) {
     if (pendingKeyCount + keys.size() > MAX_PENDING_KEY_COUNT) {
-      callback.onFailure(
-          ErrorCode.OVERLOADED, "too many local lookups: pendingKeyCount=" + pendingKeyCount);
+      refuseRequest(callback);
       return;
     }
+    pendingKeyCount += keys.size();
+    CompletableFuture<long[]> lookups =
+        queue.submitRead(timeoutNanos / 2, () -> lookUpSequences(view, keys));
+    var result = new CompletableFuture<long[]>();
+    Cancellable timeout = context.loop().schedule(timeoutNanos, () -> result.cancel(false));
+    lookups.whenComplete(
+        (sequences, failure) -> {
+          pendingKeyCount -= keys.size();
+          timeout.cancel();
+          if (failure == null) {
+            result.complete(sequences);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+    Futures.detachFuture(
+        context.loop(),
+        result.<@Nullable Void>handle(
+            (sequences, failure) -> {
+              if (failure == null) {
+                callback.onSuccess(sequences);
+              } else if (OperationException.unwrap(failure) instanceof RangeException) {
+                refuseRequest(callback);
+              } else {
+                callback.onFailure(ErrorCode.UNAVAILABLE, LocalRead.describeFailure(context));
+              }
+              return null;
+            }));
+  }
+
+  private void refuseRequest(ResultCallback<long[]> callback) {
+    callback.onFailure(
+        ErrorCode.OVERLOADED, "too many local lookups: pendingKeyCount=" + pendingKeyCount);
+  }
+
+  private CompletableFuture<long[]> lookUpSequences(ClusterView view, List<Key> keys) {
     Map<Integer, List<Integer>> keyIndexesByPartition = new LinkedHashMap<>();
     // A repeated key is read once, because its state may be large.
     var firstIndexesByKey = new Object2IntOpenHashMap<Key>(keys.size());
@@ -57,9 +105,10 @@ final class LocalSequenceReader {
               view.getPartitionIndex(keys.get(keyIndex).getSlot()), index -> new ArrayList<>())
           .add(keyIndex);
     }
+    // In the order of the store, the keys of one block share its disk read.
+    keyIndexesByPartition.values().forEach(it -> it.sort(Comparator.comparing(keys::get)));
     long[] sequences = new long[keys.size()];
-    CompletableFuture<Void> lookups =
-        Futures.forEachItem(
+    return Futures.forEachItem(
             context.loop(),
             List.copyOf(keyIndexesByPartition.entrySet()),
             MAX_PARALLEL_LOOKUP_COUNT,
@@ -67,27 +116,8 @@ final class LocalSequenceReader {
                 Futures.runQuery(
                     context.loop(),
                     "local sequence read",
-                    () -> readPartition(entry.getKey(), keys, entry.getValue(), sequences)));
-    pendingKeyCount += keys.size();
-    var hasSucceeded = new CompletableFuture<Boolean>();
-    Cancellable timeout = context.loop().schedule(timeoutNanos, () -> hasSucceeded.complete(false));
-    lookups.whenComplete(
-        (result, failure) -> {
-          pendingKeyCount -= keys.size();
-          timeout.cancel();
-          hasSucceeded.complete(failure == null);
-        });
-    Futures.detachFuture(
-        context.loop(),
-        hasSucceeded.thenAccept(
-            isSuccess -> {
-              if (isSuccess) {
-                Arrays.setAll(sequences, keyIndex -> sequences[firstIndexes[keyIndex]]);
-                callback.onSuccess(sequences);
-              } else {
-                callback.onFailure(ErrorCode.UNAVAILABLE, LocalRead.describeFailure(context));
-              }
-            }));
+                    () -> readPartition(entry.getKey(), keys, entry.getValue(), sequences)))
+        .thenApply(unused -> Arrays.stream(firstIndexes).mapToLong(it -> sequences[it]).toArray());
   }
 
   private CompletableFuture<Void> readPartition(
