@@ -24,3 +24,5 @@ A wall time of 3.9 s is 1.95 s of running time, but the timeout uses wall time, 
 **Fix.** None, since no cause is known. Staying direct after an overflow [failed earlier](../client-stalls.md#failed-staying-direct-in-a-sustained-overload).
 
 **Tests.** `starved_client_fails_late.py` is the first row, and passes. With `--benchmark` it runs the original case, as an expected failure. That option needs 32 idle cores, and has not been run.
+Neither covers the overload that persists after an overflow. `ClientDirectTest.writesDirectlyAfterAnOverflow…` does, as an expected failure: its mock coordinators refuse every write, and its replicas have room.
+That test sets the overflow instead of causing it, since the band of loads between the two capacities depends on the host.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators answer {@code HINTED} here, so an {@code OK} is a direct result. */
 class ClientDirectTest extends ClientTestBase {
@@ -53,6 +54,26 @@ class ClientDirectTest extends ClientTestBase {
 
     assertAcknowledged(putMany(100, WRITER));
     assertThat(client.getStats().directCount()).isGreaterThan(100);
+  }
+
+  /** The load is above the coordinators' capacity and below that of the direct path. */
+  @Test
+  @ExpectedToFail("TI-17: after an overflow, a client uses coordinators, which keeps it overloaded")
+  void writesDirectlyAfterAnOverflowWhileCoordinatorsAreOverloaded() {
+    cluster.nodes.forEach(node -> node.fixedReply = "-OVERLOADED short of CPU\r\n");
+    client.eventLoops.submit(this::recordLastingOverflow).syncUninterruptibly();
+
+    assertAcknowledged(putMany(10, WRITER));
+  }
+
+  /** A time in the future stands for the further overflows that such a load causes. */
+  private void recordLastingOverflow() {
+    long overflowNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+    for (Node node : client.writeDispatchers[0].router.getNodes()) {
+      SendQueue queue = node.ensureConnection(System.nanoTime()).unsentOperations;
+      queue.add(new Operation<>(new WriteCommand(key, VALUE, WRITER), 0, List.of()), overflowNanos);
+      queue.pollExpired(/* maxAgeNanos= */ 0, overflowNanos);
+    }
   }
 
   /** The connections for reads have their own clock samples. */
