@@ -44,7 +44,7 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - On a slow network, contexts reach 30 KB, which may exceed the header limit of an HTTP client.
 - A saved cursor may expire if two replaced nodes then restart 16 times each. A link may miss a standby's return to memory snapshots of all nodes that were taken while its probe failed ([BK-69](bugs/BK-69.md)).
 - The `host run` of 0.4.0 cannot start a directory whose node was renamed to `NAME.2`.
-- Reads failed without a fault in three earlier runs: in read-backs, after `status --wait`, and with `KV.LOCAL` on one node. Cold disks are the guess. [The promise check](promise-check.md) has the runs.
+- Reads failed without a fault in three earlier runs: in read-backs, after `status --wait`, and with `KV.LOCAL` on one node. [TI-18](bugs/TI-18.md) and [CL-74](bugs/CL-74.md) give such errors under a checker's load. The failure after `status --wait` did not repeat. [The promise check](promise-check.md) has the runs.
 - In the script of [ME-46](bugs/ME-46.md), the key count still rose by 750 a second after the watermark had resumed.
 - Once, on a host at a load average of 130, 177 of 500 reads got `UNAVAILABLE` just after `dead_host_cannot_be_replaced.py` had seen `HEALTHY`.
 - `weir status` shows a restored node that reaches only the leader as `joining`.

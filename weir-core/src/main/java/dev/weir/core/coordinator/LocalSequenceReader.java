@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads writers' sequences from this node's index, in batches and without values.
  *
- * <p>Invariant: a request reaches the store only with half of its timeout left, and behind at most
- * one other. The store's queue has no deadlines, and repair shares it.
+ * <p>Invariant: a request reaches the store only with half of its timeout left, and behind only as
+ * many others as have recently finished in a quarter of it. The store's queue has no deadlines, and
+ * repair shares it.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -35,7 +36,7 @@ final class LocalSequenceReader {
   private static final int MAX_PENDING_KEY_COUNT = 32_768;
 
   /** One request can occupy all reader threads. The second covers the gaps between its pages. */
-  private static final int MAX_RUNNING_REQUEST_COUNT = 2;
+  private static final int MIN_RUNNING_REQUEST_COUNT = 2;
 
   /** Bounds the decoded states of one request. */
   private static final int MAX_PARALLEL_LOOKUP_COUNT = 32;
@@ -43,10 +44,12 @@ final class LocalSequenceReader {
   private final NodeContext context;
   private final ReadQueue queue;
   private int pendingKeyCount;
+  private int runningCount;
+  private int maxRunningCount = MIN_RUNNING_REQUEST_COUNT;
 
   LocalSequenceReader(NodeContext context) {
     this.context = context;
-    queue = new ReadQueue(context.loop(), MAX_RUNNING_REQUEST_COUNT);
+    queue = new ReadQueue(context.loop(), MIN_RUNNING_REQUEST_COUNT);
   }
 
   void readSequences(
@@ -57,7 +60,7 @@ final class LocalSequenceReader {
     }
     pendingKeyCount += keys.size();
     CompletableFuture<long[]> lookups =
-        queue.submitRead(timeoutNanos / 2, () -> lookUpSequences(view, keys));
+        queue.submitRead(timeoutNanos / 2, () -> runRequest(view, keys, timeoutNanos));
     var result = new CompletableFuture<long[]>();
     Cancellable timeout = context.loop().schedule(timeoutNanos, () -> result.cancel(false));
     lookups.whenComplete(
@@ -88,6 +91,25 @@ final class LocalSequenceReader {
   private void refuseRequest(ResultCallback<long[]> callback) {
     callback.onFailure(
         ErrorCode.OVERLOADED, "too many local lookups: pendingKeyCount=" + pendingKeyCount);
+  }
+
+  /** On a busy event loop, a request mostly waits for its tasks, so more have to run at a time. */
+  private CompletableFuture<long[]> runRequest(
+      ClusterView view, List<Key> keys, long timeoutNanos) {
+    long startNanos = context.loop().getNanos();
+    boolean isAtLimit = ++runningCount >= maxRunningCount;
+    return Futures.startAction(() -> lookUpSequences(view, keys))
+        .whenComplete(
+            (sequences, failure) -> {
+              runningCount--;
+              long durationNanos = context.loop().getNanos() - startNanos;
+              if (durationNanos > timeoutNanos / 4) {
+                maxRunningCount = Math.max(MIN_RUNNING_REQUEST_COUNT, maxRunningCount / 2);
+              } else if (isAtLimit && durationNanos < timeoutNanos / 8) {
+                maxRunningCount++;
+              }
+              queue.setMaxRunningCount(maxRunningCount);
+            });
   }
 
   private CompletableFuture<long[]> lookUpSequences(ClusterView view, List<Key> keys) {

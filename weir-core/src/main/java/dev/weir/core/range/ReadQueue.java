@@ -14,13 +14,18 @@ public final class ReadQueue {
   private static final int MAX_WAITING_COUNT = 1024;
 
   private final EventLoop loop;
-  private final int maxRunningCount;
   private final Set<CompletableFuture<Void>> waitingGrants = new LinkedHashSet<>();
+  private int maxRunningCount;
   private int runningCount;
 
   public ReadQueue(EventLoop loop, int maxRunningCount) {
     this.loop = loop;
     this.maxRunningCount = maxRunningCount;
+  }
+
+  /** Takes effect when the next read ends. */
+  public void setMaxRunningCount(int count) {
+    maxRunningCount = count;
   }
 
   /** Fails with {@code OVERLOADED} unless {@code read} can start within {@code maxWaitNanos}. */
@@ -55,12 +60,12 @@ public final class ReadQueue {
   }
 
   private void releasePermit() {
-    if (waitingGrants.isEmpty()) {
-      runningCount--;
-      return;
+    runningCount--;
+    while (runningCount < maxRunningCount && !waitingGrants.isEmpty()) {
+      CompletableFuture<Void> grant = waitingGrants.iterator().next();
+      waitingGrants.remove(grant);
+      runningCount++;
+      grant.complete(null);
     }
-    CompletableFuture<Void> grant = waitingGrants.iterator().next();
-    waitingGrants.remove(grant);
-    grant.complete(null);
   }
 }

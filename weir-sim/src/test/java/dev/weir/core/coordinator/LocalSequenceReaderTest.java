@@ -33,6 +33,7 @@ class LocalSequenceReaderTest {
   private final NodeContext context = host.getNode().getContext();
   private final LocalSequenceReader reader = createReader();
   private final List<Key> lookedUpKeys = new ArrayList<>();
+  private boolean hasQueue = true;
   private long idleNanos = context.loop().getNanos();
 
   @Test
@@ -46,6 +47,16 @@ class LocalSequenceReaderTest {
         .allMatch(it -> it.isSuccess() || it.getErrorCode() == ErrorCode.OVERLOADED);
     assertThat(lookedUpKeys).hasSize(answered.size() * KEYS.size());
     assertThat(cluster.waitForResponse(submitRequest()).isSuccess()).isTrue();
+  }
+
+  /** Two at a time would answer 10 of them. */
+  @Test
+  void runsMoreRequestsAtATimeIfTheyDoNotDelayEachOther() {
+    hasQueue = false;
+    List<Response<long[]>> responses = Stream.generate(this::submitRequest).limit(16).toList();
+    cluster.runFor(TIMEOUT);
+
+    assertThat(responses).allMatch(Response::isSuccess);
   }
 
   @Test
@@ -64,7 +75,7 @@ class LocalSequenceReaderTest {
   private CompletableFuture<List<KeyState>> readMetadata(List<?> keys) {
     keys.forEach(key -> lookedUpKeys.add((Key) key));
     long nowNanos = context.loop().getNanos();
-    idleNanos = Math.max(idleNanos, nowNanos) + keys.size() * LOOKUP_NANOS;
+    idleNanos = (hasQueue ? Math.max(idleNanos, nowNanos) : nowNanos) + keys.size() * LOOKUP_NANOS;
     var states = new CompletableFuture<List<KeyState>>();
     context
         .loop()

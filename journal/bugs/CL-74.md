@@ -1,0 +1,24 @@
+# CL-74: A Java client's reads beyond the disks' capacity time out instead of being refused
+
+Status: open
+
+**Found by.** The trace of [TI-18](TI-18.md). Earlier [read-backs](../promise-check.md) had `UNAVAILABLE` reads without a fault.
+
+**How it showed.** One client kept a fixed number of reads of uncached keys in flight, on five small nodes with 6 cores. Each cell is one run of 8 s.
+
+| Reads in flight | Successes per second; failed share | With 2 ms per disk read |
+|---|---|---|
+| 128 | 6,646; 0 | 2,419; 0 |
+| 1,024 | 8,002; 0 | 1,943; 0.9% |
+| 4,096 | 7,651; 0.6% | 2,098; 41% |
+
+The errors included "N of the replicas answered and are caught up". They do not mean that a replica was behind: the others had not answered in time.
+
+**Cause.** A node reads an unordered connection at once, and queues its reads for the disk. The client's `SendWindow` counts only unread requests, so nothing holds reads back.
+They fail once their number exceeds what the replicas serve in one timeout. The rate of successes stays, so this is no collapse. Four checkers of `weir bench verify` have 4,096 in flight, and repeat the failed ones.
+Ordered connections [get backpressure](../read-floods.md#when-the-disk-is-the-limit): 2,000 pipelined cold reads just after `status --wait` all succeeded with 4 ms per disk read (2 runs).
+
+**Why it is open.** No change was tried. The client cannot tell a read that waits for a disk from one that waits for a quorum, and a window that holds the latter [fails healthy reads](CL-53.md#the-reads).
+The node can tell, but its refusals of unordered reads would also reach the released clients' bursts, which succeed today.
+
+**Test.** `excess_cold_reads_time_out.py` is expected to fail: 4,125 of 6,000 reads timed out. With 300 reads, none did.
