@@ -1,6 +1,6 @@
 # CL-53: Large reads through the proxy fail another client's small writes
 
-Status: fixed for writes. The reads are a [known issue](../../README.md#known-issues).
+Status: fixed
 
 **Found by.** The independent clients tester (a model).
 
@@ -16,7 +16,7 @@ Status: fixed for writes. The reads are a [known issue](../../README.md#known-is
 
 ## The reads
 
-In that script the reads exceed the link, and share it until nearly all are late: 361 succeeded and 3,751 timed out. `proxy_reads_fail_other_writes.py --reads` and `PendingRequestsTest.asksForNoMoreLargeResultsThanItsWindow` are expected to fail.
+In that script the reads exceed the link, and share it until nearly all are late: 361 succeeded and 3,751 timed out. That is no regression: on 0.4.0, 579 succeeded and 2,973 timed out (1 run).
 
 **A failed attempt.** With commit 9e259674, the proxy asked for at most 16 MiB of expected results at a time, and refused a read that had waited for half of its timeout. 1,197 reads then succeeded, which is the link's rate, and none timed out (1 run).
 The independent tester of the client fixes (a model) showed that reads without a quorum kept their share of that window until they timed out. With two of five nodes paused, reads of keys with three running replicas got `OVERLOADED` in 7 of 7 pauses, and in none of 4 on 0.4.0.
@@ -28,3 +28,20 @@ Two repairs were rejected without a trial:
 - If the window opens while no result arrives, each healthy result closes it again, and large results that share a slow link open it.
 
 `PendingRequests` sees only whole results, so it cannot tell a read that waits for replicas from one that waits for the link. A limit needs the rate of received bytes, which only the client's connections have.
+
+**Fix.** The client's `ResultWindow` limits each connection's unanswered reads to its recent replies. Invariant: the limit starts only when a large result has taken half of the timeout, and the backlog would take more than the whole.
+Only slow, large results prolong it. So a load that fits its timeout never meets it, and reads without a quorum can neither start nor keep it. The script allows half as many timeouts as successes.
+
+| The limit starts | It covers | Replies of | Succeeded | Timed out |
+|---|---|---|---|---|
+| At a result after the timeout | That node | A quarter of the timeout | 933; 1,024 | 898; 377 |
+| The same | That node, until all nodes are prompt | A quarter | 905 to 1,000 | 598 to 947 |
+| At a slow result with a backlog | The same | A quarter | 1,003 to 1,105 | 580 to 925 |
+| **The same** | **All nodes** | **An eighth** | 1,064 to 1,112 | 422 to 442 |
+
+The last three rows have three runs each. With a limit for one node, the router sent its excess to the others, which then overflowed in turn.
+Nine tenths of the remaining timeouts are in the first 6 s, since the first burst leaves before any result has shown its size. That is part of [CL-74](CL-74.md).
+
+**Tests.** `ClientOverloadTest.limitsTheReadsInFlight…` fails without the limit, and `ResultWindowTest` has its rules. They replace the expected failure in `PendingRequestsTest`, which asked for the proxy's window. `proxy_reads_fail_other_writes.py --reads` and `proxy_reads_without_quorum_block_others.py` pass.
+
+**Cost.** While the limit holds, reads use coordinators, and small reads wait in the same queues. A node that resumes from a pause with a backlog of large reads can start the limit for one timeout.

@@ -25,6 +25,6 @@ It cannot tell the writes in flight from new ones, so an earlier reconnect would
 After a suspension of the host, the writes that start before the client has read the wall clock are refused for the same reason. That takes at most one tick of 5 ms.
 
 **Tests.** `PausedClientTest.runsNewRequestsAfterAPause…`, `runsNewWriteThatStartsBetween…`, `reconnectsAfterASuspension…` and `sendsNoWriteThatIsOlder…` failed without the fix, and `runsNewWriteAfterAPauseThatStoppedAllClocks` is expected to fail.
-`resumed_client_fails_new_requests.py` passes. No real host was suspended.
+`resumed_client_fails_new_requests.py` passes, and so does `busy_paused_proxy_revives_replaced_write.py`, also with a `proxy.timeout_ms` of 60 s across its pause of 31 s (1 run each). No real host was suspended.
 
 **Cost.** One round trip after such a pause, and one reading of the wall clock for each batch of submitted operations. With a `timeout` above `tombstone.grace_ms`, a write is not sent after that period.

@@ -25,6 +25,6 @@ The table has the first version on the data of the failed run, and one run for e
 
 The two changes were not measured separately. The checkers' other errors come from their quorum read-back, which repeats them, and are [CL-74](CL-74.md).
 
-**Tests.** `LocalSequenceReaderTest.answersOrRefuses…` and `looksUpKeys…` failed without the fix. UPGRADE_RESULT
+**Tests.** `LocalSequenceReaderTest.answersOrRefuses…` and `looksUpKeys…` failed without the fix.
 
 **Cost.** While the running requests wait for a stalled disk, those for cached keys are refused too.
