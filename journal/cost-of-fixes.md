@@ -95,3 +95,50 @@ The two commits' ranges overlap in every row, and no difference was diagnosed. B
 | Slowest result under load, ms | 232, 205, 143 | 147, 207, 225 |
 | p99 of a bare replicated write, ms | 6.07, 6.17, 6.14 | **6.28**, 6.13, 6.16 |
 | Wait for the host's CPUs, s | 14, 1, 1 | 2, 1, **25** |
+
+## Release 0.4.1 with 51650cd0 and c2f41e67
+
+Each pair of columns is three alternating runs, with 0.4.0 first.
+
+| Triple fault with Zipf keys | 67de92e4 | 51650cd0 |
+|---|---|---|
+| Fault p99, ms | 7.3, 7.2, 6.9 | 6.9, **7.5**, 7.0 |
+| Healing p99, ms | 9.9, 10.9, 9.9 | **11.2, 12.8**, 10.0 |
+| Errors | 3, 1, 3 | **5**, 3, **12** |
+
+The medians of the CPU time were within the range of 0.4.0. No difference was diagnosed.
+
+| `benchmarks/run starvation` | 67de92e4 | c2f41e67 |
+|---|---|---|
+| Fault p99, ms | 26.5, 25.3, 25.3 | **27.5, 27.0, 27.5** |
+| Runs that failed promise 5 | 3 of 3 | 2 of 3 |
+
+Nearly all errors came from the starved generator ([TI-17](bugs/TI-17.md)).
+
+## Release 0.4.1 on 12 nodes
+
+`benchmarks/run time-breakdown` on the idle 32-core machine: 40,000 writes/s with Zipf keys, twice the nodes and the rate of the runs above, and [a sampler](time-breakdown.md) beside them.
+67de92e4 and b9ca5b11, whose product code is that of c2f41e67, ran alternately, each with its own client. All six runs passed promises 1 to 5.
+
+| Runs 1, 2, 3 | 67de92e4 | b9ca5b11 |
+|---|---|---|
+| Write p99 in the first 15 s, ms | 25, 48, 42 | 32, 31, 21 |
+| Healthy p99, ms | 6.11, 6.01, 7.84 | 7.26, 7.01, **9.98** |
+| Fault p99, ms | 7.04, 6.46, 34.3 | 6.59, 6.94, 6.66 |
+| Fault p99.9, ms | 12.35, 11.33, 157.69 | 13.25, 12.41, 12.22 |
+| Healing p99, ms | 10.24, 9.73, 17.28 | 10.56, 10.37, 10.88 |
+| Read p99 in the fault, ms | 6.30, 5.89, 16.06 | 6.40, 6.75, 6.50 |
+| Server CPU per write when healthy, us | 115, 95, 110 | 107, 107, 111 |
+| The same in the fault, us | 162, 149, 144 | 152, **166**, 159 |
+| The same while healing, us | 273, 270, 244 | **275, 283, 291** |
+| Client CPU per write in the fault, us | 20.5, 17.6, 18.5 | 19.9, **21.8, 21.1** |
+| Disk reads in the fault, MB/s | 47, 48, 45 | 47, 47, 47 |
+| Disk reads until convergence, MB/s | 105, 109, 116 | **147, 147, 157** |
+| Convergence, s | 12.6, 11.5, 9.7 | 12.2, 11.4, 10.8 |
+| Errors in the whole run | 14, 14, 17 | 12, 9, 7 |
+| Wait for the host's CPUs, s | 5, 2, 5 | 1, 4, 3 |
+
+- **Healing costs more: by medians, 35% more disk reads and 5% more CPU time.** The scan threads took 10.9 to 12.9% of a core against 9.7 to 10.5%. The commit that causes it was not found.
+- The shared disk was slow during the third run of 67de92e4: a write took 0.32 ms in the fault, against 0.14 to 0.17 in the other five. That run widens the ranges of 0.4.0. Against its other two runs, every healing p99 is 1 to 12% higher, and every healthy p99 at least 15%.
+- The errors did not rise again. All were writes with `UNAVAILABLE`. The generator logs the first message of each kind, and on b9ca5b11 each began with `one attempt was refused, but another may still take effect` ([CL-26](bugs/CL-26.md#the-unknown-outcomes-that-remain)).
+  0.4.0 had the same messages, and in its third run also a client timeout.

@@ -124,7 +124,7 @@ class Sampler:
 
     def read_metrics(self, node, second):
         with HTTP.open(f"http://{HOST}:{node.port + 1}/metrics", timeout=METRICS_TIMEOUT_SECONDS) as response:
-            rows = re.findall(r"^([^#\s]\S*) (\S+)$", response.read().decode(), re.MULTILINE)
+            rows = re.findall(r"^([^#\s].*) (\S+)$", response.read().decode(), re.MULTILINE)
         metrics = {name: float(value) for name, value in rows}
         metrics["gc_seconds"] = sum(value for name, value in metrics.items() if name.startswith("jvm_gc_seconds"))
         self.series[f"{node.name}_metrics"][second] = metrics

@@ -21,6 +21,9 @@ In the examined run, all errors but one came from the starved generator, once it
 So a shortage of CPU time alone keeps the limit, and the client recovers when the load falls. The benchmark times a result from its actual send, so the generator's own lag of up to 2 s is not in the 3.9 s.
 A wall time of 3.9 s is 1.95 s of running time, but the timeout uses wall time, so the event loop must have missed its timer for 2 s. A long collection would fit, and the benchmark's runs have no collection log.
 
+**Later runs.** `benchmarks/run starvation` ran alternately on 0.4.0 and c2f41e67, three times each. Promise 5 failed in 3 of 3 runs against 2 of 3, and nearly all errors came from the starved generator.
+The fault p99 was 26.5, 25.3 and 25.3 ms against 27.5, 27.0 and 27.5.
+
 **Fix.** None, since no cause is known. Staying direct after an overflow [failed earlier](../client-stalls.md#failed-staying-direct-in-a-sustained-overload).
 
 **Tests.** `starved_client_fails_late.py` is the first row, and passes. With `--benchmark` it runs the original case, as an expected failure. That option needs 32 idle cores, and has not been run.
