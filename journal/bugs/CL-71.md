@@ -28,3 +28,5 @@ No real host was suspended.
 **Cost.** One more handshake command, one `PING` per idle connection every 2 minutes, and two clock readings per turn. A write can fail if the client's clock is set forward while that write moves to a new connection.
 
 **Regression.** The independent tester of the client fixes (a model) showed with `resumed_client_fails_new_requests.py` that a resumed client fails its new writes for 100 ms. That is [CL-73](CL-73.md).
+
+**Incomplete.** Parsed writes that waited in a proxy behind other commands had no check. That is [CL-75](CL-75.md).

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -270,12 +271,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (dispatcher.isExpired(operation, nowNanos)) {
       return false; // After a pause, input can precede the tick that fails the operation.
     }
-    if (operation.command instanceof WriteCommand && mayBeTooOld(operation, nowNanos)) {
+    if (operation.command instanceof WriteCommand write
+        && mayBeTooOld(
+            Objects.requireNonNullElse(write.options().receivedNanos, operation.startNanos),
+            nowNanos)) {
       dispatcher.refuseUnsent(
           operation,
           new RefusedException(
               ErrorCode.UNAVAILABLE,
-              "the client was paused, or its clock was set, during this write"));
+              "this write has waited for tombstone.grace_ms, or the client was paused or its clock was set"));
       return true;
     }
     if (mayHaveMissedHeartbeats()) {
@@ -304,13 +308,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Returns whether {@code write} may have waited for the heartbeat timeout. After a suspension its
-   * age is unknown, and only a connection from before the suspension has missed heartbeats.
+   * Returns whether a write from {@code sinceNanos} may have waited for the heartbeat timeout.
+   * After a suspension its age is unknown, and only a connection from before the suspension has
+   * missed heartbeats.
    */
-  private boolean mayBeTooOld(Operation<?> write, long nowNanos) {
+  private boolean mayBeTooOld(long sinceNanos, long nowNanos) {
     SuspensionDetector suspensions = dispatcher.suspensionDetector;
-    return nowNanos - write.startNanos >= dispatcher.maxWriteAgeNanos
-        || (suspensions.wasSuspendedAfter(write.startNanos)
+    return nowNanos - sinceNanos >= dispatcher.maxWriteAgeNanos
+        || (suspensions.wasSuspendedAfter(sinceNanos)
             && (!isReady() || !suspensions.wasSuspendedAfter(handshakeStartNanos)));
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteOptions {
   /** Replaces nothing and never expires. */
-  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0, null);
+  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0, null, null);
 
   final byte @Nullable [] writer;
   final long epoch;
@@ -27,19 +27,24 @@ public final class WriteOptions {
   /** Null if the timeout starts at the call. */
   final @Nullable Long startNanos;
 
+  /** Null if the age counts from the start of the timeout. */
+  final @Nullable Long receivedNanos;
+
   private WriteOptions(
       byte @Nullable [] writer,
       long epoch,
       long sequence,
       @Nullable String context,
       long ttlSeconds,
-      @Nullable Long startNanos) {
+      @Nullable Long startNanos,
+      @Nullable Long receivedNanos) {
     this.writer = writer;
     this.epoch = epoch;
     this.sequence = sequence;
     this.context = context;
     this.ttlSeconds = ttlSeconds;
     this.startNanos = startNanos;
+    this.receivedNanos = receivedNanos;
   }
 
   /**
@@ -52,7 +57,8 @@ public final class WriteOptions {
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence must be 0 or more, got " + sequence);
     }
-    return new WriteOptions(requireNonNull(writer, "writer").clone(), 0, sequence, null, 0, null);
+    return new WriteOptions(
+        requireNonNull(writer, "writer").clone(), 0, sequence, null, 0, null, null);
   }
 
   /** As {@link #ofWriter(byte[], long)}, with {@code writer} encoded as UTF-8. */
@@ -68,7 +74,13 @@ public final class WriteOptions {
   /** Returns a copy that also replaces the siblings that {@code context} had seen. */
   public WriteOptions withContext(String context) {
     return new WriteOptions(
-        writer, epoch, sequence, requireNonNull(context, "context"), ttlSeconds, startNanos);
+        writer,
+        epoch,
+        sequence,
+        requireNonNull(context, "context"),
+        ttlSeconds,
+        startNanos,
+        receivedNanos);
   }
 
   /**
@@ -82,7 +94,8 @@ public final class WriteOptions {
     if (newEpoch < 0) {
       throw new IllegalArgumentException("epoch must be 0 or more, got " + newEpoch);
     }
-    return new WriteOptions(writer, newEpoch, sequence, context, ttlSeconds, startNanos);
+    return new WriteOptions(
+        writer, newEpoch, sequence, context, ttlSeconds, startNanos, receivedNanos);
   }
 
   /** Returns a copy whose value expires after {@code ttl}, rounded up to whole seconds. */
@@ -91,7 +104,13 @@ public final class WriteOptions {
       throw new IllegalArgumentException("ttl must be positive, got " + ttl);
     }
     return new WriteOptions(
-        writer, epoch, sequence, context, ttl.plusSeconds(1).minusNanos(1).toSeconds(), startNanos);
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttl.plusSeconds(1).minusNanos(1).toSeconds(),
+        startNanos,
+        receivedNanos);
   }
 
   /**
@@ -100,6 +119,17 @@ public final class WriteOptions {
    * and the call must not renew the request.
    */
   public WriteOptions withStartNanos(long newStartNanos) {
-    return new WriteOptions(writer, epoch, sequence, context, ttlSeconds, newStartNanos);
+    return new WriteOptions(
+        writer, epoch, sequence, context, ttlSeconds, newStartNanos, receivedNanos);
+  }
+
+  /**
+   * Returns a copy whose age counts from {@code newReceivedNanos}, the {@link System#nanoTime} at
+   * which a proxy received the request. No write is sent that is older than the cluster's {@code
+   * tombstone.grace_ms}. The timeout does not change.
+   */
+  public WriteOptions withReceivedNanos(long newReceivedNanos) {
+    return new WriteOptions(
+        writer, epoch, sequence, context, ttlSeconds, startNanos, newReceivedNanos);
   }
 }

@@ -82,11 +82,15 @@ final class ClientUpstream implements Upstream {
     if (request.checkLimits(callback)) {
       long startNanos = loop.getNanos(); // Precedes the check of the deadline.
       writes.startRequest(
-          () -> sendWrite(request, startNanos), outcome -> 0, deadlineStartNanos, callback);
+          () -> sendWrite(request, receivedNanos, startNanos),
+          outcome -> 0,
+          deadlineStartNanos,
+          callback);
     }
   }
 
-  private CompletableFuture<WriteOutcome> sendWrite(WriteRequest request, long startNanos) {
+  private CompletableFuture<WriteOutcome> sendWrite(
+      WriteRequest request, long receivedNanos, long startNanos) {
     byte[] writer = request.writer();
     byte[] context = request.context();
     byte[] value = request.value();
@@ -94,7 +98,7 @@ final class ClientUpstream implements Upstream {
         writer == null
             ? WriteOptions.NONE
             : WriteOptions.ofWriter(writer, request.sequence()).withEpoch(request.epoch());
-    options = options.withStartNanos(startNanos);
+    options = options.withStartNanos(startNanos).withReceivedNanos(receivedNanos);
     if (context != null) {
       options = options.withContext(new String(context, ISO_8859_1));
     }

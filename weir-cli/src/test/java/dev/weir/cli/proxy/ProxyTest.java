@@ -25,6 +25,7 @@ import dev.weir.server.WeirServer;
 import dev.weir.server.resp.Upstream;
 import dev.weir.storage.StorageSettings;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -33,6 +34,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -46,6 +50,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** A proxy in front of three nodes, all in this process. */
@@ -89,7 +94,15 @@ class ProxyTest {
     for (int index = 0; index < 3; index++) {
       waitForReplies(nodePort + 10 * index, "(\\$-1\r\n)+", reads);
     }
-    proxy = startProxy("127.0.0.1:" + proxyPort, ENVIRONMENT);
+    proxy =
+        startProxy(
+            "127.0.0.1:" + proxyPort,
+            ENVIRONMENT,
+            (loop, connected) -> {
+              proxyLoop = loop;
+              upstream = connected;
+              return connected;
+            });
     assertThat(
             sendCommands(
                 proxyPort,
@@ -242,12 +255,87 @@ class ProxyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"GET queued", "KV.PUT queued v WRITER w SEQ 1"})
+  void sendsNoWriteThatWaitedBehindACommandDuringAPause(String firstCommand) throws IOException {
+    var requestCount = new AtomicInteger();
+    var pauseEnd = new CompletableFuture<Void>();
+    ProxyServer pausedProxy =
+        startProxy(
+            "127.0.0.1:" + (proxyPort + 1),
+            ENVIRONMENT,
+            (loop, connected) ->
+                interceptRequests(
+                    connected,
+                    callback -> {
+                      boolean isFirst = requestCount.incrementAndGet() == 1;
+                      loop.execute(
+                          () -> {
+                            Polling.sleep(Duration.ofMillis(isFirst ? Bounds.MIN_GRACE_MS : 0));
+                            callback.onFailure(ErrorCode.UNAVAILABLE, "no quorum");
+                            loop.execute(() -> pauseEnd.complete(null));
+                          });
+                    }));
+
+    try (pausedProxy;
+        var socket = new Socket(InetAddress.getLoopbackAddress(), proxyPort + 1)) {
+      String pipeline = "AUTH secret\r\n" + firstCommand + "\r\nKV.PUT queued v WRITER w SEQ 2\r\n";
+      socket.getOutputStream().write(pipeline.getBytes(ISO_8859_1));
+      pauseEnd.join();
+    }
+
+    assertThat(requestCount).hasValue(1);
+  }
+
+  /** Passes the callback of each read and write to {@code handler}, instead of {@code target}. */
+  private static Upstream interceptRequests(Upstream target, Consumer<ResultCallback<?>> handler) {
+    return (Upstream)
+        Proxy.newProxyInstance(
+            Upstream.class.getClassLoader(),
+            new Class<?>[] {Upstream.class},
+            (instance, method, arguments) -> {
+              if (!List.of("read", "write").contains(method.getName())) {
+                return method.invoke(target, arguments);
+              }
+              handler.accept((ResultCallback<?>) arguments[arguments.length - 1]);
+              return null;
+            });
+  }
+
+  /** The successes of earlier commands postpone a deadline without limit. */
+  @Test
+  void sendsNoWriteThatWasReceivedAGracePeriodAgo() throws IOException {
+    long ageNanos = Duration.ofMillis(Bounds.DEFAULT_GRACE_MS).toNanos();
+    var result = new CompletableFuture<String>();
+
+    proxyLoop.execute(() -> startWrite("old", proxyLoop.getNanos() - ageNanos, result));
+
+    assertThat(result.join()).isNotIn("OK", "HINTED");
+    assertThat(sendCommands(nodePort, "GET old")).isEqualTo("$-1\r\n");
+  }
+
   /** A turn reads the clock once, so its check of the deadline misses a pause within it. */
   @Test
   void sendsNoWriteAfterAPauseWithinItsTurn() throws IOException {
-    byte[] key = "paused".getBytes(ISO_8859_1);
-    var request = new WriteRequest(new Key(key), key, null, 0, 0, null, 0);
     var result = new CompletableFuture<String>();
+
+    proxyLoop.execute(
+        () ->
+            proxyLoop.runWithCachedTime(
+                () -> {
+                  Polling.sleep(Duration.ofSeconds(2));
+                  startWrite("paused", proxyLoop.getNanos(), result);
+                  Polling.sleep(Duration.ofSeconds(1));
+                }));
+
+    assertThat(result.join()).isNotIn("OK", "HINTED");
+    assertThat(sendCommands(nodePort, "GET paused")).isEqualTo("$-1\r\n");
+  }
+
+  /** {@code result} gets the outcome or the error message. */
+  private void startWrite(String keyText, long receivedNanos, CompletableFuture<String> result) {
+    byte[] key = keyText.getBytes(ISO_8859_1);
+    var request = new WriteRequest(new Key(key), key, null, 0, 0, null, 0);
     var callback =
         new ResultCallback<WriteOutcome>() {
           @Override
@@ -260,18 +348,7 @@ class ProxyTest {
             result.complete(message);
           }
         };
-
-    proxyLoop.execute(
-        () ->
-            proxyLoop.runWithCachedTime(
-                () -> {
-                  Polling.sleep(Duration.ofSeconds(2));
-                  upstream.write(request, proxyLoop.getNanos(), proxyLoop.getNanos(), callback);
-                  Polling.sleep(Duration.ofSeconds(1));
-                }));
-
-    assertThat(result.join()).isNotIn("OK", "HINTED");
-    assertThat(sendCommands(nodePort, "GET paused")).isEqualTo("$-1\r\n");
+    upstream.write(request, receivedNanos, proxyLoop.getNanos(), callback);
   }
 
   @Test
@@ -318,6 +395,13 @@ class ProxyTest {
   }
 
   private ProxyServer startProxy(String listen, Map<String, String> environment) {
+    return startProxy(listen, environment, (loop, connected) -> connected);
+  }
+
+  private ProxyServer startProxy(
+      String listen,
+      Map<String, String> environment,
+      BiFunction<EventLoop, Upstream, Upstream> decorator) {
     ProxyServer.Options options =
         CommandLine.populateCommand(
                 new ProxyCommand(), "--listen", listen, "--host", "127.0.0.1:" + nodePort)
@@ -328,11 +412,7 @@ class ProxyTest {
             options.advertisedHost(),
             options.settings(),
             options.environment(),
-            (loop, budget) -> {
-              upstream = options.connector().apply(loop, budget);
-              proxyLoop = loop;
-              return upstream;
-            }));
+            (loop, budget) -> decorator.apply(loop, options.connector().apply(loop, budget))));
   }
 
   private static void waitForReplies(int port, String pattern, String... commands)

@@ -13,6 +13,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class StaleInputGuard extends ChannelInboundHandlerAdapter {
   private final long maxPauseMs;
   private final Consumer<Channel> acceptor;
   private final Set<Channel> channels = new HashSet<>();
+  private int pauseCount;
   private long lastRunNanos = System.nanoTime();
   private long lastRunWallMs = System.currentTimeMillis();
   private long suspendedMs = BootClock.readSuspendedMillis();
@@ -82,6 +84,22 @@ public final class StaleInputGuard extends ChannelInboundHandlerAdapter {
     return guard.channels.contains(channel);
   }
 
+  /**
+   * Returns a check of whether the process has been paused for {@code maxPauseMs} since this call.
+   * It outlasts {@code channel}, whose parsed requests still run after their client has closed it.
+   */
+  public static BooleanSupplier createPauseCheck(Channel channel) {
+    StaleInputGuard guard = channel.pipeline().get(StaleInputGuard.class);
+    if (guard == null) {
+      return () -> false;
+    }
+    int initialCount = guard.pauseCount;
+    return () -> {
+      guard.closeAfterPause();
+      return guard.pauseCount != initialCount;
+    };
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     closeAfterPause();
@@ -111,7 +129,11 @@ public final class StaleInputGuard extends ChannelInboundHandlerAdapter {
     }
     lastRunNanos = nowNanos;
     lastRunWallMs = wallMs;
-    if (pauseMs >= maxPauseMs && !channels.isEmpty()) {
+    if (pauseMs < maxPauseMs) {
+      return;
+    }
+    pauseCount++;
+    if (!channels.isEmpty()) {
       LOG.warn("closing {} client connections after a pause of {} ms", channels.size(), pauseMs);
       List<Channel> staleChannels = List.copyOf(channels);
       channels.clear(); // With TLS, a channel stays open until its close_notify is flushed.

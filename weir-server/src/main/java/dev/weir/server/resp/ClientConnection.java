@@ -89,6 +89,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             dispatcher.isPasswordRequired(),
             connectedNanos);
     session.heartbeatTimeoutMs = StaleInputGuard.getMaxPauseMs(channel);
+    session.pauseCheck = StaleInputGuard.createPauseCheck(channel);
     limits = new PipelineLimits(resources, session);
     lastOutputProgressNanos = connectedNanos;
   }

@@ -75,8 +75,9 @@ final class DataCommands {
             && (session.replies.isUnordered() || session.isStalled(loop.getNanos())))) {
       return QUEUE_FULL;
     }
-    WriteRequest request = parseWrite(arguments, value);
-    session.sequencer.submitOperation(new Write(session, call, request));
+    var write = new Write(session, call, parseWrite(arguments, value));
+    session.sequencer.submitOperation(write);
+    write.hasWaited = true;
     return null;
   }
 
@@ -204,6 +205,9 @@ final class DataCommands {
     private final int requestBytes;
     private long startedNanos;
 
+    /** False while it is being submitted, in a turn that has already checked for a pause. */
+    private boolean hasWaited;
+
     Write(Session session, Call call, WriteRequest request) {
       super(request.key().getHash(), true);
       this.session = session;
@@ -237,6 +241,10 @@ final class DataCommands {
 
     @Override
     public void sendRequest(ResultCallback<WriteOutcome> callback) {
+      if (hasWaited && session.pauseCheck.getAsBoolean()) {
+        callback.onFailure(ErrorCode.OVERLOADED, "the process was paused while the write waited");
+        return;
+      }
       backend.write(
           request, call.receipt.receivedNanos(), session.getDeadlineStartNanos(call), callback);
     }

@@ -5,6 +5,7 @@ import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.RoutingNotice;
 import dev.weir.server.config.Credentials.Permission;
 import java.net.SocketAddress;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that one connection's commands share. Thread ownership: the event loop only. */
@@ -54,6 +55,9 @@ final class Session {
 
   /** 0 if the port has no such timeout. */
   long heartbeatTimeoutMs;
+
+  /** Whether the process has had a pause after which no request of this connection may start. */
+  BooleanSupplier pauseCheck = () -> false;
 
   /** The client has sent {@code READONLY STALE}. */
   boolean allowsStaleBatches;
