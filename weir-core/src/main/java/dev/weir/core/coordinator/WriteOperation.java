@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: no acknowledgement without durable replies from two nodes, on distinct hosts if the
  * cluster spans three. A spare copy is sent only after a replica has stored the write, because a
- * fallback would store what the replicas refuse.
+ * fallback would store what the replicas refuse. No stamp is sent for the first time after the
+ * deadline, since a reply can precede the timer when a paused process resumes.
  */
 final class WriteOperation extends Operation<WriteOutcome> {
   /** A write passes these in order, and can wait for a dot in the first and the last. */
@@ -148,7 +149,18 @@ final class WriteOperation extends Operation<WriteOutcome> {
       DotGenerator source, @Nullable WitnessSet dotWitnesses, KeyState generatedDelta) {
     delta.acceptDelta(source, dotWitnesses, generatedDelta);
     suspensionCount = dispatcher.context.stamps().getSuspensionCount();
-    finishDotAllocation();
+    if (!tryExpire(dispatcher.context.loop().getNanos())) {
+      finishDotAllocation();
+    }
+  }
+
+  /** Finishes the write if its deadline has passed, and returns whether it did. */
+  private boolean tryExpire(long nowNanos) {
+    boolean isOverdue = isOverdue(nowNanos);
+    if (isOverdue) {
+      expire();
+    }
+    return isOverdue;
   }
 
   private void finishDotAllocation() {
@@ -158,6 +170,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   void start(long nowNanos) {
+    if (tryExpire(nowNanos)) {
+      return;
+    }
     ApplyResult contextRefusal = delta.findContextRefusal();
     if (contextRefusal != null) {
       refuse(
@@ -179,6 +194,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** Starts again with the current times. No reply to an earlier stamp counts. */
   private void restampWrite(boolean isDotReused, long nowNanos) {
+    // A reused dot must first be discarded. Its replacement passes the check of acceptDelta.
+    if (!isDotReused && tryExpire(nowNanos)) {
+      return;
+    }
     WriteTime time = dispatcher.context.stamps().getWriteTime();
     // A floor covers a generated dot by its horizon, so its copies keep the same one. A writer's
     // old horizon would let an ended marker cover the write.
@@ -333,8 +352,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   @Override
   void advance(long nowNanos) {
     // Catch-up waits one deadline for writes in flight, so a paused coordinator must not say OK.
-    if (isOverdue(nowNanos)) {
-      expire();
+    if (tryExpire(nowNanos)) {
       return;
     }
     if (dotAllocation != null) {
