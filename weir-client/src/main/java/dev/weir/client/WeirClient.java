@@ -278,12 +278,15 @@ public final class WeirClient implements AutoCloseable {
     return submitToNode(node, new QueryCommand<>(arguments, Replies::parseSequences));
   }
 
-  /** Returns the {@code INFO} text of {@code node}, which is addressed as in {@link #getLocal}. */
+  /**
+   * Returns the {@code INFO} text of {@code node}, which is addressed as in {@link #getLocal}. It
+   * uses a connection for writes, so it fails if the node refuses that connection.
+   */
   public CompletableFuture<String> getInfo(InetSocketAddress node) {
-    return submitToNode(node, QueryCommand.create(Replies::getText, "INFO"));
+    return submitToNode(writeDispatchers, node, QueryCommand.create(Replies::getText, "INFO"));
   }
 
-  /** As {@link #getInfo}, for {@code CLUSTER INFO}. */
+  /** As {@link #getInfo}, for {@code CLUSTER INFO} and a connection for reads. */
   public CompletableFuture<String> getClusterInfo(InetSocketAddress node) {
     return submitToNode(node, ClusterIdentity.QUERY);
   }
@@ -376,16 +379,25 @@ public final class WeirClient implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> submitToNode(InetSocketAddress node, Command<T> command) {
+    return submitToNode(readDispatchers, node, command);
+  }
+
+  private <T> CompletableFuture<T> submitToNode(
+      Dispatcher[] group, InetSocketAddress node, Command<T> command) {
     InetSocketAddress resolved =
         node.isUnresolved() ? new InetSocketAddress(node.getHostString(), node.getPort()) : node;
     Endpoint target = refresher.getTopology().findEndpoint(resolved);
-    return submitToTargets(new Operation<>(command, Operation.NO_SLOT, List.of(target)));
+    return submitToTargets(group, new Operation<>(command, Operation.NO_SLOT, List.of(target)));
   }
 
   private <T> CompletableFuture<T> submitToTargets(Operation<T> operation) {
-    return readDispatchers[
-        Math.floorMod(operation.targets.get(0).hashCode(), readDispatchers.length)]
-        .submit(operation);
+    return submitToTargets(readDispatchers, operation);
+  }
+
+  private static <T> CompletableFuture<T> submitToTargets(
+      Dispatcher[] group, Operation<T> operation) {
+    return group[Math.floorMod(operation.targets.get(0).hashCode(), group.length)].submit(
+        operation);
   }
 
   private void installTopology(Topology topology) {

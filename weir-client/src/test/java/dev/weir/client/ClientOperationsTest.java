@@ -224,4 +224,16 @@ class ClientOperationsTest extends ClientTestBase {
   private long countOtherCommands() {
     return cluster.nodes.stream().mapToLong(node -> node.otherCommandCount.get()).sum();
   }
+
+  /** A proxy derives its health from {@code INFO}. */
+  @Test
+  void getsNoInfoFromANodeThatRefusesTheWriteConnection() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    firstNode.closeListener();
+    firstNode.connectionsByCommand.get("KV.PUT").forEach(it -> it.close().syncUninterruptibly());
+
+    assertThat(client.getLocal(firstNode.address, key).join().siblings()).hasSize(1);
+    assertThat(client.getInfo(firstNode.address).handle((info, failure) -> failure).join())
+        .isInstanceOf(WeirException.class);
+  }
 }

@@ -136,8 +136,12 @@ final class MockNode {
     }
   }
 
-  void kill() {
+  void closeListener() {
     listener.close().syncUninterruptibly();
+  }
+
+  void kill() {
+    closeListener();
     closeConnections();
   }
 

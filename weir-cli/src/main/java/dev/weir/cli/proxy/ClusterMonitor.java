@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Derives a proxy's health answers from those of the nodes. Thread-safe.
  *
  * <p>Invariant: the proxy is ready only if some node's latest answer, to a recent probe on the
- * connection that carries the requests, has that node's own evidence of a write quorum.
+ * connections for both writes and reads, has that node's own evidence of a write quorum.
  */
 final class ClusterMonitor {
   private static final long PROBE_INTERVAL_MS = 500;
