@@ -12,6 +12,7 @@ import dev.weir.cli.export.TerminalEscaper;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
 import dev.weir.client.WeirClient;
+import dev.weir.client.WeirException;
 import dev.weir.server.backup.SlotRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,7 +79,16 @@ public final class ChangesCommand implements Callable<Integer> {
       return 0;
     } catch (IOException e) {
       throw new CommandException(e.toString(), e);
+    } catch (WeirException e) {
+      throw new CommandException(describeFailure(String.valueOf(e.getMessage())), e);
     }
+  }
+
+  /** An existing {@code --cursor-file} replaces {@code --cursor}, which would then skip no key. */
+  String describeFailure(String message) {
+    return cursorFile != null && message.contains("; to skip it, use the cursor ")
+        ? message + " as the content of --cursor-file " + cursorFile
+        : message;
   }
 
   private String readStartCursor() throws IOException {
