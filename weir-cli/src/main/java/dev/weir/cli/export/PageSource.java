@@ -9,6 +9,7 @@ import dev.weir.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +35,19 @@ public interface PageSource {
 
   static <T> CompletableFuture<T> readWithRetries(
       Supplier<CompletableFuture<T>> read, Duration retryTimeout) {
-    return readUntil(read, System.nanoTime() + retryTimeout.toNanos());
+    return readWithRetries(read, retryTimeout, System::nanoTime);
+  }
+
+  static <T> CompletableFuture<T> readWithRetries(
+      Supplier<CompletableFuture<T>> read, Duration retryTimeout, LongSupplier clockNanos) {
+    var deadline = new RetryDeadline(retryTimeout, clockNanos);
+    CompletableFuture<T> result = readUntil(read, deadline);
+    deadline.startTimer(result);
+    return result;
   }
 
   private static <T> CompletableFuture<T> readUntil(
-      Supplier<CompletableFuture<T>> read, long deadlineNanos) {
+      Supplier<CompletableFuture<T>> read, RetryDeadline deadline) {
     return read.get()
         .exceptionallyCompose(
             failure -> {
@@ -46,12 +55,12 @@ public interface PageSource {
                   OperationException.unwrap(failure) instanceof WeirException error
                       && (error.getCode() == ErrorCode.UNAVAILABLE
                           || error.getCode() == ErrorCode.OVERLOADED);
-              if (!isTemporary || System.nanoTime() - deadlineNanos >= 0) {
+              if (!isTemporary || deadline.isExpired()) {
                 return CompletableFuture.failedFuture(failure);
               }
               return new CompletableFuture<Boolean>()
                   .completeOnTimeout(true, RETRY_DELAY_MS, TimeUnit.MILLISECONDS)
-                  .thenCompose(unused -> readUntil(read, deadlineNanos));
+                  .thenCompose(unused -> readUntil(read, deadline));
             });
   }
 }
