@@ -36,7 +36,7 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 All come from independent testers (models) or from seeds, and none is confirmed.
 
-- Three released Java clients had failures in a heavy `multiGet`, with no control on 0.4.0 nodes. The client of 0.2.0 still gets CL-64's unknown outcome.
+- The client of 0.2.0 still gets CL-64's unknown outcome.
 - In `SaturatedLoopTest`, hints are not deleted while two of their owners stay cooled down, although all owners confirm offers ([CK-11](bugs/CK-11.md)).
 - A cluster with members of 0.4.0 was not `HEALTHY` 60 s after random faults, once and without a control. Its copies were equal at 89 s.
 - Under a leader of 0.4.0, a restoration's target stops at 80%, discards its copy and starts again without a pause.
@@ -47,4 +47,7 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - Reads failed without a fault in three earlier runs: in read-backs, after `status --wait`, and with `KV.LOCAL` on one node. [TI-18](bugs/TI-18.md) and [CL-74](bugs/CL-74.md) give such errors under a checker's load. The failure after `status --wait` did not repeat. [The promise check](promise-check.md) has the runs.
 - In the script of [ME-46](bugs/ME-46.md), the key count still rose by 750 a second after the watermark had resumed.
 - Once, on a host at a load average of 130, 177 of 500 reads got `UNAVAILABLE` just after `dead_host_cannot_be_replaced.py` had seen `HEALTHY`.
+- Two promise checks with TLS reported 29 and 44 late RESP writes. Their pauses were not declared with `--outage`. The 3 samples of each run went to a node during its pause, and the rest were not examined.
+- One range read of 0.4.0's Java client timed out during a cold ramp, with no fault. It was not repeated.
+- While the only upgraded node is down, a new client's feed is `UNAVAILABLE` although two old nodes have a quorum. [FE-24](bugs/FE-24.md) names that cost, and `docs/change-feed.md` only implies it.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
