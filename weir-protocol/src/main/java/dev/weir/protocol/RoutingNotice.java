@@ -2,8 +2,8 @@ package dev.weir.protocol;
 
 /**
  * Tells an unordered connection that its node is unsuitable as a coordinator, because it is being
- * removed or has no usable peer. A write without a writer is sent at most once, so it must avoid
- * the node in advance.
+ * removed, is shutting down or has no usable peer. A write without a writer is sent at most once,
+ * so it must avoid the node in advance.
  */
 public final class RoutingNotice {
   /** The {@code CLIENT SETINFO} field of a client that accepts notices and {@code MOVED}. */

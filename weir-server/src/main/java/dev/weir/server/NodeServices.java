@@ -116,6 +116,7 @@ final class NodeServices {
   /** Refuses new requests, and completes when the admitted ones are answered or time is up. */
   CompletableFuture<Void> drainRequests() {
     service.startDrain();
+    respServer.updateRoutingNotices();
     return respServer
         .awaitIdle(
             service::isIdle,

@@ -58,6 +58,20 @@ class LifecycleTest {
   }
 
   @Test
+  void sendsARoutingNoticeWhenItStartsToDrain() throws IOException {
+    WeirServer server = startNode();
+    try (server;
+        var client = new RespTestClient(port)) {
+      client.call("CLIENT", "SETINFO", RoutingNotice.CLIENT_FIELD, "1");
+      client.call("KV.UNORDERED");
+
+      server.close();
+
+      assertThat(client.readReply()).isEqualTo(List.of(RoutingNotice.INDEX, 1L));
+    }
+  }
+
+  @Test
   void isAliveButNotReadyBeforeItJoins() throws IOException {
     WeirServer server = startNode("client.max_connections=1");
     try (server;

@@ -9,6 +9,9 @@ public interface HealthSource {
   /** Returns whether this node has left the cluster. */
   boolean hasDeparted();
 
+  /** Returns whether this node is shutting down. */
+  boolean isDraining();
+
   /** Returns whether cluster clients should be steered to the node {@code id}. */
   boolean isUsable(NodeId id);
 

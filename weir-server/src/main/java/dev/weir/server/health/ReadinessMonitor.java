@@ -98,6 +98,11 @@ public final class ReadinessMonitor implements HealthSource {
   }
 
   @Override
+  public boolean isDraining() {
+    return isDraining.getAsBoolean();
+  }
+
+  @Override
   public boolean isUsable(NodeId id) {
     return health.isUsableForClients(id)
         && !(isDraining.getAsBoolean() && id.equals(context.selfId()));

@@ -17,10 +17,16 @@ record ConnectionResources(
   /** Call every {@link RespServer#TICK_MS}. */
   void runTick(List<ClientConnection> connections, long nowNanos, long outputTimeoutNanos) {
     dispatcher.cluster().recordTick(RespServer.TICK_MS);
+    updateRoutingNotices(connections);
+    for (ClientConnection connection : connections) {
+      connection.runTick(nowNanos, outputTimeoutNanos);
+    }
+  }
+
+  void updateRoutingNotices(List<ClientConnection> connections) {
     boolean isUnsuitable = dispatcher.cluster().isUnsuitable();
     for (ClientConnection connection : connections) {
       connection.updateRoutingNotice(isUnsuitable);
-      connection.runTick(nowNanos, outputTimeoutNanos);
     }
   }
 }

@@ -100,6 +100,7 @@ final class NodeClusterCommands extends ClusterCommands {
   boolean isUnsuitable() {
     ClusterView view = topology.getView();
     return health.hasDeparted()
+        || health.isDraining()
         || (view != null && (view.getMemberList().isLeaving(selfId) || isIsolated()));
   }
 

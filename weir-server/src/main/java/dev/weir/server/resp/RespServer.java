@@ -202,6 +202,11 @@ public final class RespServer {
     resources.runTick(List.copyOf(connections), loop.getNanos(), outputTimeoutNanos);
   }
 
+  /** Sends the notices that are due without waiting for a tick, which a drain may not reach. */
+  public void updateRoutingNotices() {
+    resources.updateRoutingNotices(List.copyOf(connections));
+  }
+
   /** Completes when every command is answered and {@code isBackendIdle}, or at the deadline. */
   public CompletableFuture<Void> awaitIdle(BooleanSupplier isBackendIdle, long deadlineNanos) {
     boolean isFinished =

@@ -28,6 +28,11 @@ record FixedHealth(Predicate<NodeId> usableNodes, Set<NodeId> stoppedIds) implem
   }
 
   @Override
+  public boolean isDraining() {
+    return false;
+  }
+
+  @Override
   public boolean isUsable(NodeId id) {
     return usableNodes.test(id);
   }
