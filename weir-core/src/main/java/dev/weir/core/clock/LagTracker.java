@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,13 +129,11 @@ final class LagTracker {
       long jumpMs, long maxUsedMs, Timeline peer, long peerPreviousId, long newTimelineId) {
     long peerTimelineId = peer.id();
     long endedTimelineId = timelineId;
-    // A peer's clock is not ahead of the timelines of its unconfirmed writes, however often it has
-    // stopped. A jump from such a timeline itself may follow a hidden pause.
+    // A jump from a timeline of the peer's unconfirmed writes itself may follow a hidden pause.
+    LongUnaryOperator getPeerLeadMs =
+        id -> id == endedTimelineId ? Long.MAX_VALUE : peer.getMaxLeadMs(id);
     LongPredicate isContinuedByPeer =
-        id ->
-            id == peerTimelineId
-                || id == peerPreviousId
-                || (id != endedTimelineId && peer.hasUnconfirmedWritesOf(id));
+        id -> id == peerTimelineId || id == peerPreviousId || getPeerLeadMs.applyAsLong(id) == 0;
     startMeasurement();
     jumpsMsByTimelineId.replaceAll((id, sumMs) -> sumMs + jumpMs);
     previousTimelineId = previousTimelineId == peerTimelineId ? peerTimelineId : peerPreviousId;
@@ -142,9 +141,11 @@ final class LagTracker {
     if (unconfirmed != null
         && unconfirmed.hasWrites()
         && !isContinuedByPeer.test(unconfirmed.timelineId())) {
-      long lagMs = unconfirmed.earlierLagMs() + jumpMs;
+      // The rest of the jump is the time for which this node had stopped.
+      long addedLagMs = Math.min(jumpMs, getPeerLeadMs.applyAsLong(unconfirmed.timelineId()));
+      long lagMs = unconfirmed.earlierLagMs() + addedLagMs;
       long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
-      long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;
+      long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + addedLagMs;
       long originId = unconfirmed.getOldestTimelineId();
       boolean returnsToOrigin = unconfirmed.origin() != null && isContinuedByPeer.test(originId);
       WriteRange writes =
@@ -166,7 +167,7 @@ final class LagTracker {
       addMeasurements(listMeasurements(/* isFinal= */ false));
       // The origin may lag too, which a later jump shows.
       unconfirmed =
-          new Unconfirmed(
+          unconfirmed.applyJump(
               newTimelineId, returnsToOrigin ? unconfirmed.writes() : WriteRange.EMPTY, lagMs);
     }
   }

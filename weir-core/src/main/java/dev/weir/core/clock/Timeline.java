@@ -30,8 +30,8 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
    * @param timelineId the timeline that stamped {@code writes}. A jump to it is no lag.
    * @param earlierLagMs the sum of the earlier jumps since the clock was last confirmed
    * @param origin null unless an earlier timeline stamped some of {@code writes}
-   * @param otherTimelineIds the latest of the other timelines that stamped some of {@code writes},
-   *     in descending order
+   * @param otherTimelineIds the latest of the other timelines that stamped writes since the clock
+   *     was last confirmed, in descending order. It leads none by more than {@code earlierLagMs}.
    */
   public record Unconfirmed(
       long timelineId,
@@ -85,6 +85,11 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
           mergeTimelineIds(other, newId));
     }
 
+    /** Returns the state after a jump to the timeline {@code newId} that has recorded a lag. */
+    Unconfirmed applyJump(long newId, WriteRange remainingWrites, long lagMs) {
+      return new Unconfirmed(newId, remainingWrites, lagMs, null, mergeTimelineIds(this, newId));
+    }
+
     private List<Long> mergeTimelineIds(Unconfirmed other, long newId) {
       if (timelineId == newId
           && other.timelineId == newId
@@ -131,12 +136,20 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
     return unconfirmed != null && unconfirmed.hasWrites();
   }
 
-  boolean hasUnconfirmedWritesOf(long timelineId) {
-    return unconfirmed != null
-        && unconfirmed.hasWrites()
-        && (unconfirmed.timelineId == timelineId
-            || unconfirmed.getOldestTimelineId() == timelineId
-            || unconfirmed.otherTimelineIds.contains(timelineId));
+  /**
+   * Returns how far this clock can be ahead of the timeline {@code timelineId}, however often it
+   * has stopped. The result is {@link Long#MAX_VALUE} unless that stamped unconfirmed writes.
+   */
+  long getMaxLeadMs(long timelineId) {
+    if (unconfirmed == null || !unconfirmed.hasWrites()) {
+      return Long.MAX_VALUE;
+    }
+    if (unconfirmed.timelineId == timelineId || unconfirmed.getOldestTimelineId() == timelineId) {
+      return 0;
+    }
+    return unconfirmed.otherTimelineIds.contains(timelineId)
+        ? unconfirmed.earlierLagMs
+        : Long.MAX_VALUE;
   }
 
   /** Returns {@link Unconfirmed#otherTimelineIds}, which no codec of this record writes. */

@@ -509,6 +509,31 @@ class LaggingStampTest extends SingleKeyScenario {
     checkOldDiskOfAMiddleTimeline(Timeline.Unconfirmed.MAX_OTHER_TIMELINE_COUNT + 1);
   }
 
+  /** The second replica jumps by the true lag, and the first by its own outage too. */
+  @Test
+  void nodeThatReturnsAfterItsPeersJumpRevivesNoExpiredValue() {
+    cluster.getHosts().stream().filter(host -> host != third).forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(12);
+    third.cutPower();
+    List.of(first, second).forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    putSequence(first, 1, /* ttlSeconds= */ 15).getResult();
+    fixture.runSeconds(1);
+    List.of(first, second).forEach(SimulatedHost::cutPower);
+    List.of(second, third).forEach(SimulatedHost::start);
+    fixture.runSeconds(13);
+    assertThat(getStamps(third).getLag().lagMs()).isPositive();
+    assertThat(readStaleValues(third)).containsExactly("writer:1");
+    fixture.runSeconds(27);
+
+    first.start();
+
+    for (int seconds = 0; seconds < 8; seconds++) {
+      fixture.runSeconds(1);
+      assertThat(readStaleValues(third)).isEmpty();
+    }
+  }
+
   private void checkOldDiskOfAMiddleTimeline(int rebootCount) {
     rebootAllHostsExceptOneFallback();
     writeKey(first, "other", 2, "other:2", null, 1).getResult();
