@@ -38,6 +38,18 @@ By reading, a delete does not cover an omitted value whose replacement is on no 
 `ManyWritersTest` failed without that, for point reads and ranges. A `STALE` read, and copies that differ in over 256 writers, still omit by age (`KeyStateTest.contextOfManyWritersCovers…`).
 Writing only the omitted markers back was rejected by reasoning: they would remove a value whose replacement is on one disk.
 
+**Omitting only the writers on which two copies agree** was built. It passed that test, and failed the one that bounds a context. With writer ids of 14 bytes:
+
+| Writers | Token |
+|---|---|
+| 256 | 11,620 bytes |
+| 512 | 23,226 bytes, which no HTTP write can send |
+| 4,000 | 181,348 bytes |
+| 4,200 | Over 4,096 entries, so it covers no replaced value at all |
+
+No bounded token fixes a `STALE` read. Another replica may hold the value of any of 16,384 replaced writers, or one of a writer that the read never saw, which must stay. The token must tell the two sets apart, and 16 KiB has 8 bits for each writer.
+A time cannot do that above the watermark. A quorum read could instead wait for its read repair, which it already sends before its answer. That was not built.
+
 **The marker limit is a known issue.** It breaks the promise that a key accepts writes again after collection or a write with its context, as an independent review of the promises (a model) found.
 By the proof above, a bounded key must break that promise or revive a deleted value, and a refusal loses nothing. Markers outside the key's state could keep both, and were not built.
 `WriteRuleTest.keyAtTheMarkerLimitAcceptsANewWriterWithItsCurrentContext` is expected to fail, and gets `TOO_MUCH_METADATA`.

@@ -27,6 +27,8 @@ No node collects a marker before its bound. Until then, repair and reads therefo
 |---|---|
 | Apply the rule at any time | Built. `stateThatDroppedTheRestartForTheOrphanRemovesNoCopy` lost its value. |
 | Keep the late marker as long as the original's | Reasoned. Replicas that had already collected it would differ until a full repair. |
+| A fallback adds the copy's marker to every context | Built. It passed the expected failure and 120 seeds, but lost the restart in `contextThatHasSeenOnlyTheOrphanKeepsTheRestart`: a fallback cannot tell which marker is late, and that one's moved marker covers the copy. It also leaves repair open. |
+| Apply the rule at any time to hints | Reasoned. A former replica hands off the state that dropped the original as a hint. |
 | A marker that says what replaced its value | A new format. Not built. |
 
 By reasoning, two old disks with different late markers for one key defeat both rules: a node can have collected one while the other lasts.
