@@ -55,7 +55,9 @@ def run_scenario():
         if not IS_CONTROL:
             write_keys("sequence 100", 3, keys, 100, None)
         written_ms = 1000 * time.time()
-        require_precondition(wait_until(lambda: get_watermark_ms(cluster) > written_ms + 3000, 120), "n3 was not fenced")
+        require_precondition(
+            wait_until(lambda: get_watermark_ms(cluster) > written_ms + 3000, 120), "n3 was not fenced"
+        )
         require_precondition(write_keys("sequence 1", 0, keys, 1, FIRST_TTL_S) == keys, "sequence 1 failed")
         expiry_time = time.monotonic() + FIRST_TTL_S
         cluster.unblock_links()

@@ -9,7 +9,16 @@ start, acknowledge values with a TTL of 15 s, and lose power again. n1 and n2 st
 import sys
 import time
 
-from lib.harness import IS_CONTROL, build_keys, build_put, count_reply_codes, log_message, require_precondition, run_main, wait_until
+from lib.harness import (
+    IS_CONTROL,
+    build_keys,
+    build_put,
+    count_reply_codes,
+    log_message,
+    require_precondition,
+    run_main,
+    wait_until,
+)
 from lib.membership_support import TopologyCluster
 from lib.namespaces import enter_private_namespaces
 
