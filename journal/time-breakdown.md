@@ -85,19 +85,25 @@ These ran on 9ba2b786 with `--skip-floor --duration-factor 0.6`. Each step lasts
 | 120,000 (6) | 94.1 | Miss | **84** | 7 | 0.2 | 57 |
 | 160,000 (8) | 85.1 | Miss | **90** | 4 | 0.3 | 56 |
 | 240,000 (12) | 59.0 | Miss | **90** | 41 | 4.4 | 59 |
+| **12 nodes on a0dd66b4,** `--zipf-exponent 1.5 --steps 1 2 3 4` | | | | | | |
+| 40,000 (1) | 99.999 | 8.1 | 38 | 31 | 0.2 | 59 |
+| 80,000 (2), with 1.2% steal time | 99.999 | 274 | 59 | 43 | 0.4 | 83 |
+| 120,000 (3) | 99.999 | 18 | 69 | 35 | 0.2 | **95** |
+| 160,000 (4) | 94.7 | Miss | **88** | **68** | **2.5** | **98** |
 
-- **Only promise 4's p99 broke.** No run lost a write or gave a wrong answer. The slowest write had its result after 1,916 ms, most failures were `OVERLOADED`, and the replicas converged in 18 to 21 s.
+- **Only promise 4's p99 broke.** No run lost a write or gave a wrong answer. The slowest write had its result after 1,916 ms, most failures were `OVERLOADED`, and the replicas converged in 14 to 21 s.
 - **With 12 nodes, the machine saturates first.** The shared disk stalls at varying times, and one thread of the generator's process is full from 120,000 writes/s. The best step accepted 155,000 writes/s, a quarter of the limit.
 - **With 6 nodes, the event loops saturate,** between 4 and 6 times the fleet's rate. At 6 times, a loop runs 83% of the time and waits for a core 12%, while the compilers take 35% of a core.
   Overload also adds work: a node's traffic from peers rises from 2 to 32 and then 59 MB/s, which fits clients that fall back to coordinators. The accepted rate still rises, to 141,000 writes/s.
-- **Skew:** a run with `--zipf-exponent 1.5 --steps 1 2 3 4` kept promises 1 to 5, with a p99 of 8.6 ms in the fault at the fleet's rate. It had 239,137 errors in all. A timeout ended it before it printed its steps.
+- **More skew loads one loop more:** the busiest used 69% at 120,000 writes/s, against a mean of 44%. Three nodes needed 167 to 169 s for their first full rebuild, and the others at most 23 s; that was not diagnosed.
+  An earlier such run on 9ba2b786 also kept every promise at the fleet's rate and lost nothing, but a timeout ended it before it printed its steps.
 
 ## Not measured
 
 - Separate machines, a real network, and a disk per node. [Older runs](scale.md#results-of-the-last-runs) on 120 busy machines had a fault p99 of 66 to 506 ms, beside a floor of 29 ms on the median generator. They have no such breakdown.
 - More data: a node held under 1 million keys at the fleet's rate, so these rebuild times say nothing about 30 TB. Rebuilds have no counted limit.
 - The stages of one request. Shares are of threads' time, and completion times have a resolution of 1 s. [An earlier patch](write-tail.md#diagnosis) timed the stages.
-- Collection pauses, and what the sleeping loop waits for in the three main runs. The sampler had a bug in each, since fixed.
+- In the three main runs, collection pauses and what the sleeping loop waits for. The sampler had a bug in each, since fixed. In the skewed run, pauses took 0.2% of the time at the fleet's rate, and 1.7% at 4 times that.
 - The sampler's own cost. It asks for each node's metrics and the cluster's status once a second.
 - Warm nodes. Each run lasts about 2 minutes, so the compilers' share is higher than in service.
 
