@@ -27,3 +27,6 @@ On afd9cc06, the whole script passed in 564 s on 20 otherwise idle cores. It has
 
 Both variants ran at once on ea128c58, with the Java clients of 0.1.0 and 0.2.0 too. The upgrade from 0.4.0 passed in 809 s.
 That from 0.3.0 finished every step, but failed: a CI run started beside its final verification, and three convergence checks exited with 1. The one that was examined had lost no write and seen no copy behind, and was too slow to judge the 60 s.
+
+On c2f41e67, four convergence checks of the upgrade from 0.4.0 failed in that way. The cause was [TI-18](bugs/TI-18.md), and that upgrade passed on 413f1741.
+One run between the two failed promise 5 with a result of 2,000 ms. Its errors began while every node and the generator still ran 0.4.0, and another reproducer shared its 6 cores.

@@ -26,5 +26,6 @@ The table has the first version on the data of the failed run, and one run for e
 The two changes were not measured separately. The checkers' other errors come from their quorum read-back, which repeats them, and are [CL-74](CL-74.md).
 
 **Tests.** `LocalSequenceReaderTest.answersOrRefuses…` and `looksUpKeys…` failed without the fix.
+`rolling_upgrade.py --from-0.4.0` passed on 413f1741 in 741 s, on 6 cores of a host with a load average of 60 to 90. The first stages of its seven checks took 8 to 18 s.
 
 **Cost.** While the running requests wait for a stalled disk, those for cached keys are refused too.
