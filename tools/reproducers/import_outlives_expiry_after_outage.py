@@ -37,7 +37,11 @@ def run_scenario():
         require_precondition(wait_until(target.is_healthy, 60), "not HEALTHY after the reboot")
         shown_count = sum(map(bool, read_values(target, "n0", keys).values()))
         overdue_s = time.monotonic() - expiry_s
-        return [f"{shown_count} of {len(keys)} values are shown {overdue_s:.0f} s after their expiry"] if shown_count else []
+        return (
+            [f"{shown_count} of {len(keys)} values are shown {overdue_s:.0f} s after their expiry"]
+            if shown_count
+            else []
+        )
 
 
 run_main(run_scenario)

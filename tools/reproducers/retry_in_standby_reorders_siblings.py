@@ -33,7 +33,10 @@ def run_scenario():
                 link.require_wait()
             expected, actual = (read_replies(cluster, "n0", keys) for cluster in (primary, standby))
             keys = [key for key in keys if expected[key][1] != actual[key][1]]
-            return [f"{len(keys)} of 100 keys differ: primary {expected[key][1]}, standby {actual[key][1]}" for key in keys[:1]]
+            return [
+                f"{len(keys)} of 100 keys differ: primary {expected[key][1]}, standby {actual[key][1]}"
+                for key in keys[:1]
+            ]
 
 
 run_main(run_scenario)
