@@ -288,6 +288,7 @@ public final class CatchUp {
         && !mayOwnUnknownLostCopies()) {
       lossDetector.recordRecovery();
       lateRollbacks.recordRecovery();
+      diskCheck.recordRecovery();
       if (context.node().pendingBlobs().isEmpty()) {
         context.store().confirmRepair();
       }

@@ -57,6 +57,23 @@ class FalseDataLossTest {
   @Test
   void rebootIsNoRollbackAfterCloneHasStopped() {
     SimulatedHost original = cluster.getHost(0);
+    runAndStopClone(original);
+
+    checkRebootBesideEmptyDisk(original);
+  }
+
+  @Test
+  void laterCloneDoesNotTurnARebootIntoARollback() {
+    SimulatedHost original = cluster.getHost(0);
+    cluster.runFor(Duration.ofSeconds(2));
+    checkRebootBesideEmptyDisk(original);
+
+    runAndStopClone(original);
+
+    assertNoLossIsReported();
+  }
+
+  private void runAndStopClone(SimulatedHost original) {
     cluster.runFor(Duration.ofSeconds(2));
     SimulatedHost clone = cluster.startClone(original, original.getDisk().getImage().copy());
     cluster.isolateHost(original);
@@ -68,8 +85,6 @@ class FalseDataLossTest {
     cluster.getNetwork().heal();
     cluster.runFor(Duration.ofSeconds(20));
     cluster.waitUntilConverged();
-
-    checkRebootBesideEmptyDisk(original);
   }
 
   @ParameterizedTest

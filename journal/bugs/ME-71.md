@@ -1,0 +1,19 @@
+# ME-71: A clone turns an earlier reboot into a false `DATA_LOSS`
+
+Status: fixed
+
+**Found by** seed 30005096 of the random simulation.
+
+**How it showed.** n3 rebooted while n2 restored a rolled-back disk, and the cluster became `HEALTHY`. A clone of n3 ran 18 s later. Once it had stopped, `DATA_LOSS` named n2 and n3, although no two copies had been lost together.
+
+**Cause.** n3 learned of the clone's log position, which no start of its directory had skipped. Such a position counted against the start of the running process, because a lost disk may have had a fast clock.
+That made the reboot a rollback, and `LateRollbackDetector` reported the sync between n2 and n3 that it had remembered from then.
+
+**Fix.** Invariant: a start is a rollback only by a process that may have preceded the start's catch-up. A position counts against no start if three facts agree: its incarnation is later than that of the running process, the process has synced all its partitions,
+and the same process of the peer has since answered without that position. The copy still counts as lost from then on, and catches up again.
+
+Every other case keeps the report, since a missed `DATA_LOSS` is worse than a false one. So the false report remains if the peer that tells of the clone has restarted meanwhile, or if the clone starts within a second of the catch-up's end.
+
+**Test.** `FalseDataLossTest.laterCloneDoesNotTurnARebootIntoARollback` fails without the fix. The seed passes.
+
+**Cost.** None. The saved format is the same.
