@@ -116,8 +116,10 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
               "backed up", files, (file, counter) -> writeUnlessIntact(file, previous, counter));
     } catch (CursorExpiredException e) {
       throw new CommandException(
-          e.getMessage()
-              + "; take a full backup in a new --dir. Unless the cluster lost data or was rolled back, raise changes.retention_ms for later ones",
+          previous == null
+              ? "the cluster may have lost data or been rolled back during the backup; check `weir status`, then take a full backup in a new --dir"
+              : e.getMessage()
+                  + "; take a full backup in a new --dir. Unless the cluster lost data or was rolled back, raise changes.retention_ms for later ones",
           e);
     } catch (CommandException e) {
       throw new CommandException(
@@ -126,9 +128,13 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     shard.markComplete();
     String gap = shard.readGap();
     if (gap != null) {
+      String nextBackup =
+          files.stream().allMatch(PartitionFile::hasCursor)
+              ? "a backup --since this one"
+              : "a full backup in a new --dir";
       throw new CommandException(
-          "%s can be restored, and has every write that got OK, but %s; once they are delivered, take a backup --since this one"
-              .formatted(shard.directory(), gap));
+          "%s can be restored, and has every write that got OK, but %s; once they are delivered, take %s"
+              .formatted(shard.directory(), gap, nextBackup));
     }
     return new BackupResult(shard.getStartTime(), totals);
   }

@@ -39,6 +39,10 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
     }
   }
 
+  boolean hasCursor() {
+    return Files.exists(getCursorPath());
+  }
+
   String readCursor() {
     String header = manifest.formatFileHeader(partitionIndex);
     try {

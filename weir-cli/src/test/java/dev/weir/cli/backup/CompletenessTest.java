@@ -153,8 +153,7 @@ class CompletenessTest {
   @ValueSource(booleans = {false, true})
   void fullBackupSavesCursorThatCoversItsExport(boolean hasSoleCopy) throws IOException {
     source.soleHolders = hasSoleCopy ? List.of(new NodeId("n2")) : List.of();
-    new BackupWriter(new PageClient(source.createClient()), pass)
-        .writeBackup(directory, ALL_SLOTS, false, null);
+    writeFullBackup();
 
     try (Stream<Path> paths = Files.walk(directory)) {
       assertThat(paths.filter(it -> it.toString().endsWith(".cursor")).toList())
@@ -165,6 +164,31 @@ class CompletenessTest {
                       .content()
                       .endsWith(hasSoleCopy ? "soleconfirmed" : "0confirmed"));
     }
+  }
+
+  private void writeFullBackup() {
+    new BackupWriter(new PageClient(source.createClient()), pass)
+        .writeBackup(directory, ALL_SLOTS, false, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupWithGapAdvisesAnIncrementOnlyIfItHasCursors(boolean hasChangeFeed) {
+    source.isUpgraded = hasChangeFeed;
+    source.hasGap = true;
+
+    assertThatThrownBy(this::writeFullBackup)
+        .hasMessageEndingWith(
+            hasChangeFeed ? "take a backup --since this one" : "take a full backup in a new --dir");
+  }
+
+  @Test
+  void fullBackupReportsALossDuringItsExport() {
+    source.pageListener = () -> source.lossCount = 1;
+
+    assertThatThrownBy(this::writeFullBackup)
+        .hasMessageContaining("lost data or been rolled back during the backup")
+        .hasMessageNotContaining("since the last copy");
   }
 
   @Test

@@ -48,6 +48,9 @@ final class FakeNode implements AutoCloseable {
   /** A cursor expires when this changes. */
   volatile int lossCount;
 
+  /** Runs before each page of a full copy is sent. */
+  volatile Runnable pageListener = () -> {};
+
   private final HttpServer server;
 
   FakeNode(String clusterId) throws IOException {
@@ -121,6 +124,7 @@ final class FakeNode implements AutoCloseable {
           200,
           hasGap ? "{'gaps': [{'partition_index': 0, 'nodes': ['n0', 'n1']}]}" : "{'gaps': []}");
     } else if (path.equals("/v1/backup/page")) {
+      pageListener.run();
       sendReply(
           exchange,
           200,

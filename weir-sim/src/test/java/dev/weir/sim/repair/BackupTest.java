@@ -348,6 +348,31 @@ class BackupTest {
         .containsExactly(Key.of("{tag}b"));
   }
 
+  @Test
+  void expiredImportsDoNotCountTowardsTheReadLimit() {
+    var source = new RepairFixture(configureThreeNodes());
+    String largeValue = "v".repeat(1 << 20);
+    for (int index = 0; index < 2; index++) {
+      submitWrite(source, "key", largeValue, "imported" + index, 1, 60).getResult();
+    }
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    var target = new RepairFixture(configureThreeNodes().seed(2));
+    target.runSeconds(45);
+    restoreBackup(target, backup, () -> {});
+    for (int index = 0; index < 7; index++) {
+      submitWrite(target, "key", largeValue, "own" + index, 1, 0).getResult();
+    }
+    Response<?> refusal = target.cluster.submitRead(target.first, "key", false);
+    assertThat(target.cluster.waitForResponse(refusal).getErrorCode())
+        .isEqualTo(ErrorCode.TOOLARGE);
+
+    target.runSeconds(25);
+
+    for (SimulatedHost host : target.cluster.getHosts()) {
+      assertThat(target.cluster.readValues(host, "key").size()).isEqualTo(7);
+    }
+  }
+
   /** Release 0.4.0 applies the restore period only with {@code ttl.count_downtime=false}. */
   @Test
   void restoreDuringTheUpgradeIsAlsoRecordedAsDowntime() {
