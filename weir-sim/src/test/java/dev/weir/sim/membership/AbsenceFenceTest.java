@@ -68,6 +68,19 @@ class AbsenceFenceTest {
   }
 
   @Test
+  void rebootOfAnAbsentNodeDoesNotPreventItsOwnRemoval() {
+    fallback.cutPower();
+    fixture.waitForPhase(fallback, Phase.FENCED);
+    fallback.start();
+    cluster.runFor(Duration.ofSeconds(3));
+    fallback.crash();
+    cluster.runFor(AbsenceFixture.TIMEOUT.multipliedBy(3));
+
+    fixture.driver.runOperation(it -> it.removeNode(fallback.getId(), true, false));
+    fixture.driver.waitUntilDeleted(fallback);
+  }
+
+  @Test
   void allNodesOfAHostAreFencedTogether() {
     var shared = new AbsenceFixture(SimulatedCluster.builder().nodeCount(10).nodesPerHost(2));
     shared.getHosts(2, 3).forEach(SimulatedHost::cutPower);

@@ -227,8 +227,11 @@ public final class LastCopyTracker implements DataLossCheck {
                 .isEmpty());
   }
 
+  /** The last copy of a write that this node has lost can only be on another node. */
   List<NodeId> listUnconfirmedWithdrawnNodes(ClusterView view) {
-    return listUnconfirmedNodes().stream().filter(node -> isWithdrawn(view, node)).toList();
+    return listUnconfirmedNodes().stream()
+        .filter(node -> !node.equals(context.selfId()) && isWithdrawn(view, node))
+        .toList();
   }
 
   /** Lists the members that may have the last copy of a write that this node's disk has lost. */
