@@ -35,6 +35,7 @@ An older clone of the node also expires the cursor, as in seeds 900000117 and 90
 
 **The test was wrong in part.** It demanded no expiry for 5 s, but the clone counts after 4 s. It is then the node, with a rolled-back disk, and reads lack the write, so the cursor must expire.
 `cloneOfTheNodeWithASoleCopyExpiresNoCursorBeforeItCounts` failed before the fix, and also checks that the cursor continues with the original. `cloneOfTheNodeWithASoleCopyExpiresACursorOnceReadsLackTheWrite` checks the expiry.
-Seed 900000117 passes. Seed 900000483 still fails, with a right expiry: the clone itself had the sole copy, and stopped for good. The simulator's consumer does not count that as a lost disk.
+Seed 900000117 passes. In seed 900000483 the expiry is right: the clone itself had the sole copy, beside full disks, and stopped for good.
+The simulator's consumer overlooked that lost disk. It now accepts an expiry if a witness with a sole copy has the incarnation of a stopped clone, and another node's disk had refused writes.
 
 **Cost.** After a real loss, the cursor expires only once the node has caught up. Until then the consumer keeps the write, as it does while that node is down.

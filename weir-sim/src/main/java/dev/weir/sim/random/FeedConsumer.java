@@ -140,21 +140,35 @@ final class FeedConsumer {
         .anyMatch(
             entry ->
                 cluster.getView().isBanned(entry.getKey().getId())
+                    || (isClone(entry.getKey()) && !entry.getKey().isRunning())
                     || (!entry.getKey().hasOriginalDisk()
                         && dataLosses.getLastLossNanos(entry.getKey()) >= entry.getValue()));
   }
 
   /** A sole copy excuses an expiry only if another disk had refused writes before its delivery. */
   private void recordSoleCopies(ChangeCursor next, long startNanos) {
-    for (SimulatedHost host : cluster.getHosts()) {
+    for (SimulatedHost host : cluster.getHostsAndClones()) {
       Witness witness = next.witnesses().get(ChangeCursor.hashNode(host.getId()));
-      if (witness == null || witness.soleCopyStampMs() == 0) {
+      if (witness == null
+          || witness.soleCopyStampMs() == 0
+          || (isClone(host) && !isLatestProcessOf(host, witness))) {
         soleCopyNanos.remove(host);
       } else if (cluster.getHosts().stream()
-          .anyMatch(peer -> peer != host && peer.getDisk().hasRefusedWrites())) {
+          .anyMatch(
+              peer -> !peer.getId().equals(host.getId()) && peer.getDisk().hasRefusedWrites())) {
         soleCopyNanos.putIfAbsent(host, startNanos);
       }
     }
+  }
+
+  /** A clone runs one process, and its disk is lost when that stops. */
+  private boolean isClone(SimulatedHost host) {
+    return !cluster.getHosts().contains(host);
+  }
+
+  private static boolean isLatestProcessOf(SimulatedHost host, Witness witness) {
+    return witness.position().incarnation()
+        == host.getDisk().getImage().getPosition().incarnation();
   }
 
   private void applyPage(Request request, long startNanos, ChangeResult page) {
