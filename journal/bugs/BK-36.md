@@ -86,6 +86,6 @@ The second rule also fixes the opposite order, which was not listed: the undetec
 
 **Tests.** Both expected failures pass. `expiresACursorAfterARollbackWhoseReportedReplicaAnswersLater` and `expiresACursorAfterARollbackToFormerReplicasWhileTwoOfItsOwnAreDown` failed before too.
 `resumesAfterTransfersToOtherReplicasWhileAFormerOneIsDown` and `resumesAfterADetectedRollbackBesideAStoppedNode` cover the same histories. None ran on real processes.
-Of the 200 seeds from 900000000, seed 900000029 expired a paused cursor after a rollback of one node by 0.9 s and another node's later loss. That is the cost of the previous section, which the simulator does not excuse.
+Of the 200 seeds from 900000000, seed 900000029 expired a paused cursor after a rollback of one node by 0.9 s and another node's later loss. That is the cost of the previous section, and the open bug [FE-28](FE-28.md).
 
 **Cost.** One more round trip after two replicas of a partition have moved between pages, and `UNAVAILABLE` if two former replicas are then down. A listing waits at least 60 ms for a silent replica whose peer has lost its position.

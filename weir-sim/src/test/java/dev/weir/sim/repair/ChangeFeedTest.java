@@ -1031,6 +1031,41 @@ class ChangeFeedTest {
     assertThat(readEntries()).contains("unread=[2]");
   }
 
+  @Test
+  @ExpectedToFail(value = "FE-28", withExceptions = AssertionError.class)
+  void resumesAfterAnUndetectedRollbackAndALaterDiskReplacement() {
+    rollBackUnreportedWrite();
+    replaceDisk(fixture.second, new DiskImage());
+
+    assertThat(cluster.readValues(coordinator, "read")).containsExactly("1");
+    assertThat(readErrorCode()).isNotEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  void resumesWithAPageBetweenAnUndetectedRollbackAndADiskReplacement() {
+    rollBackUnreportedWrite();
+    readEntries();
+    replaceDisk(fixture.second, new DiskImage());
+
+    assertThat(cluster.readValues(coordinator, "read")).containsExactly("1");
+    assertThat(readEntries()).isSubsetOf("read=[1]");
+    assertThat(cursor.isCaughtUp()).isTrue();
+  }
+
+  /** The third node loses a delivered write before its next position report, and repairs it. */
+  private void rollBackUnreportedWrite() {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.runSeconds(10);
+    DiskImage snapshot = fixture.third.getDisk().getImage().copy();
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != POSITION_MESSAGE_ID);
+    cluster.writeValue(coordinator, "read", "1");
+    fixture.runSeconds(0.1);
+    assertThat(readEntries()).containsOnly("read=[1]");
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    replaceDisk(fixture.third, snapshot);
+    fixture.runSeconds(20);
+  }
+
   /**
    * Undoes a delivered write that only two replicas had. Returns the second, whose position after
    * that write no peer remembers.

@@ -12,6 +12,7 @@ import dev.weir.core.range.RangeResult;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import java.time.Duration;
@@ -26,7 +27,7 @@ class FeedExpiryTest {
   private static final long TTL_SECONDS = 120;
   private static final Duration SETTLE_TIME = Duration.ofSeconds(20);
 
-  private final SimulatedCluster cluster =
+  private SimulatedCluster cluster =
       SimulatedCluster.builder().nodeCount(3).setting("ttl.count_downtime", "false").build();
   private ChangeCursor cursor;
   private ReadResult entry;
@@ -67,6 +68,37 @@ class FeedExpiryTest {
     assertValueLastsUntil(readExpiryMs());
   }
 
+  /** The first case is an ordinary outage, and the second follows a backward clock step. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, -7_200_000})
+  void resumesAfterAnOutageWithDefaultSettings(long skewMs) {
+    cluster = SimulatedCluster.builder().nodeCount(3).build();
+    setClockSkews(skewMs);
+    writeValue();
+    readExpiryMs();
+    rebootAllHosts();
+
+    assertThat(readPage().isSuccess()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-7_200_000, -5_000, 5_000, 7_200_000})
+  void keepsACursorAndItsExpiryTimeAcrossATemporaryClockStep(long skewMs) {
+    writeValue();
+    long expiryMs = readExpiryMs();
+    setClockSkews(skewMs);
+    assertThat(readPage().isSuccess()).isTrue();
+    setClockSkews(0);
+
+    assertThat(readPage().isSuccess()).isTrue();
+    assertValueLastsUntil(expiryMs);
+  }
+
+  private Response<ChangeResult> readPage() {
+    var query = new ChangeQuery(ChangeFeedTest.ALL_KEYS, cursor, true, 100, 0);
+    return cluster.waitForResponse(ChangeFeedTest.submitQuery(cluster.getHost(0), query));
+  }
+
   private void writeValue() {
     var request = new WriteRequest(Key.of(KEY), "a".getBytes(UTF_8), null, 0, null, TTL_SECONDS);
     cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
@@ -88,8 +120,7 @@ class FeedExpiryTest {
   /** Reads the feed until it has caught up, and returns the time in the latest entry. */
   private long readExpiryMs() {
     do {
-      var query = new ChangeQuery(ChangeFeedTest.ALL_KEYS, cursor, true, 100, 0);
-      var response = cluster.waitForResponse(ChangeFeedTest.submitQuery(cluster.getHost(0), query));
+      Response<ChangeResult> response = readPage();
       if (!response.isSuccess() && response.getErrorCode() == ErrorCode.CURSOREXPIRED) {
         cursor = null;
         continue;

@@ -1,0 +1,18 @@
+# FE-28: A cursor expires after an undetected rollback of one replica and the later loss of another
+
+Status: open
+
+**Found by** the simulator, in seed 900000029. It fails at the same simulated time before and after the last fix of [BK-36](BK-36.md#the-last-two-cases), so it comes from the [earlier rule](BK-36.md#rollbacks-that-one-witness-shows). Release 0.4.0 has no witnesses.
+
+**How it showed.** A consumer paused. One replica was rolled back by 0.9 s, and caught up. 24 s later the status was healthy, and a second replica's disk was erased. No write was lost, but the cursor got `CURSOREXPIRED`.
+
+**Cause.** The first node lost its witness position before it reported it, so it answers `UNDETECTED`. Had both replicas been lost together, no `DATA_LOSS` would report it, so `HistoryCheck` expires the cursor at any second missing position.
+No node records that the first replica synced from the second one between the two losses. A page in between renews the witness, and the cursor then resumes.
+
+**Tried.** Resuming if the rolled-back node remembers a position of the second replica that covers its witness. The expected failure passed, but `expiresACursorAfterARollbackOfWhichAPeerRemembersOnePosition` failed: the consumer kept an undone write.
+A node also learns the positions of its peers' lost directories, so remembering one proves no sync from it.
+
+**Not built.** Each start could durably record the position of every source at its first complete sync of each partition. That needs the position in sync replies, and a record that follows transfers.
+
+**Tests.** `ChangeFeedTest.resumesAfterAnUndetectedRollbackAndALaterDiskReplacement` is expected to fail. `resumesWithAPageBetweenAnUndetectedRollbackAndADiskReplacement` is its control.
+The simulator's consumer does not excuse the expiry, so the seed still fails. It has not run on real processes.
