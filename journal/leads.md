@@ -38,7 +38,7 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 
 - The client of 0.2.0 still gets CL-64's unknown outcome.
 - In `SaturatedLoopTest`, hints are not deleted while two of their owners stay cooled down, although all owners confirm offers ([CK-11](bugs/CK-11.md)).
-- A cluster with members of 0.4.0 was not `HEALTHY` 60 s after random faults, once and without a control. Its copies were equal at 89 s.
+- A cluster with members of 0.4.0 was not `HEALTHY` 60 s after random faults, once and without a control. Its copies were equal at 89 s. [TI-3](bugs/TI-3.md#status-on-saturated-cores) has similar runs, which were slow but not stuck.
 - Under a leader of 0.4.0, a restoration's target stops at 80%, discards its copy and starts again without a pause.
 - A restarted replica with free space may stop purging while its peer continues. One whose partners are dead and full has no source for its purge.
 - On a slow network, contexts reach 30 KB, which may exceed the header limit of an HTTP client.
@@ -51,3 +51,10 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - One range read of 0.4.0's Java client timed out during a cold ramp, with no fault. It was not repeated.
 - While the only upgraded node is down, a new client's feed is `UNAVAILABLE` although two old nodes have a quorum. [FE-24](bugs/FE-24.md) names that cost, and `docs/change-feed.md` only implies it.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
+- After rollbacks of all disks of two linked clusters, with restores into both, `weir repair verify` once failed on a `HEALTHY` cluster: two replicas lacked a write of the third, about a minute after the load had stopped. The data was not kept, and the check was not repeated.
+  The same run's restored chain had one replaced value whose successor had expired, which the first [limit of backups](../docs/backup.md#limits) may cover.
+- In two such runs, 3 keys had different expiry times in the two clusters. Each had a retry in the cluster that was rolled back or lost disks between the attempts, and the other cluster showed the first attempt.
+- Read errors for 4 s on 2% of a node's reads made it absent for over 15 s, so it was restored. The default timeout would hide that.
+- During additions and removals, an HTTP write to a leaving node got `UNAVAILABLE` for too few copies, and a lower sequence through the proxy got an unknown outcome. Neither was traced.
+- By reading, [VE-76](bugs/VE-76.md) needs the ended marker on the replica that has the restart. A replica that missed that sequence would let a read omit the restart.
+- [ME-66](bugs/ME-66.md) was not tried with a changed host identity, or with three hosts that become two and then three.

@@ -26,3 +26,17 @@ On 120 machines, 0.3.0 left 2,567 copies behind. [One run of 0.4.0](../unsharded
 `SaturatedLoopTest.starvedNodesConvergeWithinSixtySeconds` is the expected failure. It models starved nodes, and does not reproduce the run on 120 machines.
 
 **Cost.** During a long refill, more hinted values are sent twice. A node that lags for over 21 s lists the keys of its partial buckets for both peers.
+
+## Status on saturated cores
+
+Two independent testers (models) saw `COPIES_MISSING` 60 s after healing, under load. In the core tester's run, all copies were equal at 90 s, and at the end no hint was left and the sync lag was under 1 s.
+The operator-tools tester's case was repeated on 4 cores, with metrics every 8 s. The load continued throughout, at about 100 writes/s.
+
+| Processes | Result after a rollback of all disks of a cluster |
+|---|---|
+| 10 nodes, two links, backups and restores, partly beside builds | In the primary, not `HEALTHY` within 130 s, in 2 of 2 runs. Both became `HEALTHY` after the load had stopped. |
+| 8 nodes, one link and backups | `HEALTHY` within 28 s of the restart, twice in one run |
+
+Nothing was stuck. The sync lags rose to 78 s and the hint ages to 60 s, but each fell again under load, and every node kept comparing and fetching keys. The watermark advanced in the run that sampled it.
+Starved nodes were cooled down again and again, which made new hints and new differences. An owner that is pulling defers a scan of hints for up to 30 s, and the check allows 10 s, so a handful of hints kept it failing.
+Release 0.4.0 was not run.
