@@ -1,6 +1,6 @@
 # CL-53: Large reads through the proxy fail another client's small writes
 
-Status: fixed
+Status: fixed for writes; a known issue for the reads
 
 **Found by.** The independent clients tester (a model).
 
@@ -29,7 +29,7 @@ Two repairs were rejected without a trial:
 
 `PendingRequests` sees only whole results, so it cannot tell a read that waits for replicas from one that waits for the link. A limit needs the rate of received bytes, which only the client's connections have.
 
-**Fix.** The client's `ResultWindow` limits each connection's unanswered reads to its recent replies. Invariant: the limit starts only when a large result has taken half of the timeout, and the backlog would take more than the whole.
+**A second failed attempt (413f1741, undone).** The client's `ResultWindow` limited each connection's unanswered reads to its recent replies. Invariant: the limit starts only when a large result has taken half of the timeout, and the backlog would take more than the whole.
 Only slow, large results prolong it. So a load that fits its timeout never meets it, and reads without a quorum can neither start nor keep it. The script allows half as many timeouts as successes.
 
 | The limit starts | It covers | Replies of | Succeeded | Timed out |
@@ -42,6 +42,6 @@ Only slow, large results prolong it. So a load that fits its timeout never meets
 The last three rows have three runs each. With a limit for one node, the router sent its excess to the others, which then overflowed in turn.
 Nine tenths of the remaining timeouts are in the first 6 s, since the first burst leaves before any result has shown its size. That is part of [CL-74](CL-74.md).
 
-**Tests.** `ClientOverloadTest.limitsTheReadsInFlight…` fails without the limit, and `ResultWindowTest` has its rules. They replace the expected failure in `PendingRequestsTest`, which asked for the proxy's window. `proxy_reads_fail_other_writes.py --reads` and `proxy_reads_without_quorum_block_others.py` pass.
+Its invariant did not hold: over a long round trip, one short pause started a limit that never ended ([CL-81](CL-81.md)). That is worse than timeouts under a load that exceeds the link, so the commit is undone.
 
-**Cost.** While the limit holds, reads use coordinators, and small reads wait in the same queues. A node that resumes from a pause with a backlog of large reads can start the limit for one timeout.
+**Tests.** `PendingRequestsTest.asksForNoMoreLargeResultsThanItsWindow` and `proxy_reads_fail_other_writes.py --reads` are expected to fail.

@@ -106,7 +106,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int handshakeReplyCount = 5;
   private int inFlightBatchKeyCount;
   private int pendingReadCount;
-  private int unansweredKeyedCount;
   private long lastReadNanos;
   private long replyStartNanos;
   private int duplicateTickCount;
@@ -286,11 +285,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     int batchKeyCount = inFlightBatchKeyCount + operation.command.getBatchKeyCount();
-    boolean mayUseWindow =
-        isNext
-            && isReady()
-            && batchKeyCount <= MAX_BATCH_KEY_COUNT
-            && (!isKeyed(operation) || node.resultWindow.hasRoom(unansweredKeyedCount, nowNanos));
+    boolean mayUseWindow = isNext && isReady() && batchKeyCount <= MAX_BATCH_KEY_COUNT;
     DirectRouter.Result result = dispatcher.directRouter.tryStartAttempt(operation, node, nowNanos);
     if (result != DirectRouter.Result.NEEDS_COORDINATOR
         || !(mayUseWindow && window.hasRoomForOperation())) {
@@ -376,14 +371,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Returns whether {@code request} counts in the {@link ResultWindow}, unlike a PING. */
-  private static boolean isKeyed(OutboundRequest request) {
-    return request instanceof DirectAttempt.Copy
-        || (request instanceof Operation<?> operation && operation.slot != Operation.NO_SLOT);
-  }
-
   private void writeRequest(OutboundRequest request, Urgency urgency, long nowNanos) {
-    unansweredKeyedCount += isKeyed(request) ? 1 : 0;
     inFlight.add(request, nowNanos);
     lastRequestNanos = nowNanos;
     window.recordSend(request);
@@ -599,14 +587,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     overdueDetector.recordReply(index.value());
     node.health.recordLatency(latencyNanos);
-    if (isKeyed(request)) {
-      unansweredKeyedCount--;
-      node.resultWindow.recordReply(nowNanos);
-      if (replyReader.isLarge(reply)) {
-        node.resultWindow.recordLargeResult(
-            latencyNanos, unansweredKeyedCount, hasUnsentOperations(), nowNanos);
-      }
-    }
     if (request instanceof Operation<?> answered) {
       inFlightBatchKeyCount -= answered.command.getBatchKeyCount();
       if (answered.slot != Operation.NO_SLOT && !(reply instanceof Reply.SimpleError)) {

@@ -58,7 +58,6 @@ final class Dispatcher {
 
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
-  final ResultWindow.Overload linkOverload = new ResultWindow.Overload(System.nanoTime());
   final HedgePolicy hedgePolicy = new HedgePolicy();
   final ResendBudget hedgedResends = new ResendBudget();
   private final LateAttempts lateAttempts = new LateAttempts(this);

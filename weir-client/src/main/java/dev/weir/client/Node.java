@@ -16,9 +16,6 @@ final class Node {
   final InetSocketAddress address;
   final NodeHealth health;
 
-  /** It outlasts a connection, since a backlog of results ends by closing one. */
-  final ResultWindow resultWindow;
-
   /** Shared, because an overload refuses hundreds of thousands of operations per second. */
   final RefusedException overloadRefusal;
 
@@ -33,8 +30,6 @@ final class Node {
     this.dispatcher = dispatcher;
     overloadRefusal = new RefusedException(ErrorCode.OVERLOADED, this + ": the send queue is full");
     reconnectNanos = System.nanoTime();
-    resultWindow =
-        new ResultWindow(dispatcher.linkOverload, dispatcher.config.timeoutNanos(), reconnectNanos);
     health = new NodeHealth(reconnectNanos, this::reportCoolDown);
   }
 
@@ -54,8 +49,7 @@ final class Node {
   }
 
   boolean isOverloaded(long nowNanos) {
-    return resultWindow.isLimited(nowNanos)
-        || (connection != null && connection.unsentOperations.isOverloaded(nowNanos));
+    return connection != null && connection.unsentOperations.isOverloaded(nowNanos);
   }
 
   /** Returns whether the latest handshake of any event loop showed a release after 0.4.0. */

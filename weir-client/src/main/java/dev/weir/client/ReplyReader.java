@@ -49,11 +49,6 @@ final class ReplyReader {
         : request instanceof Operation<?> operation && !operation.done;
   }
 
-  /** {@code reply} is the latest result of {@link #readReply}. */
-  boolean isLarge(Reply reply) {
-    return reply == ReplyDecoder.DISCARDED || reservedBytes > ResultBudget.MAX_SMALL_BYTES;
-  }
-
   /** Returns the bytes of the current reply, which the caller must release from the budget. */
   long takeReservedBytes() {
     long takenBytes = reservedBytes;

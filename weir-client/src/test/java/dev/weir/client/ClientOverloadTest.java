@@ -46,32 +46,6 @@ class ClientOverloadTest extends ClientTestBase {
   }
 
   @Test
-  void limitsTheReadsInFlightOnceLargeResultsExceedTheLink() {
-    connectClient(builder -> builder.eventLoopThreadCount(1));
-    var gate = new CompletableFuture<Void>();
-    cluster.nodes.forEach(node -> node.replyGate = gate);
-    client.eventLoops.submit(this::recordLateResult).syncUninterruptibly();
-
-    List<CompletableFuture<ReadResult>> reads =
-        IntStream.range(0, 2000).mapToObj(index -> client.get(key)).toList();
-    waitUntil(() -> !getAllCommands().isEmpty());
-    waitForTicks(20);
-
-    assertThat(getAllCommands()).hasSizeLessThan(reads.size() / 2);
-    gate.complete(null);
-    assertThat(reads).allMatch(read -> read.join().siblings().size() == 1);
-  }
-
-  private void recordLateResult() {
-    Node node = client.readDispatchers[0].router.getNodes().get(0);
-    node.resultWindow.recordLargeResult(
-        /* latencyNanos= */ Long.MAX_VALUE,
-        /* unansweredCount= */ Integer.MAX_VALUE,
-        /* hasUnsentRequests= */ false,
-        System.nanoTime());
-  }
-
-  @Test
   void refusesOnTheCallingThreadWhileTheEventLoopLags() {
     connectClient(builder -> builder.timeout(Duration.ofMillis(1900)).eventLoopThreadCount(1));
     List<CompletableFuture<WriteOutcome>> futures = new ArrayList<>();

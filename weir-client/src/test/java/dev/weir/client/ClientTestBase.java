@@ -94,17 +94,6 @@ abstract class ClientTestBase {
     }
   }
 
-  /** Returns a dispatcher without an event loop. */
-  static Dispatcher createIdleDispatcher() {
-    return new Dispatcher(
-        null,
-        WeirClient.builder().createConfig(/* isInProcess= */ false),
-        new Counters(),
-        null,
-        new SlowReplies(),
-        () -> {});
-  }
-
   List<String> getAllCommands() {
     return cluster.nodes.stream().flatMap(node -> node.commands.stream()).toList();
   }

@@ -9,7 +9,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RoundTripSamplerTest {
-  private final Dispatcher dispatcher = ClientTestBase.createIdleDispatcher();
+  private final Dispatcher dispatcher =
+      new Dispatcher(
+          null,
+          WeirClient.builder().createConfig(/* isInProcess= */ false),
+          new Counters(),
+          null,
+          new SlowReplies(),
+          () -> {});
   private final List<Node> nodes =
       IntStream.range(0, 3)
           .mapToObj(port -> new Node(InetSocketAddress.createUnresolved("node", port), dispatcher))

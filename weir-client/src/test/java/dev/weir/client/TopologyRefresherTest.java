@@ -28,8 +28,7 @@ class TopologyRefresherTest {
 
   private volatile List<Endpoint> targets;
   private final BlockingQueue<Topology> topologies = new LinkedBlockingQueue<>();
-  private final Dispatcher dispatcher = ClientTestBase.createIdleDispatcher();
-  private final Router router = new Router(address -> new Node(address, dispatcher));
+  private final Router router = new Router(address -> new Node(address, null));
   private final TopologyRefresher refresher =
       new TopologyRefresher(
           createAddresses("seed"), this::findAddresses, this::answerQuery, topologies::add);
