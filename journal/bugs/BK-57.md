@@ -51,11 +51,11 @@ A marker that was imported while a member ran 0.4.0 has no copy time until its k
 **Cost.** An imported marker takes 6 more bytes on disk and in a context, behind the gate of protocol 7. Every marker takes 8 more bytes of heap. Exports omit the time, so the backup format is unchanged.
 Two separate backups around a backward step of the wall clocks can return a replaced value as a sibling, if the older is restored last. `backupUnderFastClocksRevivesNoReplacedSequence` passes on 0.4.0, and is expected to fail.
 
-## The source's record of a backward step
+## The source's record of a backward step (undone)
 
-Every node already saves the last backward step of its wall clock, so the sources could separate both pairs without a replicated record.
+Every node already saves the last backward step of its wall clock, so it seemed that the sources could separate both pairs without a replicated record. Commit `e95a3da8` has the code and its tests.
 
-**Fix.** A backup stores a `WallHistory`: the highest wall time so far, and the stamp offset before the step, if wall time has not passed it again.
+**Attempt.** A backup stored a `WallHistory`: the highest wall time so far, and the stamp offset before the step, if wall time has not passed it again.
 
 - An imported marker keeps that offset. A lower sequence that was written at that offset belongs to the marker's history, and is not spared. Links send the offset too.
 - A held version that is later than the backup's highest wall time follows a rollback. `LaterRestarts` moves the imported writer before it, in the cluster itself and in another one. The state then equals that after an ordinary loss.
@@ -64,18 +64,27 @@ Every node already saves the last backward step of its wall clock, so the source
 
 | Attempt | Result |
 |---|---|
-| The highest wall time as the copy time, on paper | After an hour of fast clocks, a standby would drop every restart after a rollback for an hour. `restartAfterBackwardStepAndRollbackReachesTheStandby` guards that. |
+| The highest wall time as the copy time, on paper | After an hour of fast clocks, a standby would drop every restart after a rollback for an hour. |
 | Lowering only the cover bound of another cluster's marker | It passed in a standby, and failed all 8 cases in the cluster itself, which moves a state from its future to another origin. The writer now stays in its origin, with an earlier timestamp. |
 | A field in the manifest, on paper | Release 0.4.0 refuses unknown fields, so the record is a file of its own. |
 
-**Tests.** `backupUnderFastClocksRevivesNoReplacedSequence` and `restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp` were expected failures, and pass now that their backups have the record. `restartAfterRollbackSurvivesLaterRestoreIntoItsOwnCluster` failed before `LaterRestarts`.
-On real processes, `restore_misorders_backups_around_clock_step.py` and `restore_drops_restart_after_rollback.py` had 100 of 100 wrong keys before, and none after.
+**Gain.** On real processes, `restore_misorders_backups_around_clock_step.py` and `restore_drops_restart_after_rollback.py` went from 100 of 100 wrong keys to none.
 
-**Cost.** Every marker takes 8 more bytes of heap. One that was copied within a step's length after it takes 8 more on disk.
-A node that has missed a step gives its backups too low a wall time. Restoring them in order then keeps a replaced value as a sibling, which it did not before. That is preferred to a lost restart.
+**Why it was undone.** Both rules took a missing or matching record for evidence. The independent tester of this change (a model) broke each of them.
 
-**What remains.** The three tests are expected to fail.
+| History | Before | With the record |
+|---|---|---|
+| A backup is resumed after a reboot, and restored in order ([BK-74](BK-74.md)). | Right | 200 of 200 replaced or deleted values return. |
+| A rollback undoes as much time as an earlier step ([BK-75](BK-75.md)). | Right | 100 of 100 restarts are lost. |
+| A node that has missed a backward step serves the later backup, which is restored in order (unit test). | Right | The replaced value stays. |
+| The backup's node once started with a fast clock ([BK-76](BK-76.md)). | The restart is lost. | The same |
 
-- A node merges its steps into one record, and backups by 0.4.0 have none. The two histories of each pair above are then still equal: `backupBeforeTwoBackwardStepsRevivesNoReplacedSequence`.
-- A replica that has missed the restart imports the whole bound: `restartAfterRollbackSurvivesLaterRestoreOnStaleReplica`. Only a merge that compares wall times could prevent that, and a marker would then no longer be ordered by one bound.
+A narrower `LaterRestarts` required that the held version's stamp precede the backup's start. Of the six unit cases that failed, that fixed the two resumed backups that are restored in order.
+It cannot fix the missed step, whose inputs equal those of a rollback, and it does not affect BK-75.
+
+**Left to try.** The record must prove that a write is not in the backup's history. It would need the range of stamps that its node has observed without a gap, and the stamp offsets in that range. No node stores that today.
+
+**What remains.** Both pairs of histories above, and two more cases. Their tests and the two scripts are expected to fail.
+
 - A standby's export has no copy times, so the higher sequence that it returns is undated: `restartAfterRollbackSurvivesLaterRestoreFromTheStandby`.
+- A marker that was written during its backup has no copy time if its tombstone was collected ([BK-74](BK-74.md)): `restartAfterRollbackSurvivesDeleteThatWasCollectedDuringBackup`.

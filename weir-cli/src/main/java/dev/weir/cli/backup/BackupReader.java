@@ -4,7 +4,6 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.restore.BackupSource;
-import dev.weir.core.restore.WallHistory;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
@@ -38,7 +37,6 @@ public final class BackupReader {
   /** By file: the earliest start of the later backups in its chain. */
   private final Map<PartitionFile, Long> maxStartTimesMs = new HashMap<>();
 
-  private final Map<PartitionFile, WallHistory> wallHistories = new HashMap<>();
   private final Instant startedAt;
 
   /** Throws {@link CommandException} unless complete shards of one cluster cover {@code slots}. */
@@ -56,7 +54,6 @@ public final class BackupReader {
       }
       getFiles(0).addAll(shard.listAddedFiles());
       List<Shard> chain = shard.readChain();
-      List<WallHistory> histories = chain.stream().map(Shard::readWallHistory).toList();
       for (int partitionIndex : shard.listPartitions()) {
         if (selectedPartitions.contains(partitionIndex)) {
           long maxStartMs = Long.MAX_VALUE;
@@ -64,7 +61,6 @@ public final class BackupReader {
             PartitionFile file = chain.get(age).getFile(partitionIndex);
             getFiles(age).add(file);
             maxStartTimesMs.put(file, maxStartMs);
-            wallHistories.put(file, histories.get(age));
             maxStartMs = Math.min(maxStartMs, chain.get(age).getStartTime().toEpochMilli());
           }
           missingPartitions.remove(partitionIndex);
@@ -136,9 +132,7 @@ public final class BackupReader {
 
   /** After a backward step of the wall clocks, {@code file} would seem to follow a rollback. */
   private BackupSource orderInChain(PartitionFile file, BackupSource source) {
-    return source
-        .limitStartTime(maxStartTimesMs.getOrDefault(file, Long.MAX_VALUE))
-        .withWallHistory(wallHistories.getOrDefault(file, WallHistory.UNKNOWN));
+    return source.limitStartTime(maxStartTimesMs.getOrDefault(file, Long.MAX_VALUE));
   }
 
   /** A replaced value is then skipped, instead of being restored, saved and removed again. */

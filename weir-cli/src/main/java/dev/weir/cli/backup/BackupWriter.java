@@ -86,7 +86,6 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
               cluster.getClusterTime(),
               cluster.getStampOffsetMs(),
               link);
-      Shard.writeWallHistory(directory, cluster.getWallHistory());
       boolean mayPrecedeUpgrade = previous == null && !cluster.hasChangeFeed();
       return Shard.create(directory, mayPrecedeUpgrade ? manifest.toFormat2() : manifest);
     }

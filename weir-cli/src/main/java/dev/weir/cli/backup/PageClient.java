@@ -13,7 +13,6 @@ import dev.weir.core.backup.RestorePage;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
-import dev.weir.core.restore.WallHistory;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -62,7 +61,6 @@ public class PageClient {
   private final String clusterId;
   private final long stampOffsetMs;
   private final long clockOffsetMs;
-  private final WallHistory wallHistory;
   private final AtomicLong layoutTimeNanos = new AtomicLong(System.nanoTime());
   private final Map<NodeAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
   private final Set<NodeAddress> holdAddresses = ConcurrentHashMap.newKeySet();
@@ -95,11 +93,6 @@ public class PageClient {
     stampOffsetMs = layout.path("stamp_offset_ms").asLong(BackupSource.NO_OFFSET);
     long nowMs = System.currentTimeMillis();
     clockOffsetMs = layout.path("time_ms").asLong(nowMs) - nowMs;
-    JsonNode history = layout.path("wall_history");
-    wallHistory =
-        new WallHistory(
-            history.path("max_wall_ms").asLong(WallHistory.UNKNOWN.maxWallMs()),
-            history.path("pre_step_offset_ms").asLong(WallHistory.UNKNOWN.preStepOffsetMs()));
     adoptLayout(layout);
   }
 
@@ -236,15 +229,6 @@ public class PageClient {
     return stampOffsetMs;
   }
 
-  WallHistory getWallHistory() {
-    return wallHistory;
-  }
-
-  /** Returns {@code source} as all members can decode it. */
-  BackupSource adaptSource(BackupSource source) {
-    return hasCompletenessChecks ? source : source.withWallHistory(WallHistory.UNKNOWN);
-  }
-
   boolean hasChangeFeed() {
     return hasChangeFeed;
   }
@@ -299,9 +283,6 @@ public class PageClient {
   private ChangedStates readChanges(SlotRange slots, String cursor, Map<String, ?> options) {
     Map<String, Object> parameters = new HashMap<>(options);
     parameters.putAll(Map.of("cluster_id", clusterId, "slots", slots, "cursor", cursor));
-    if (hasCompletenessChecks) {
-      parameters.put("wall_history", true);
-    }
     try {
       return callWithRetries(
           SlotRange.getPartitionIndex(slots.first(), getPartitionCount()),

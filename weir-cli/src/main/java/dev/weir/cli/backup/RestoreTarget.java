@@ -43,8 +43,7 @@ public final class RestoreTarget {
   }
 
   /** As {@link PageClient#restorePage}. */
-  long restorePage(int partitionIndex, RestorePage request) {
-    var body = new RestorePage(request.page(), cluster.adaptSource(request.source()));
+  long restorePage(int partitionIndex, RestorePage body) {
     List<KeyEntry> entries =
         body.page().entries().stream()
             .filter(it -> RestoreRule.canPresumeReplacement(it.state()))

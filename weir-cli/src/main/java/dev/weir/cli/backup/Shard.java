@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.restore.BackupSource;
-import dev.weir.core.restore.WallHistory;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
@@ -34,9 +33,6 @@ record Shard(Path directory, BackupManifest manifest) {
 
   private static final String LOCK_NAME = "lock";
   private static final String GAP_NAME = "undelivered-hints.txt";
-
-  /** It is no field of the manifest, in which release 0.4.0 refuses unknown ones. */
-  private static final String WALL_HISTORY_NAME = "wall-history.json";
 
   /** Creates the directory of {@code slots} if it is absent. */
   static FileChannel openLockFile(Path backupDirectory, SlotRange slots) throws IOException {
@@ -123,23 +119,6 @@ record Shard(Path directory, BackupManifest manifest) {
   @Nullable String readGap() throws IOException {
     Path file = directory.resolve(GAP_NAME);
     return Files.exists(file) ? Files.readString(file) : null;
-  }
-
-  static void writeWallHistory(Path directory, WallHistory history) throws IOException {
-    DurableFiles.replaceFile(
-        directory.resolve(WALL_HISTORY_NAME), BackupManifest.JSON.writeValueAsBytes(history));
-  }
-
-  WallHistory readWallHistory() {
-    Path file = directory.resolve(WALL_HISTORY_NAME);
-    try {
-      return Files.exists(file)
-          ? BackupManifest.JSON.readerFor(WallHistory.class).readValue(file.toFile())
-          : WallHistory.UNKNOWN;
-    } catch (IOException e) {
-      throw new CommandException(
-          "cannot read " + file + ": " + e + "; the backup can be restored without that file", e);
-    }
   }
 
   void markComplete() throws IOException {

@@ -7,7 +7,6 @@ import dev.weir.core.backup.RestorePage;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.restore.RestoreRule;
 import dev.weir.core.restore.StateImport;
-import dev.weir.core.restore.WallHistory;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
@@ -31,8 +30,6 @@ import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of a chain's files and pages decides which of a writer's sequences are replaced. */
 class ChainRestoreTest {
@@ -75,57 +72,6 @@ class ChainRestoreTest {
     assertThat(restoreSequences("increment")).containsExactly(2L);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backwardStepOfWallClocksBetweenChainsRevivesNoValue(boolean isNewestFirst)
-      throws IOException {
-    writeBackup(
-        "fast",
-        START_MS + HOUR_MS,
-        -HOUR_MS,
-        BackupManifest.Previous.NONE,
-        createWrite(KEY, 1, START_MS - 10_000, -HOUR_MS));
-    var later =
-        writeBackup(
-            "later",
-            START_MS + 20_000,
-            0,
-            BackupManifest.Previous.NONE,
-            createWrite(KEY, 2, START_MS + 10_000, 0));
-    Shard.writeWallHistory(
-        Path.of(later.directory()), new WallHistory(START_MS + HOUR_MS, -HOUR_MS));
-
-    assertThat(
-            isNewestFirst ? restoreSequences("later", "fast") : restoreSequences("fast", "later"))
-        .containsExactly(2L);
-  }
-
-  @Test
-  void clusterWithMemberOfRelease040GetsNoWallHistory() throws IOException {
-    var link =
-        writeBackup(
-            "full", START_MS, 0, BackupManifest.Previous.NONE, createWrite(KEY, 1, START_MS, 0));
-    Shard.writeWallHistory(
-        Path.of(link.directory()), new WallHistory(START_MS + HOUR_MS, -HOUR_MS));
-
-    try (var node = new FakeNode("b1")) {
-      node.hasCompletenessChecks = false;
-      restoreBackups(node, "full");
-
-      assertThat(node.restoredPages)
-          .extracting(it -> it.source().wallHistory())
-          .containsOnly(WallHistory.UNKNOWN);
-    }
-  }
-
-  private void restoreBackups(FakeNode node, String... names) {
-    var target = new RestoreTarget(new PageClient(node.createClient()), directory, log);
-    for (String name : names) {
-      new BackupReader(directory.resolve(name), ALL_SLOTS)
-          .restoreFiles(new ParallelPass(1, log), target, false);
-    }
-  }
-
   private static KeyEntry createWrite(Key key, long sequence, long stampMs, long offsetMs) {
     var dot = new Dot(new Actor(true, new byte[1]), sequence, 0);
     Version version =
@@ -157,11 +103,13 @@ class ChainRestoreTest {
   }
 
   /** Applies the command's requests to {@link #KEY} as a replica does. */
-  private List<Long> restoreSequences(String... names) throws IOException {
+  private List<Long> restoreSequences(String name) throws IOException {
     long nowMs = START_MS + 2 * HOUR_MS;
     KeyState state = KeyState.EMPTY;
     try (var node = new FakeNode("b1")) {
-      restoreBackups(node, names);
+      var target = new RestoreTarget(new PageClient(node.createClient()), directory, log);
+      new BackupReader(directory.resolve(name), ALL_SLOTS)
+          .restoreFiles(new ParallelPass(1, log), target, false);
       for (RestorePage request : node.restoredPages) {
         var time = new WriteTime(nowMs, nowMs - 3_000, nowMs);
         var stateImport = new StateImport(request.source(), 0xb1, time, Bounds.DEFAULT_GRACE_MS);

@@ -3,7 +3,6 @@ package dev.weir.core.backup;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.restore.BackupSource;
-import dev.weir.core.restore.WallHistory;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
@@ -65,11 +64,6 @@ public final class BackupCoordinator {
         context.stamps().getWriteTime().wallMs(),
         /* isFormat1= */ false,
         getStampOffsetMs());
-  }
-
-  public WallHistory getWallHistory() {
-    return WallHistory.of(
-        context.stamps().getReadTime().backwardStep(), context.stamps().getWriteTime().wallMs());
   }
 
   public long getStampMs() {

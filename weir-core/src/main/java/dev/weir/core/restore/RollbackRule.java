@@ -5,7 +5,6 @@ import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Floor;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.LaterRestarts;
 import dev.weir.core.version.Marker;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.Version;
@@ -20,25 +19,18 @@ import java.util.Set;
  * disks keeps its id and repeats its stamps, so entries from before would cover writes that they
  * never saw.
  *
- * <p>Invariant: it only moves entries to another origin or an earlier stamp, so a wrong wall clock
- * removes no value.
+ * <p>Invariant: it only moves entries to another origin, so a wrong wall clock removes no value.
  */
 record RollbackRule(StateImport stateImport, KeyState current) {
   /** Returns {@code imported} with a derived origin for what contradicts {@code current}. */
   KeyState separateHistories(KeyState imported) {
-    var restarts =
-        new LaterRestarts(imported, current, stateImport.source().wallHistory().maxWallMs());
     KeyState state = imported;
     long futureMs = findTimeInOwnFutureMs(imported);
     if (futureMs > 0 || coversLaterVersion(imported)) {
       // Every copy of this state gets one origin, so two opposite links add no origin per page.
       long salt = futureMs > 0 ? futureMs : findLatestFloorMs(imported);
-      // In another origin, a higher sequence would replace the restart.
-      state =
-          OriginMapper.mapOrigins(
-              state, it -> it.isForeign() ? it : deriveOrigin(it, salt), restarts.getWriters());
+      state = OriginMapper.mapOrigins(state, it -> it.isForeign() ? it : deriveOrigin(it, salt));
     }
-    state = restarts.backdateWriters(state);
     for (Floor floor : current.vector().getFloors().entries()) {
       if (floor.origin().isForeign() && followsAbandonedFloor(state, floor)) {
         state =

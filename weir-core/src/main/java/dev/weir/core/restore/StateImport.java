@@ -33,9 +33,7 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
     long shiftMs = time.stampMs() - estimateSourceStampMs(state);
     KeyState limited = limitWriters(state, getCopyStampMs());
     if (source.stampOffsetMs() != BackupSource.NO_OFFSET) {
-      limited =
-          CoverBounds.addCopyTimes(
-              limited, source.stampOffsetMs(), source.wallHistory().preStepOffsetMs());
+      limited = CoverBounds.addCopyTimes(limited, getCopyStampMs(), source.stampOffsetMs());
     }
     KeyState renamed = OriginMapper.mapOrigins(limited, this::renameOrigin);
     Map<Actor, Long> valueBoundsMs = new HashMap<>();

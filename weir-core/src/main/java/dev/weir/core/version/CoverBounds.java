@@ -72,18 +72,40 @@ public final class CoverBounds {
   /**
    * Gives a {@link Marker#copiedAtMs} to the markers that {@link #limitWriters} has limited.
    *
-   * @param stampOffsetMs the source's stamp clock minus wall time
-   * @param preStepOffsetMs see {@link Marker#preStepOffsetMs}
+   * @param stampOffsetMs the source's stamp clock minus wall time at {@code startStampMs}
    */
-  public static KeyState addCopyTimes(KeyState limited, long stampOffsetMs, long preStepOffsetMs) {
+  public static KeyState addCopyTimes(KeyState limited, long startStampMs, long stampOffsetMs) {
     return mapMarkers(
         limited,
         writer ->
             isOwnWriter(writer) && writer.markers.stream().anyMatch(Marker::hasLimitedCoverBound),
         it ->
             it.hasLimitedCoverBound() && it.coverBoundMs() > stampOffsetMs
-                ? it.withCopyTime(it.coverBoundMs() - stampOffsetMs, preStepOffsetMs)
+                ? it.withCopyTime(computeCopyTimeMs(it, limited, startStampMs, stampOffsetMs))
                 : it);
+  }
+
+  /**
+   * A copy time that precedes the marker's write would make the replaced sequences pass for
+   * restarts. An outage or a forward step after {@code startStampMs} lowers the real offset, so
+   * only a version that is no older dates a later marker. Returns {@link Marker#NO_COPY_TIME}
+   * without one.
+   */
+  private static long computeCopyTimeMs(
+      Marker marker, KeyState state, long startStampMs, long stampOffsetMs) {
+    long estimateMs = marker.coverBoundMs() - stampOffsetMs;
+    if (marker.timestampMs() <= startStampMs) {
+      return estimateMs;
+    }
+    return state.versions().stream()
+        .filter(it -> !it.dot().actor().origin().isForeign())
+        .filter(
+            it ->
+                it.dot().equals(marker.dot())
+                    || it.timestampMs() >= marker.timestampMs() - MAX_RACE_MS)
+        .mapToLong(it -> Math.max(estimateMs, it.writtenAtMs()))
+        .max()
+        .orElse(Marker.NO_COPY_TIME);
   }
 
   /** Returns {@code state} as release 0.4.0 can decode it, for its members and for a backup. */
@@ -91,7 +113,7 @@ public final class CoverBounds {
     return mapMarkers(
         state,
         writer -> writer.markers.stream().anyMatch(Marker::hasCopyTime),
-        it -> it.withCopyTime(Marker.NO_COPY_TIME, Marker.NO_STEP));
+        it -> it.withCopyTime(Marker.NO_COPY_TIME));
   }
 
   private static KeyState mapMarkers(

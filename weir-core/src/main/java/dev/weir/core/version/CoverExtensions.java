@@ -45,23 +45,13 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
     long horizonMs = version.horizonMs();
     for (Marker marker : known.markers) {
       int order = marker.dot().comparePosition(version.dot());
-      if (order > 0 && isCopiedBefore(marker, version) && !precedesStep(marker, own, version)) {
+      if (order > 0 && isCopiedBefore(marker, version)) {
         horizonMs = Math.max(horizonMs, marker.coverBoundMs() + 1);
       } else if (order > 0 && marker.coverBoundMs() >= version.horizonMs()) {
         return version;
       }
     }
     return version.withStamp(version.timestampMs(), horizonMs);
-  }
-
-  /**
-   * Returns whether {@code version} was written under the clocks that were set back before the copy
-   * of {@code marker}. Its own marker has its original stamp.
-   */
-  private static boolean precedesStep(Marker marker, Marker own, Version version) {
-    long offsetMs = own.timestampMs() - version.writtenAtMs();
-    return marker.preStepOffsetMs() >= offsetMs - CoverBounds.MAX_RACE_MS
-        && marker.preStepOffsetMs() <= offsetMs + CoverBounds.MAX_RACE_MS;
   }
 
   /** Without a copy time, a held version dates the extension, and nothing before it. */

@@ -63,9 +63,6 @@ public enum KeyStateCodec implements Codec<KeyState> {
   /** Each marker has its copy time. Release 0.4.0 cannot decode this. */
   private static final int COPY_TIME_FLAG = 0x10;
 
-  /** Each marker has its offset before a backward step. It needs {@link #COPY_TIME_FLAG}. */
-  private static final int STEP_FLAG = 0x20;
-
   /** Starts a state of one marker and its version. No vector starts with these bytes. */
   private static final short SINGLE_WRITE_TAG = 0x0220;
 
@@ -348,7 +345,6 @@ public enum KeyStateCodec implements Codec<KeyState> {
       flags |= marker.expiresAtMs() == Marker.NO_EXPIRY_TIME ? 0 : EXPIRY_FLAG;
       flags |= marker.hasLimitedCoverBound() ? COVER_BOUND_FLAG : 0;
       flags |= marker.hasCopyTime() ? COPY_TIME_FLAG : 0;
-      flags |= marker.preStepOffsetMs() == Marker.NO_STEP ? 0 : STEP_FLAG;
     }
     return flags;
   }
@@ -370,9 +366,6 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
     if ((flags & COPY_TIME_FLAG) != 0) {
       writeOptionalTime(output, marker.copiedAtMs());
-    }
-    if ((flags & STEP_FLAG) != 0) {
-      output.writeLong(marker.preStepOffsetMs());
     }
   }
 
@@ -436,13 +429,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
     int flags = input.readUnsignedByte();
     requireValid(
-        (flags
-                & ~(WRITER_FLAG
-                    | ORIGIN_FLAG
-                    | EXPIRY_FLAG
-                    | COVER_BOUND_FLAG
-                    | COPY_TIME_FLAG
-                    | STEP_FLAG))
+        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | COVER_BOUND_FLAG | COPY_TIME_FLAG))
             == 0,
         "flags");
     var actor =
@@ -489,18 +476,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long coverBoundMs = (flags & COVER_BOUND_FLAG) == 0 ? boundMs : readOptionalTime(input);
     requireValid(coverBoundMs <= boundMs, "cover bound");
     long copiedAtMs = (flags & COPY_TIME_FLAG) == 0 ? Marker.NO_COPY_TIME : readOptionalTime(input);
-    long preStepOffsetMs = (flags & STEP_FLAG) == 0 ? Marker.NO_STEP : input.readLong();
-    requireValid(
-        preStepOffsetMs == Marker.NO_STEP || copiedAtMs != Marker.NO_COPY_TIME, "step offset");
     return new Marker(
-        dot,
-        timestampMs,
-        boundMs,
-        localBoundMs,
-        expiresAtMs,
-        coverBoundMs,
-        copiedAtMs,
-        preStepOffsetMs);
+        dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, copiedAtMs);
   }
 
   private static long readLocalBound(Actor actor, long boundMs, ByteBuf input) {

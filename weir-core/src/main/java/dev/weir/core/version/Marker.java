@@ -12,8 +12,6 @@ package dev.weir.core.version;
  *     CoverBounds}
  * @param copiedAtMs the wall time at which its origin's stamp clock showed a lowered {@code
  *     coverBoundMs}, or {@link #NO_COPY_TIME}: see {@link CoverExtensions}
- * @param preStepOffsetMs its origin's stamp clock minus wall time before a backward step from a
- *     later wall time than {@code copiedAtMs}, or {@link #NO_STEP}
  */
 public record Marker(
     Dot dot,
@@ -22,13 +20,11 @@ public record Marker(
     long localBoundMs,
     long expiresAtMs,
     long coverBoundMs,
-    long copiedAtMs,
-    long preStepOffsetMs) {
+    long copiedAtMs) {
   /** The write has no TTL, or its coordinator's release did not record the time. */
   public static final long NO_EXPIRY_TIME = 0;
 
   public static final long NO_COPY_TIME = Long.MAX_VALUE;
-  public static final long NO_STEP = Long.MAX_VALUE;
 
   public Marker(Dot dot, long timestampMs, long boundMs) {
     this(dot, timestampMs, boundMs, boundMs, NO_EXPIRY_TIME);
@@ -45,31 +41,17 @@ public record Marker(
       long localBoundMs,
       long expiresAtMs,
       long coverBoundMs) {
-    this(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, NO_COPY_TIME, NO_STEP);
+    this(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, NO_COPY_TIME);
   }
 
   public Marker withExpiryTime(long newExpiresAtMs) {
     return new Marker(
-        dot,
-        timestampMs,
-        boundMs,
-        localBoundMs,
-        newExpiresAtMs,
-        coverBoundMs,
-        copiedAtMs,
-        preStepOffsetMs);
+        dot, timestampMs, boundMs, localBoundMs, newExpiresAtMs, coverBoundMs, copiedAtMs);
   }
 
   public Marker withLocalBound(long newLocalBoundMs) {
     return new Marker(
-        dot,
-        timestampMs,
-        boundMs,
-        newLocalBoundMs,
-        expiresAtMs,
-        coverBoundMs,
-        copiedAtMs,
-        preStepOffsetMs);
+        dot, timestampMs, boundMs, newLocalBoundMs, expiresAtMs, coverBoundMs, copiedAtMs);
   }
 
   Marker limitCoverBound(long maxMs) {
@@ -80,20 +62,7 @@ public record Marker(
         localBoundMs,
         expiresAtMs,
         Math.min(coverBoundMs, maxMs),
-        copiedAtMs,
-        preStepOffsetMs);
-  }
-
-  Marker limitTimestamp(long maxMs) {
-    return new Marker(
-        dot,
-        Math.min(timestampMs, maxMs),
-        boundMs,
-        localBoundMs,
-        expiresAtMs,
-        coverBoundMs,
-        copiedAtMs,
-        preStepOffsetMs);
+        copiedAtMs);
   }
 
   /** The result still {@link #hasLimitedCoverBound}. */
@@ -107,20 +76,12 @@ public record Marker(
             dot.actor().origin().isForeign() ? localBoundMs : Math.max(boundMs, minMs + 1),
             expiresAtMs,
             minMs,
-            copiedAtMs,
-            preStepOffsetMs);
+            copiedAtMs);
   }
 
-  Marker withCopyTime(long newCopiedAtMs, long newPreStepOffsetMs) {
+  Marker withCopyTime(long newCopiedAtMs) {
     return new Marker(
-        dot,
-        timestampMs,
-        boundMs,
-        localBoundMs,
-        expiresAtMs,
-        coverBoundMs,
-        newCopiedAtMs,
-        newPreStepOffsetMs);
+        dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, newCopiedAtMs);
   }
 
   boolean hasCopyTime() {
@@ -149,7 +110,6 @@ public record Marker(
     return localBoundMs == other.localBoundMs
             && expiresAtMs == other.expiresAtMs
             && copiedAtMs == other.copiedAtMs
-            && preStepOffsetMs == other.preStepOffsetMs
         ? this
         : new Marker(
             dot,
@@ -158,8 +118,7 @@ public record Marker(
             Math.min(localBoundMs, other.localBoundMs),
             Math.max(expiresAtMs, other.expiresAtMs),
             coverBoundMs,
-            Math.min(copiedAtMs, other.copiedAtMs),
-            Math.min(preStepOffsetMs, other.preStepOffsetMs));
+            Math.min(copiedAtMs, other.copiedAtMs));
   }
 
   /** Omits the wall times, which replicas can differ in for a write during an upgrade. */

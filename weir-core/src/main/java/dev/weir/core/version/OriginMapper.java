@@ -2,7 +2,6 @@ package dev.weir.core.version;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -12,19 +11,8 @@ public final class OriginMapper {
 
   /** Moves all actors and floors. */
   public static KeyState mapOrigins(KeyState state, UnaryOperator<ClusterOrigin> mapper) {
-    return mapOrigins(state, mapper, Set.of());
-  }
-
-  /** Moves the floors, and all actors except {@code fixedActors}. */
-  public static KeyState mapOrigins(
-      KeyState state, UnaryOperator<ClusterOrigin> mapper, Set<Actor> fixedActors) {
     Floors floors = state.vector().floors;
-    return moveActors(
-            state.applyFloors(floors),
-            it ->
-                fixedActors.contains(it.actor())
-                    ? it.actor().origin()
-                    : mapper.apply(it.actor().origin()))
+    return moveActors(state.applyFloors(floors), it -> mapper.apply(it.actor().origin()))
         .applyFloors(
             Floors.of(
                 floors.entries().stream()
@@ -72,7 +60,6 @@ public final class OriginMapper {
         origin.isForeign() ? marker.localBoundMs() : marker.boundMs(),
         marker.expiresAtMs(),
         marker.coverBoundMs(),
-        marker.copiedAtMs(),
-        marker.preStepOffsetMs());
+        marker.copiedAtMs());
   }
 }

@@ -7,7 +7,6 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
-import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Dot;
@@ -411,6 +410,7 @@ class RestartedWriterTest {
   }
 
   @Test
+  @ExpectedToFail("BK-57: the same states follow from a backward step of the wall clocks")
   void restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp() {
     primary.writeSequence(100, NO_TTL);
     Backup earlier = primary.createBackup();
@@ -424,80 +424,117 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(1L, 100L);
   }
 
+  /** A resumed backup keeps the times of its start, which precede the outage. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void standbyFollowsRestartAfterLaterRestoreOfSequenceWithHigherStamp(
-      boolean hasTtl, boolean isDeleted) {
-    long ttlMs = hasTtl ? 10 * TTL_MS : NO_TTL;
-    primary.writeSequence(99, ttlMs);
-    Backup oldest = primary.createBackup();
-    primary.writeSequence(100, ttlMs);
+  void backupThatWasResumedAfterOutageRevivesNoSequence(boolean isDeleted, boolean isNewestFirst) {
+    BackupSource start = primary.createBackup().source;
+    primary.advanceOutage();
+    primary.writeSequence(1, NO_TTL);
+    Backup other = primary.createBackup();
+    primary.writeSequence(2, NO_TTL);
     if (isDeleted) {
       primary.deleteWithContext();
     }
-    Backup earlier = primary.createBackup();
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
+    var resumed = new Backup(start, primary.createBackup().state);
 
-    for (long sequence = 1; sequence <= 3; sequence++) {
-      primary.writeSequence(sequence, ttlMs);
-      standby.restoreBackup(primary.createBackup());
-      standby.restoreBackup(earlier);
-      standby.restoreBackup(oldest);
-      assertThat(standby.readSequences())
-          .isEqualTo(isDeleted ? List.of(sequence) : List.of(sequence, 100L));
-    }
-    primary.writeSequence(101, ttlMs);
+    standby.restoreBackup(isNewestFirst ? resumed : other);
+    standby.restoreBackup(isNewestFirst ? other : resumed);
+
+    assertThat(standby.readSequences()).isEqualTo(isDeleted ? List.of() : List.of(2L));
+  }
+
+  @Test
+  void collectedDeleteInResumedBackupRemovesEarlierSequence() {
+    writeOtherSibling();
+    BackupSource start = primary.createBackup().source;
+    primary.advanceOutage();
+    primary.writeSequence(1, NO_TTL);
+    Backup other = primary.createBackup();
+    writeAndCollectDelete(2);
+
+    standby.restoreBackup(new Backup(start, primary.createBackup().state));
+    standby.restoreBackup(other);
+
+    assertThat(standby.readSequences()).containsExactly(7L);
+  }
+
+  @Test
+  @ExpectedToFail("BK-57: the same states follow from an outage during the backup")
+  void restartAfterRollbackSurvivesDeleteThatWasCollectedDuringBackup() {
+    writeOtherSibling();
+    Backup start = primary.createBackup();
+    writeAndCollectDelete(100);
+    standby.restoreBackup(new Backup(start.source, primary.createBackup().state));
+    primary.state = start.state;
+    primary.offsetMs = start.source.startedAtMs() - wallMs;
+    primary.writeSequence(1, NO_TTL);
+
     standby.restoreBackup(primary.createBackup());
 
-    assertThat(standby.readSequences()).containsExactly(101L);
+    assertThat(standby.readSequences()).containsExactly(1L, 7L);
   }
 
-  /** After {@code delayMs}, the stamp clock has passed the backup's stamps again. */
+  /** Collection keeps this version of the key, and not a later tombstone. */
+  private void writeOtherSibling() {
+    var dot = new Dot(new Actor(true, new byte[] {'x'}), 7, 0);
+    primary.applyWrite(
+        primary.stampWrite(Version.ofValue(dot, wallMs, NO_TTL, new byte[1]), VersionVector.EMPTY));
+  }
+
+  private void writeAndCollectDelete(long sequence) {
+    wallMs += WRITE_INTERVAL_MS;
+    KeyState write = primary.createWrite(sequence, NO_TTL, VersionVector.EMPTY);
+    primary.applyWrite(write);
+    var dot = new Dot(new Actor(false, new byte[1]), wallMs, 0);
+    primary.applyWrite(primary.stampWrite(Version.ofTombstone(dot, wallMs), write.vector()));
+    wallMs += 2 * TTL_MS;
+    primary.mergeRepair(KeyState.EMPTY);
+  }
+
   @ParameterizedTest
-  @CsvSource({
-    "false, false, 0",
-    "false, true, 0",
-    "true, false, 0",
-    "true, true, 0",
-    "false, false, 900000",
-    "false, true, 900000",
-    "true, false, 900000",
-    "true, true, 900000"
-  })
-  void restartAfterRollbackSurvivesLaterRestoreIntoItsOwnCluster(
-      boolean hasTtl, boolean isDeleted, long delayMs) {
-    long ttlMs = hasTtl ? 10 * TTL_MS : NO_TTL;
-    primary.writeSequence(100, ttlMs);
-    if (isDeleted) {
-      primary.deleteWithContext();
+  @ValueSource(booleans = {false, true})
+  void restartAfterRollbackSurvivesSequenceThatWasWrittenDuringBackup(boolean hasOutage) {
+    BackupSource start = primary.createBackup().source;
+    if (hasOutage) {
+      primary.advanceOutage();
     }
-    Backup earlier = primary.createBackup();
+    primary.writeSequence(100, NO_TTL);
+    standby.restoreBackup(new Backup(start, primary.createBackup().state));
     primary.state = KeyState.EMPTY;
     primary.offsetMs -= TTL_MS;
-
-    for (long sequence = 1; sequence <= 3; sequence++) {
-      primary.writeSequence(sequence, ttlMs);
-      wallMs += delayMs;
-      primary.restoreBackup(earlier);
-      assertThat(primary.readSequences())
-          .isEqualTo(isDeleted ? List.of(sequence) : List.of(sequence, 100L));
-    }
-    primary.writeSequence(101, ttlMs);
-    assertConvergence(List.of(101L));
-  }
-
-  /** The highest wall time alone would date the copy after the restart. */
-  @ParameterizedTest
-  @ValueSource(longs = {200_000, 900_000})
-  void restartAfterBackwardStepAndRollbackReachesTheStandby(long rollbackMs) {
-    primary.setClocksBack(TTL_MS);
-    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, rollbackMs);
     primary.writeSequence(1, NO_TTL);
 
     standby.restoreBackup(primary.createBackup());
 
     assertThat(standby.readSequences()).containsExactly(1L, 100L);
+  }
+
+  /** The restart has the same stamp offset as the writes before the step. */
+  @Test
+  void restartAfterRollbackByLengthOfBackwardStepReachesTheStandby() {
+    wallMs -= TTL_MS;
+    primary.offsetMs += TTL_MS;
+    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, TTL_MS);
+    primary.writeSequence(1, NO_TTL);
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(1L, 100L);
+  }
+
+  @Test
+  @ExpectedToFail("BK-57: the same states follow from a backward step of the wall clocks")
+  void restartAfterRollbackSurvivesLaterRestoreIntoItsOwnCluster() {
+    primary.writeSequence(100, NO_TTL);
+    Backup earlier = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+    primary.writeSequence(1, NO_TTL);
+
+    primary.restoreBackup(earlier);
+
+    assertThat(primary.readSequences()).containsExactly(1L, 100L);
   }
 
   @Test
@@ -533,7 +570,8 @@ class RestartedWriterTest {
   void backwardStepOfWallClocksKeepsNoReplacedSequenceInTheStandby() {
     primary.writeSequence(1, NO_TTL);
     standby.restoreBackup(primary.createBackup());
-    primary.setClocksBack(TTL_MS);
+    wallMs -= TTL_MS;
+    primary.offsetMs += TTL_MS;
     standby.offsetMs += TTL_MS;
     primary.writeSequence(2, NO_TTL);
 
@@ -543,24 +581,12 @@ class RestartedWriterTest {
   }
 
   @Test
+  @ExpectedToFail("BK-57: a value that was backed up under fast clocks passes for a later restart")
   void backupUnderFastClocksRevivesNoReplacedSequence() {
-    assertEarlierBackupRevivesNoSequence(/* stepCount= */ 1);
-  }
-
-  @Test
-  @ExpectedToFail("BK-57: a node records only one backward step")
-  void backupBeforeTwoBackwardStepsRevivesNoReplacedSequence() {
-    assertEarlierBackupRevivesNoSequence(/* stepCount= */ 2);
-  }
-
-  private void assertEarlierBackupRevivesNoSequence(int stepCount) {
     primary.writeSequence(1, NO_TTL);
     Backup earlier = primary.createBackup();
-    for (int index = 1; index < stepCount; index++) {
-      primary.setClocksBack(TTL_MS);
-      wallMs += WRITE_INTERVAL_MS;
-    }
-    primary.setClocksBack(TTL_MS);
+    wallMs -= TTL_MS;
+    primary.offsetMs += TTL_MS;
     primary.writeSequence(2, NO_TTL);
     Backup later = primary.createBackup();
     wallMs += 2 * TTL_MS;
@@ -791,7 +817,6 @@ class RestartedWriterTest {
     final long id;
     long offsetMs;
     long maxHorizonMs = Long.MAX_VALUE;
-    BackwardStep step = BackwardStep.NONE;
     KeyState state = KeyState.EMPTY;
 
     Cluster(long id) {
@@ -801,12 +826,6 @@ class RestartedWriterTest {
     WriteTime getTime() {
       return new WriteTime(
           wallMs + offsetMs, Math.min(maxHorizonMs, wallMs + offsetMs - 3_000), wallMs);
-    }
-
-    void setClocksBack(long stepMs) {
-      step = step.merge(new BackwardStep(wallMs, getTime().stampMs()));
-      wallMs -= stepMs;
-      offsetMs += stepMs;
     }
 
     void advanceOutage() {
@@ -861,9 +880,7 @@ class RestartedWriterTest {
 
     Backup createBackup() {
       return new Backup(
-          new BackupSource(id, wallMs, false, offsetMs)
-              .withWallHistory(WallHistory.of(step, wallMs)),
-          CoverBounds.removeCopyTimes(state));
+          new BackupSource(id, wallMs, false, offsetMs), CoverBounds.removeCopyTimes(state));
     }
 
     void restoreBackup(Backup backup) {

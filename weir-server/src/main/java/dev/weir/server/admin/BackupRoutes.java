@@ -21,7 +21,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeException;
 import dev.weir.core.repair.watermark.CollectionHolds;
-import dev.weir.core.restore.WallHistory;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.OperationException;
@@ -54,7 +53,6 @@ final class BackupRoutes {
       String clusterId,
       long stampOffsetMs,
       long timeMs,
-      WallHistory wallHistory,
       boolean changeFeed,
       boolean completenessChecks,
       List<NodeAddress> nodes,
@@ -104,8 +102,7 @@ final class BackupRoutes {
             "yield_before",
             "previous_stamp",
             "confirm",
-            "sole_holders",
-            "wall_history"),
+            "sole_holders"),
         0,
         this::readChanges);
     router.addBulkRoute(
@@ -175,7 +172,6 @@ final class BackupRoutes {
   private CompletableFuture<HttpReply> readChanges(HttpCall call) {
     ClusterView view = requireCluster(call);
     boolean isProbe = call.getFlag("probe");
-    boolean needsWallHistory = call.getFlag("wall_history");
     long startStampMs = coordinator.getStampMs();
     long incrementStampMs = parseStampMs(call, "yield_before");
     long previousStampMs = parseStampMs(call, "previous_stamp");
@@ -215,14 +211,8 @@ final class BackupRoutes {
                   isProbe
                       ? ProbeCursors.advanceResolvedStamp(result.cursor(), startStampMs)
                       : result.cursor();
-              WallHistory history =
-                  needsWallHistory
-                      ? coordinator.getWallHistory().omitMaxWallTime()
-                      : WallHistory.UNKNOWN;
               return ChangedStates.of(
-                      cursor.encodeToken(),
-                      coordinator.describeSource(view).withWallHistory(history),
-                      result.states())
+                      cursor.encodeToken(), coordinator.describeSource(view), result.states())
                   .withRestart(
                       isProbe
                           && query.cursor() != null
@@ -341,7 +331,6 @@ final class BackupRoutes {
         formatClusterId(view),
         coordinator.getStampOffsetMs(),
         coordinator.describeSource(view).startedAtMs(),
-        coordinator.getWallHistory(),
         coordinator.hasChangeFeed(),
         delivery.isSupported(),
         nodes.stream()
