@@ -1,12 +1,11 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.range.RangeException;
-import dev.weir.core.range.ReadQueue;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.ReadQueue;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,8 @@ final class LocalSequenceReader {
 
   LocalSequenceReader(NodeContext context) {
     this.context = context;
-    queue = new ReadQueue(context.loop(), MIN_RUNNING_REQUEST_COUNT);
+    queue =
+        new ReadQueue(context.loop(), MIN_RUNNING_REQUEST_COUNT, RejectedExecutionException::new);
   }
 
   void readSequences(
@@ -79,7 +80,7 @@ final class LocalSequenceReader {
             (sequences, failure) -> {
               if (failure == null) {
                 callback.onSuccess(sequences);
-              } else if (OperationException.unwrap(failure) instanceof RangeException) {
+              } else if (OperationException.unwrap(failure) instanceof RejectedExecutionException) {
                 refuseRequest(callback);
               } else {
                 callback.onFailure(ErrorCode.UNAVAILABLE, LocalRead.describeFailure(context));

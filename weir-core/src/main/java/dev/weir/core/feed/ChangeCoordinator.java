@@ -7,12 +7,12 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.range.FutureCallback;
 import dev.weir.core.range.RangeCoordinator;
 import dev.weir.core.range.RangeException;
-import dev.weir.core.range.ReadQueue;
 import dev.weir.core.range.ScanQuery;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.ReadQueue;
 import dev.weir.protocol.ChangePoller;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
@@ -47,7 +47,7 @@ public final class ChangeCoordinator {
     int pageKeyLimit = Limits.MAX_RANGE_KEY_COUNT;
 
     Admission(EventLoop loop) {
-      queue = new ReadQueue(loop, MAX_POLL_COUNT);
+      queue = new ReadQueue(loop, MAX_POLL_COUNT, RangeException::createOverloaded);
     }
 
     void adjustPageKeyLimit(boolean hasTimedOut) {

@@ -12,13 +12,14 @@ import dev.weir.core.feed.ChangeProtocol.SourceStatus;
 import dev.weir.core.migration.PinnedLosses;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
-import dev.weir.core.range.ReadQueue;
+import dev.weir.core.range.RangeException;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.ReadQueue;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.PositionStatus;
@@ -94,7 +95,7 @@ public final class ChangeSource {
 
   private <Q, R> void registerMethod(
       RpcMethod<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler) {
-    var queue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT);
+    var queue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT, RangeException::createOverloaded);
     context
         .rpc()
         .registerQuery(

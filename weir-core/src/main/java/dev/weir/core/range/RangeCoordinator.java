@@ -7,6 +7,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.ReadQueue;
 import dev.weir.protocol.ErrorCode;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,8 +49,9 @@ public final class RangeCoordinator {
     this.context = context;
     this.coordinator = coordinator;
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS));
-    nodeQueue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT);
-    scanQueue = new ReadQueue(context.loop(), MAX_RUNNING_SCAN_COUNT);
+    nodeQueue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT, RangeException::createOverloaded);
+    scanQueue =
+        new ReadQueue(context.loop(), MAX_RUNNING_SCAN_COUNT, RangeException::createOverloaded);
   }
 
   /** {@code receivedNanos} is the loop's time at which the request's deadline starts. */
@@ -82,7 +84,11 @@ public final class RangeCoordinator {
             ? scanQueue
             : partitionQueues.computeIfAbsent(
                 view.getPartitionIndex(query.getStartSlot()),
-                unused -> new ReadQueue(context.loop(), MAX_RUNNING_COUNT_PER_PARTITION));
+                unused ->
+                    new ReadQueue(
+                        context.loop(),
+                        MAX_RUNNING_COUNT_PER_PARTITION,
+                        RangeException::createOverloaded));
     return queue.submitRead(
         getMaxWaitNanos(receivedNanos),
         () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));

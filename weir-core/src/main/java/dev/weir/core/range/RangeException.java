@@ -14,6 +14,11 @@ public final class RangeException extends OperationException {
     this.code = code;
   }
 
+  public static RangeException createOverloaded() {
+    return new RangeException(
+        ErrorCode.OVERLOADED, "too many reads of pages are running; retry later");
+  }
+
   public ErrorCode getCode() {
     return code;
   }

@@ -5,6 +5,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeProtocol.Request;
 import dev.weir.core.range.RangeProtocol.Response;
 import dev.weir.core.replica.CopyGuard;
+import dev.weir.core.runtime.ReadQueue;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.PageLimit;
@@ -27,7 +28,7 @@ public final class RangeReplica {
   public RangeReplica(NodeContext context, CopyGuard guard) {
     this.context = context;
     this.guard = guard;
-    this.queue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT);
+    this.queue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT, RangeException::createOverloaded);
   }
 
   public void start() {

@@ -1,8 +1,5 @@
-package dev.weir.core.range;
+package dev.weir.core.runtime;
 
-import dev.weir.core.runtime.EventLoop;
-import dev.weir.core.runtime.Futures;
-import dev.weir.protocol.ErrorCode;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,12 +11,14 @@ public final class ReadQueue {
   private static final int MAX_WAITING_COUNT = 1024;
 
   private final EventLoop loop;
+  private final Supplier<RuntimeException> createRefusal;
   private final Set<CompletableFuture<Void>> waitingGrants = new LinkedHashSet<>();
   private int maxRunningCount;
   private int runningCount;
 
-  public ReadQueue(EventLoop loop, int maxRunningCount) {
+  public ReadQueue(EventLoop loop, int maxRunningCount, Supplier<RuntimeException> createRefusal) {
     this.loop = loop;
+    this.createRefusal = createRefusal;
     this.maxRunningCount = maxRunningCount;
   }
 
@@ -28,7 +27,7 @@ public final class ReadQueue {
     maxRunningCount = count;
   }
 
-  /** Fails with {@code OVERLOADED} unless {@code read} can start within {@code maxWaitNanos}. */
+  /** Fails with a refusal unless {@code read} can start within {@code maxWaitNanos}. */
   public <T> CompletableFuture<T> submitRead(
       long maxWaitNanos, Supplier<CompletableFuture<T>> read) {
     return acquirePermit(maxWaitNanos)
@@ -54,9 +53,7 @@ public final class ReadQueue {
 
   private void refuseGrant(CompletableFuture<Void> grant) {
     waitingGrants.remove(grant);
-    grant.completeExceptionally(
-        new RangeException(
-            ErrorCode.OVERLOADED, "too many reads of pages are running; retry later"));
+    grant.completeExceptionally(createRefusal.get());
   }
 
   private void releasePermit() {
