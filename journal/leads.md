@@ -51,7 +51,7 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - One range read of 0.4.0's Java client timed out during a cold ramp, with no fault. It was not repeated.
 - While the only upgraded node is down, a new client's feed is `UNAVAILABLE` although two old nodes have a quorum. [FE-24](bugs/FE-24.md) names that cost, and `docs/change-feed.md` only implies it.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
-- After rollbacks of all disks of two linked clusters, with restores into both, `weir repair verify` once failed on a `HEALTHY` cluster: two replicas lacked a write of the third, about a minute after the load had stopped. The data was not kept, and the check was not repeated.
+- After rollbacks of all disks of two linked clusters, with restores into both, `weir repair verify` once failed on a `HEALTHY` cluster: two replicas lacked a write of the third, about a minute after the load had stopped. The data was not kept, and that cluster was not verified again. Two later runs passed.
   The same run's restored chain had one replaced value whose successor had expired, which the first [limit of backups](../docs/backup.md#limits) may cover.
 - In two such runs, 3 keys had different expiry times in the two clusters. Each had a retry in the cluster that was rolled back or lost disks between the attempts, and the other cluster showed the first attempt.
 - Read errors for 4 s on 2% of a node's reads made it absent for over 15 s, so it was restored. The default timeout would hide that.

@@ -34,7 +34,7 @@ The operator-tools tester's case was repeated on 4 cores, with metrics every 8 s
 
 | Processes | Result after a rollback of all disks of a cluster |
 |---|---|
-| 10 nodes, two links, backups and restores, partly beside builds | In the primary, not `HEALTHY` within 130 s, in 2 of 2 runs. Both became `HEALTHY` after the load had stopped. |
+| 10 nodes, two links, backups and restores, partly beside builds | In the primary, not `HEALTHY` within 130 s, in 2 of 2 runs. Both became `HEALTHY` after the load had stopped. In a further run, the standby became `HEALTHY` under load, 113 s after the fault began. |
 | 8 nodes, one link and backups | `HEALTHY` within 28 s of the restart, twice in one run |
 
 Nothing was stuck. The sync lags rose to 78 s and the hint ages to 60 s, but each fell again under load, and every node kept comparing and fetching keys. The watermark advanced in the run that sampled it.
