@@ -1,6 +1,6 @@
 # ME-71: A clone turns an earlier reboot into a false `DATA_LOSS`
 
-Status: fixed
+Status: partly fixed
 
 **Found by** seed 30005096 of the random simulation.
 
@@ -14,6 +14,6 @@ and the same process of the peer has since answered without that position. The c
 
 Every other case keeps the report, since a missed `DATA_LOSS` is worse than a false one. So the false report remains if the peer that tells of the clone has restarted meanwhile, or if the clone starts within a second of the catch-up's end.
 
-**Test.** `FalseDataLossTest.laterCloneDoesNotTurnARebootIntoARollback` fails without the fix. The seed passes.
+**Test.** `FalseDataLossTest.laterCloneDoesNotTurnARebootIntoARollback` fails without the fix. The seed passes. Its variant `…IfThePeersRestart` is the expected failure.
 
 **Cost.** None. The saved format is the same.

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FalseDataLossTest {
   private static final int RING_ANNOUNCEMENT_MESSAGE_ID = 20;
@@ -57,23 +58,38 @@ class FalseDataLossTest {
   @Test
   void rebootIsNoRollbackAfterCloneHasStopped() {
     SimulatedHost original = cluster.getHost(0);
-    runAndStopClone(original);
+    runAndStopClone(original, () -> {});
 
     checkRebootBesideEmptyDisk(original);
   }
 
   @Test
   void laterCloneDoesNotTurnARebootIntoARollback() {
+    checkCloneAfterReboot(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail("ME-71")
+  void laterCloneDoesNotTurnARebootIntoARollbackIfThePeersRestart() {
+    List<SimulatedHost> peers = List.of(cluster.getHost(1), cluster.getHost(2));
+    checkCloneAfterReboot(
+        () -> {
+          peers.forEach(SimulatedHost::crash);
+          peers.forEach(SimulatedHost::start);
+        });
+  }
+
+  private void checkCloneAfterReboot(Runnable beforeHealing) {
     SimulatedHost original = cluster.getHost(0);
     cluster.runFor(Duration.ofSeconds(2));
     checkRebootBesideEmptyDisk(original);
 
-    runAndStopClone(original);
+    runAndStopClone(original, beforeHealing);
 
     assertNoLossIsReported();
   }
 
-  private void runAndStopClone(SimulatedHost original) {
+  private void runAndStopClone(SimulatedHost original, Runnable beforeHealing) {
     cluster.runFor(Duration.ofSeconds(2));
     SimulatedHost clone = cluster.startClone(original, original.getDisk().getImage().copy());
     cluster.isolateHost(original);
@@ -82,6 +98,7 @@ class FalseDataLossTest {
         Duration.ofSeconds(60));
     cluster.runFor(Duration.ofSeconds(5));
     clone.crash();
+    beforeHealing.run();
     cluster.getNetwork().heal();
     cluster.runFor(Duration.ofSeconds(20));
     cluster.waitUntilConverged();
