@@ -53,7 +53,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-46](ST-46.md) | A bad sector and a peer's refill wait for each other | fixed |
 | [ST-47](ST-47.md) | Two nodes with one bad sector each never repair them | fixed |
 | [ST-48](ST-48.md) | A bad sector that must be kept stops the refill of readable keys | fixed |
-| [ST-49](ST-49.md) | A skipped write returns after its partition has moved | open |
+| [ST-49](ST-49.md) | A skipped write returns after its partition has moved | fixed |
 | [ST-50](ST-50.md) | An unreadable directory of skipped segments prevents a start | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
@@ -131,8 +131,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-74](VE-74.md) | A retry of a preserved value got `SUPERSEDED` | fixed |
 | [VE-75](VE-75.md) | A new epoch just before its deadline failed a sequence check | fixed |
 | [VE-76](VE-76.md) | Reads omitted or removed a restart that repair would have kept | fixed |
-| [VE-77](VE-77.md) | An unacknowledged write removes a restart that got `OK` while a fallback is down | open |
-| [VE-78](VE-78.md) | Reads omit a restart until the one replica that preserves it is read | open |
+| [VE-77](VE-77.md) | An unacknowledged write removed a restart that got `OK` while a fallback was down | fixed |
+| [VE-78](VE-78.md) | Reads omit a restart until the one replica that preserves it is read | partly fixed |
+| [VE-79](VE-79.md) | A longer retry of a preserved value got `OK` and was not stored | fixed |
+| [VE-80](VE-80.md) | A returning node made reads show expired values again | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -165,8 +167,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
 | [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | fixed |
-| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed, with a known issue |
-| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed, with a known issue |
+| [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed |
+| [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed |
 | [BK-37](BK-37.md) | A restore during the upgrade from 0.3.0 deletes values | fixed |
 | [BK-38](BK-38.md) | `replication wait` succeeds for a standby that has lost its data | fixed |
 | [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed, with a known issue |
@@ -199,6 +201,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-66](BK-66.md) | A backup omits `HINTED` writes after one disk replacement | fixed |
 | [BK-67](BK-67.md) | An increment does not yield to clients | fixed |
 | [BK-68](BK-68.md) | After a disk replacement, one stopped node fails increments | fixed |
+| [BK-69](BK-69.md) | A link misses a rollback to snapshots from while its probe failed | fixed |
+| [BK-70](BK-70.md) | With `ttl.count_downtime=false`, an import outlives its expiry time by an outage | fixed |
+| [BK-71](BK-71.md) | After a retry in the standby, linked clusters show different timestamps | fixed |
+| [BK-72](BK-72.md) | A backup without cursors advises `--since` | fixed |
+| [BK-73](BK-73.md) | A full backup fails with the message of an expired increment | fixed |
+| [BK-74](BK-74.md) | A backup that was resumed after a reboot keeps replaced and deleted values | fixed |
+| [BK-75](BK-75.md) | A rollback by the length of an earlier clock step loses a restart | fixed |
+| [BK-76](BK-76.md) | After one node's fast clock, a restore removes a restart that followed a rollback | open, as a case of [BK-57](BK-57.md) |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
@@ -217,13 +227,16 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-16](FE-16.md) | One run of `weir bench` ended with 9,477 `FEED_GAP` | not reproduced |
 | [FE-17](FE-17.md) | The feed falls behind on overloaded nodes | fixed for links and increments, and open for consumers |
 | [FE-18](FE-18.md) | One frequently written key above 2 MiB stops the feed | fixed |
-| [FE-19](FE-19.md) | One refused write stops the feed and increments while two replicas are full | fixed, with a known issue |
+| [FE-19](FE-19.md) | One refused write stops the feed and increments while two replicas are full | fixed |
 | [FE-20](FE-20.md) | A frequently written key above 1 MiB limits the feed to one log entry a page | fixed |
 | [FE-21](FE-21.md) | A feed page of wide keys stops increments and links | fixed |
 | [FE-22](FE-22.md) | `weir changes` saves a cursor past lines that wait in a socket | fixed |
 | [FE-23](FE-23.md) | A restart of the geofence example raises false alerts | fixed |
 | [FE-24](FE-24.md) | During an upgrade, the Java client delivers expiring values without their expiry times | fixed |
 | [FE-25](FE-25.md) | `weir changes` appends to a partial line | fixed |
+| [FE-26](FE-26.md) | The feed's expiry time differs from the time at which reads hide the value | fixed for new entries; a known issue for those that precede the clock fault |
+| [FE-27](FE-27.md) | `weir changes` saves a cursor past lines that wait in a pseudo-terminal | documented limit |
+| [FE-28](FE-28.md) | A cursor expires after an undetected rollback of one replica and the later loss of another | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -289,6 +302,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-66](ME-66.md) | A forced removal discards both copies of a two-host cluster's writes | fixed |
 | [ME-67](ME-67.md) | One broken link between two hosts evicts a healthy node | fixed |
 | [ME-68](ME-68.md) | A node that reaches only the metadata leader is never restored | fixed |
+| [ME-69](ME-69.md) | A write ignores the copy of a node that has become a holder again | fixed |
+| [ME-70](ME-70.md) | After a partial reboot of one of two hosts, the other refuses every write | fixed |
+| [ME-71](ME-71.md) | A clone turns an earlier reboot into a false `DATA_LOSS` | partly fixed |
+| [ME-72](ME-72.md) | The reboot of an absent node prevents its own removal | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -341,7 +358,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-50](CL-50.md) | A plaintext client's password is in the log of a TLS node or proxy | fixed |
 | [CL-51](CL-51.md) | An empty password setting serves clients without a password | fixed |
 | [CL-52](CL-52.md) | One paused node fails writes of 1 MiB that have a writer | fixed |
-| [CL-53](CL-53.md) | Large reads through the proxy fail another client's small writes | fixed for writes. The reads are a [known issue](../../README.md#known-issues) |
+| [CL-53](CL-53.md) | Large reads through the proxy fail another client's small writes | fixed for writes; a known issue for the reads |
 | [CL-54](CL-54.md) | A STALE read fails behind another caller's write of that key | fixed |
 | [CL-55](CL-55.md) | Large writes make another connection's ordered pipeline fail | fixed |
 | [CL-56](CL-56.md) | Expensive reads delay other clients' writes | fixed |
@@ -361,7 +378,15 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-70](CL-70.md) | A resumed export mixes two clusters | fixed |
 | [CL-71](CL-71.md) | A proxy that is paused under load sends expired writes when it resumes | fixed |
 | [CL-72](CL-72.md) | `weir export` advises an option that it lacks | fixed |
-| [CL-73](CL-73.md) | A Java client that resumes from a long pause fails its new requests for 100 ms | open |
+| [CL-73](CL-73.md) | A Java client that resumes from a long pause fails its new requests for 100 ms | fixed for a pause that the client's clocks show |
+| [CL-74](CL-74.md) | A Java client's reads beyond the disks' capacity time out instead of being refused | open |
+| [CL-75](CL-75.md) | A paused proxy runs the writes that waited behind other commands | fixed |
+| [CL-76](CL-76.md) | A coordinator that resumes sends a write after its deadline | fixed |
+| [CL-77](CL-77.md) | A proxy reports `ok` while every node refuses its connections for writes | fixed |
+| [CL-78](CL-78.md) | `weir changes` advises a cursor that `--cursor-file` overrides | fixed |
+| [CL-79](CL-79.md) | A suspended `weir changes`, `weir scan` or `weir export` exits without a retry | fixed |
+| [CL-80](CL-80.md) | A node that shuts down sends no routing notice | fixed |
+| [CL-81](CL-81.md) | After one short pause, a distant Java client refuses reads for as long as its load lasts | fixed, by undoing its cause; no release had it |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
@@ -379,6 +404,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-15](TI-15.md) | Repair exceeds its 8 MiB per source with large keys | fixed |
 | [TI-16](TI-16.md) | A slow disk's backlog misses the convergence limit | partly fixed |
 | [TI-17](TI-17.md) | A Java client that is short of CPU time fails requests late | open |
+| [TI-18](TI-18.md) | Overloaded `KV.LOCALSEQ` requests all time out, so a convergence check misses its limit | fixed |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |
@@ -391,3 +417,4 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CK-10](CK-10.md) | CI repeats a reproducer whose cluster did not recover | fixed |
 | [CK-11](CK-11.md) | Two limits were lowered to fit new code | fixed |
 | [CK-12](CK-12.md) | Writes fail "always in the first removal" on a busy host | traced; the removal is not the cause, and the product is unchanged |
+| [CK-13](CK-13.md) | A reproducer repeats a write that is not safe to repeat | fixed |
