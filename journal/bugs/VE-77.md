@@ -26,6 +26,15 @@ A banned former holder needs evidence too, and has it for the stamps after its b
 | Use each member's delivery time of the watermark | It is a horizon, and waits for all owners, so one cut-off node stalls it. |
 | Count every reboot as a loss | That covers an undetected rollback, but each reboot of an isolated holder would lose restarts. |
 
+## An added node
+
+The independent tester of this fix (a model) added a node while the node with the marker was cut off, and stopped the added node. 100 of 100 keys lost sequence 1.
+A node that started empty vouched for no earlier stamp until all its peers had answered, and the cut-off one could not.
+
+An empty start is now checked like any other, against the positions that the source and the holders have heard ([VE-81](VE-81.md)). An added node has no earlier position.
+`restartSurvivesAnUnacknowledgedHintWhileAnAddedHolderIsDown` failed without that. The script is `added_node_loses_ok_restart.py`.
+By reading, an added node that fails before its first delivery record still lets the marker win, as the known issues state for any holder.
+
 ## What remains
 
 A retry changes nothing on a node that has the first attempt. Node S stores a delete alone, and holder H then reports its hints delivered. Both are cut off, and H fails.

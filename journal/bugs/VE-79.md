@@ -1,6 +1,6 @@
 # VE-79: A longer retry of a preserved value got `OK` and was not stored
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the independent core tester (a model). It came with the fix of [VE-74](VE-74.md); 0.4.0 answers `SUPERSEDED`.
 
@@ -12,7 +12,10 @@ Status: fixed
 Its marker keeps the copy's stamp, because a successor that was stamped before the retry must still replace it.
 
 A refusal of only the longer retries was rejected by reasoning: reads would show a write that got `SUPERSEDED`.
-By reading, a retry that only fallbacks store is not moved. The late marker replaces it, like any lower sequence that got `HINTED`, and the first attempt stays.
+
+## What remains
+
+A retry that only fallbacks store is not moved. The late marker replaces it, like any lower sequence that got `HINTED`, and the value expires with its first TTL. `LateMarkerTest.hintedRetryExtendsAPreservedValue` is expected to fail.
 
 **Tests.** The three longer cases of `LateMarkerTest.retryExtendsAPreservedValueOnlyWithALongerTtl` and `CopyMergerTest.successorThatPrecedesALongerRetryReplacesThePreservedValue` failed without the fix. The script is `longer_retry_of_preserved_value_is_lost.py`.
 

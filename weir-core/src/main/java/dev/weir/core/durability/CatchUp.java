@@ -252,6 +252,11 @@ public final class CatchUp {
     return positions;
   }
 
+  /** Returns the last position that each process of {@code peer} has reported to this node. */
+  public List<LogPosition> listReportedPositions(NodeId peer) {
+    return registry.listReportedPositions(peer);
+  }
+
   public IntactPeriod getIntactPeriod() {
     return intactPeriod;
   }

@@ -3,6 +3,7 @@ package dev.weir.core.durability;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.repair.sync.BlobWriter;
+import java.util.List;
 
 /**
  * Remembers when this node last lost data, in any partition and role. A catch-up does not end that
@@ -49,5 +50,10 @@ public final class IntactPeriod {
   /** Returns a stamp from which this node is not known to have lost a write that it stored. */
   public long getStartMs() {
     return diskCheck.isUnverified() ? Math.max(startMs, processStartMs) : startMs;
+  }
+
+  /** {@link #getStartMs} is wrong if one of these starts skips a position that a peer has heard. */
+  public List<RecoveredPositions.Start> listUncheckedStarts() {
+    return diskCheck.listUncheckedStarts();
   }
 }

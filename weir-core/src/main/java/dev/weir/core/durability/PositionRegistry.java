@@ -13,6 +13,7 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.store.LogPosition;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -153,6 +154,16 @@ final class PositionRegistry {
   List<LogPosition> listPositions(NodeId peer) {
     PositionSet known = predecessors.getOrDefault(peer.name(), PositionSet.EMPTY);
     return known.withPositions(Stream.ofNullable(findLatestPosition(peer)).toList()).positions();
+  }
+
+  /** Returns the last position that each process of {@code peer} has reported to this node. */
+  List<LogPosition> listReportedPositions(NodeId peer) {
+    History history = histories.get(peer.name());
+    return history == null
+        ? List.of()
+        : Stream.concat(Stream.of(history.latest(), history.previous()), history.earlier().stream())
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {

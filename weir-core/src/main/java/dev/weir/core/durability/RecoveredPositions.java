@@ -23,7 +23,7 @@ public record RecoveredPositions(
 
   /** The directory has no position between {@code recovered} and {@code incarnation}. */
   public record Start(LogPosition recovered, long incarnation) {
-    boolean skipsPosition(LogPosition position) {
+    public boolean skipsPosition(LogPosition position) {
       return position.compareTo(recovered) > 0 && position.incarnation() < incarnation;
     }
   }
@@ -162,6 +162,12 @@ public record RecoveredPositions(
                 streamRolledBackStarts()
                     .anyMatch(
                         it -> it.incarnation() > latestIncarnation && it.skipsPosition(position)));
+  }
+
+  /** Returns the starts that follow the last known rollback. */
+  List<Start> listStartsAfterRollbacks() {
+    int lastIndex = streamRolledBackStarts().mapToInt(starts::indexOf).max().orElse(-1);
+    return List.copyOf(starts.subList(lastIndex + 1, starts.size()));
   }
 
   private Stream<Start> streamRolledBackStarts() {

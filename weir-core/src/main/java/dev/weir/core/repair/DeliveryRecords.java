@@ -1,6 +1,8 @@
 package dev.weir.core.repair;
 
+import dev.weir.core.durability.CatchUp;
 import dev.weir.core.durability.IntactPeriod;
+import dev.weir.core.durability.RecoveredPositions.Start;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
@@ -11,6 +13,7 @@ import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.watermark.StampFloor;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.LogPosition;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,32 +28,55 @@ import org.jspecify.annotations.Nullable;
  * record outlasts that holder's outage or disk, and advances while the watermark stalls.
  *
  * <p>Invariant: each write that a holder acknowledged with a stamp in one of its {@link Period}s
- * has reached this replica or a quorum, in the partitions of that period.
+ * has reached this replica or a quorum, in the partitions of that period. The exception is a period
+ * with an unchecked start that was a rollback.
  *
  * <p>Thread ownership: the event loop.
  */
 final class DeliveryRecords {
-  /** The stamps from {@code startMs}, and below {@code endMs}. */
-  record Period(NodeId holder, long startMs, long endMs) {
+  /**
+   * The stamps from {@code startMs}, and below {@code endMs}.
+   *
+   * @param uncheckedStarts see {@link IntactPeriod#listUncheckedStarts}
+   */
+  record Period(NodeId holder, long startMs, long endMs, List<Start> uncheckedStarts) {
     boolean containsStamp(long stampMs) {
       return startMs <= stampMs && stampMs < endMs;
     }
+
+    /** Returns whether the holder had lost {@code reported}, and had not detected it. */
+    boolean skipsPosition(HolderPosition reported) {
+      return holder.equals(reported.holder())
+          && uncheckedStarts.stream().anyMatch(it -> it.skipsPosition(reported.position()));
+    }
   }
+
+  /** A durable position that {@code holder} has reported. */
+  record HolderPosition(NodeId holder, LogPosition position) {}
 
   /**
    * What one holder knows of a partition.
    *
-   * @param intactSinceMs see {@link IntactPeriod#getStartMs}
+   * @param intactPeriod the stamps that its own copy reflects
    * @param periods those of the other holders
+   * @param positions those that the other holders have reported to it
    */
-  record Knowledge(long intactSinceMs, long completeMs, List<Period> periods) {}
+  record Knowledge(
+      Period intactPeriod, long completeMs, List<Period> periods, List<HolderPosition> positions) {
+    /** Returns what is assumed of {@code holder} while a member runs an earlier release. */
+    static Knowledge assumeIntact(NodeId holder) {
+      return new Knowledge(
+          new Period(holder, 0, Long.MAX_VALUE, List.of()), 0, List.of(), List.of());
+    }
+  }
 
   /**
    * @param floorMs the sender refuses writes with a lower stamp
    * @param partitionBits the partitions that it does not own, and whose hints below {@code floorMs}
    *     are on a quorum
    */
-  record Report(long intactSinceMs, long floorMs, byte[] partitionBits) {}
+  record Report(
+      long intactSinceMs, List<Start> uncheckedStarts, long floorMs, byte[] partitionBits) {}
 
   record SavedPeriod(Period period, byte[] partitionBits) {}
 
@@ -89,6 +115,7 @@ final class DeliveryRecords {
 
   private final RepairContext context;
   private final Handoff handoff;
+  private final CatchUp catchUp;
   private final IntactPeriod intactPeriod;
   private final SyncCheck syncCheck;
   private final BlobWriter<Saved> blob;
@@ -101,14 +128,14 @@ final class DeliveryRecords {
   /** By holder: the report that waits for the syncs from it. */
   private final Map<NodeId, ReceivedReport> lastReports = new HashMap<>();
 
-  private Report report = new Report(0, 0, new byte[0]);
+  private Report report = new Report(0, List.of(), 0, new byte[0]);
   private boolean hasUnsavedChanges;
 
-  DeliveryRecords(
-      RepairContext context, Handoff handoff, IntactPeriod intactPeriod, SyncCheck syncCheck) {
+  DeliveryRecords(RepairContext context, Handoff handoff, CatchUp catchUp, SyncCheck syncCheck) {
     this.context = context;
     this.handoff = handoff;
-    this.intactPeriod = intactPeriod;
+    this.catchUp = catchUp;
+    this.intactPeriod = catchUp.getIntactPeriod();
     this.syncCheck = syncCheck;
     this.blob =
         new BlobWriter<>(context.node(), "delivery-records", Saved.class, this::createSaved);
@@ -135,12 +162,29 @@ final class DeliveryRecords {
 
   private Knowledge getKnowledge(int partitionIndex) {
     return new Knowledge(
-        intactPeriod.getStartMs(),
+        new Period(
+            context.node().selfId(),
+            intactPeriod.getStartMs(),
+            Long.MAX_VALUE,
+            intactPeriod.listUncheckedStarts()),
         context.partitions().getCompleteTimeMs(partitionIndex),
         partitionsByPeriod.entrySet().stream()
             .filter(it -> it.getValue().get(partitionIndex))
             .map(Map.Entry::getKey)
-            .toList());
+            .toList(),
+        listHolderPositions(partitionIndex));
+  }
+
+  private List<HolderPosition> listHolderPositions(int partitionIndex) {
+    ClusterView view = context.topology().getView();
+    return view == null
+        ? List.of()
+        : view.getHolders().getListedNodes(view.getPlacement(partitionIndex)).stream()
+            .flatMap(
+                holder ->
+                    catchUp.listReportedPositions(holder).stream()
+                        .map(it -> new HolderPosition(holder, it)))
+            .toList();
   }
 
   /** Updates this node's report, and requests those of the other holders. */
@@ -183,7 +227,11 @@ final class DeliveryRecords {
         delivered.set(index);
       }
     }
-    return new Report(intactPeriod.getStartMs(), floor.stampMs(), delivered.toByteArray());
+    return new Report(
+        intactPeriod.getStartMs(),
+        intactPeriod.listUncheckedStarts(),
+        floor.stampMs(),
+        delivered.toByteArray());
   }
 
   private Map<NodeId, BitSet> groupPartitionsByHolder(ClusterView view) {
@@ -219,13 +267,16 @@ final class DeliveryRecords {
         });
     if (context.node().stamps().hasHeardFromPeer()) {
       addPeriod(
-          new Period(holder, context.node().stamps().getMillis(), Long.MAX_VALUE), partitions);
+          new Period(holder, context.node().stamps().getMillis(), Long.MAX_VALUE, List.of()),
+          partitions);
     }
   }
 
   /** An equal start shows that the syncs since the last report have read the same disk. */
   private void recordReport(NodeId holder, BitSet partitions, Report received) {
-    var period = new Period(holder, received.intactSinceMs(), received.floorMs());
+    var period =
+        new Period(
+            holder, received.intactSinceMs(), received.floorMs(), received.uncheckedStarts());
     ReceivedReport last =
         lastReports.put(holder, new ReceivedReport(period, context.loop().getNanos()));
     if (last != null && last.period().startMs() == period.startMs()) {
@@ -233,7 +284,9 @@ final class DeliveryRecords {
       partitions.stream()
           .filter(index -> syncCheck.hasSyncedSince(index, holder, last.arrivalNanos()))
           .forEach(synced::set);
-      addPeriod(last.period(), synced);
+      addPeriod(
+          new Period(holder, period.startMs(), last.period().endMs(), period.uncheckedStarts()),
+          synced);
     }
     partitions.and(BitSet.valueOf(received.partitionBits()));
     addPeriod(period, partitions);

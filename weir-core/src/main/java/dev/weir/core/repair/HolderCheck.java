@@ -4,6 +4,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.repair.DeliveryRecords.Knowledge;
+import dev.weir.core.repair.DeliveryRecords.Period;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SourceClassifier;
 import dev.weir.core.replica.ReplicaProtocol;
@@ -21,8 +22,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Asks a partition's holders whether the markers with which the source of one batch would remove
@@ -30,9 +33,12 @@ import java.util.stream.Collectors;
  *
  * <p>Invariant: {@link Source#ONLY_HOLDER} needs a caught-up quorum without the source, no answer
  * with such a marker, and evidence about each other holder at the marker's stamp. That is its
- * answer from a disk that has lost nothing since, or one of its {@link DeliveryRecords}.
+ * answer from a disk that has lost nothing since, or one of its {@link DeliveryRecords}. Neither
+ * counts if the holder lacked a log position that it had reported to the source or to another
+ * holder.
  *
- * <p>A holder that does not answer is not asked again, so it delays the batch by one timeout.
+ * <p>A holder that does not answer is not asked again, so it delays the batch by one timeout. The
+ * batch fails if the source does not answer.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -47,7 +53,10 @@ final class HolderCheck implements SourceClassifier {
 
   private final List<NodeId> responsiveHolders;
 
-  /** It precedes every read of a state, which then reflects the writes that it covers. */
+  /**
+   * With the source's. It precedes every read of a state, which then reflects the writes that it
+   * covers.
+   */
   private final CompletableFuture<Map<NodeId, Knowledge>> knowledge;
 
   HolderCheck(RepairContext context, int partitionIndex, NodeId sourceId) {
@@ -66,9 +75,15 @@ final class HolderCheck implements SourceClassifier {
     knowledge =
         hasRecords
             ? callHolders(responsiveHolders, DeliveryRecords.GET_KNOWLEDGE, partitionIndex)
+                .thenCombine(
+                    rpc.call(sourceId, DeliveryRecords.GET_KNOWLEDGE, partitionIndex, TIMEOUT_MS),
+                    (ofHolders, ofSource) -> {
+                      Map<NodeId, Knowledge> all = new TreeMap<>(ofHolders);
+                      all.put(sourceId, ofSource);
+                      return all;
+                    })
             : CompletableFuture.completedFuture(
-                holders.stream()
-                    .collect(Collectors.toMap(it -> it, it -> new Knowledge(0, 0, List.of()))));
+                holders.stream().collect(Collectors.toMap(it -> it, Knowledge::assumeIntact)));
   }
 
   @Override
@@ -161,10 +176,18 @@ final class HolderCheck implements SourceClassifier {
 
     /** Returns whether the states reflect what {@code holder} acknowledged at {@code stampMs}. */
     private boolean hasEvidence(NodeId holder, long stampMs) {
-      return (states.containsKey(holder) && getKnowledge(holder).intactSinceMs() <= stampMs)
-          || states.keySet().stream()
-              .flatMap(node -> getKnowledge(node).periods().stream())
-              .anyMatch(it -> it.holder().equals(holder) && it.containsStamp(stampMs));
+      return states.keySet().stream()
+          .map(this::getKnowledge)
+          .flatMap(it -> Stream.concat(Stream.of(it.intactPeriod()), it.periods().stream()))
+          .anyMatch(
+              it ->
+                  it.holder().equals(holder) && it.containsStamp(stampMs) && !followsRollback(it));
+    }
+
+    private boolean followsRollback(Period period) {
+      return known.values().stream()
+          .flatMap(it -> it.positions().stream())
+          .anyMatch(period::skipsPosition);
     }
 
     private KeyState getState(NodeId node) {

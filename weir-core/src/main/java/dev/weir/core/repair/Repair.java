@@ -69,8 +69,7 @@ public final class Repair {
     inSyncReporter = new InSyncReporter(context, sync, catchUp);
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
-    deliveries =
-        new DeliveryRecords(context, handoff, catchUp.getIntactPeriod(), this::hasSyncedSince);
+    deliveries = new DeliveryRecords(context, handoff, catchUp, this::hasSyncedSince);
     manualRepair = new ManualRepair(context, sync);
     catchUpMeter = new CatchUpMeter(context, catchUp, exchange);
   }

@@ -9,6 +9,7 @@ import dev.weir.core.feed.ChangeQuery;
 import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
@@ -175,6 +176,76 @@ class EndedSequenceTest extends SingleKeyScenario {
     fixture.runSeconds(5);
 
     hintedDeleteRemovesTheRetryWhileOneOfItsHoldersIsDown();
+  }
+
+  /** The added node cannot hear from the isolated one, so its disk check does not finish. */
+  @Test
+  void restartSurvivesAnUnacknowledgedHintWhileAnAddedHolderIsDown() {
+    storeUnacknowledgedHint();
+    storeAfterEndedSequence(first, second, third);
+    SimulatedHost added = cluster.addHost();
+    cluster.isolateHost(fallback);
+    fixture.runSeconds(3);
+    cluster.callNode(
+        first, node -> node.getOperations().addNodes(List.of(added.getId()), /* dryRun= */ false));
+    fixture.runSeconds(20);
+    ClusterView view = first.getNode().getTopology().getView();
+    assertThat(view.getHolders().getListedNodes(view.getPlacement(fixture.getPartitionIndex(KEY))))
+        .contains(added.getId());
+    added.crash();
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false"})
+  void hintedDeleteRemovesTheRetryAfterARollbackThatOnlyItsOtherHolderCanDetect(
+      int startCount, boolean isDown) {
+    rollBackHolderOfHintedDelete(startCount, /* reportSeconds= */ 2);
+    if (isDown) {
+      otherFallback.crash();
+    }
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-81: the holder has reported no position that its snapshot lacks",
+      withExceptions = AssertionError.class)
+  void hintedDeleteRemovesTheRetryAfterARollbackThatNoPeerCanDetect() {
+    rollBackHolderOfHintedDelete(/* startCount= */ 1, /* reportSeconds= */ 0);
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  /** The holder fails {@code reportSeconds} after the delete, and rejoins without the source. */
+  private void rollBackHolderOfHintedDelete(int startCount, int reportSeconds) {
+    separateFallbacks();
+    fixture.runSeconds(4);
+    DiskImage oldImage = otherFallback.getDisk().getImage().copy();
+    assertThat(writeKey(fallback, "writer", 5, null, null, 0).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    fixture.runSeconds(reportSeconds);
+    otherFallback.cutPower();
+    otherFallback.replaceDisk(oldImage);
+    cluster.getNetwork().heal();
+    cluster.isolateHost(fallback);
+    otherFallback.start();
+    for (int i = 1; i < startCount; i++) {
+      fixture.runSeconds(3);
+      restartHost(otherFallback);
+    }
+    storeAfterEndedSequence(first, second, third);
   }
 
   /** That holder keeps hints for the isolated node, and its last report precedes the restart. */

@@ -316,6 +316,28 @@ class LateMarkerTest extends SingleKeyScenario {
     assertReplicasHold("writer:51");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "VE-79: the late marker covers a retry that arrives as a hint",
+      withExceptions = AssertionError.class)
+  void hintedRetryExtendsAPreservedValue() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    putSequence(second, 1, 30).getResult();
+    restored.replaceDisk(oldImage);
+    restored.start();
+    fixture.runSeconds(10);
+    cluster.waitUntilConverged();
+    assertThat(replicas).allMatch(it -> getState(it).vector().hasOrigins());
+    separateFallbacks();
+
+    assertThat(putSequence(restored, 1, 3_600).getResult()).isEqualTo(WriteOutcome.HINTED);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(60);
+
+    assertReplicasHold("writer:1", "writer:50");
+  }
+
   /** The third replica stores the lower sequence, and preserves it when the orphan arrives. */
   @Test
   void lowerSequenceIsNotSupersededWhileAReplicaLacksTheOrphan() {
