@@ -34,7 +34,7 @@ An older clone of the node also expires the cursor, as in seeds 900000117 and 90
 **Fix.** Only a process that counts for quorums proves the loss of a sole copy. Until then its answer counts as silence: the witness stays, and the resolved stamp does not clear its record.
 
 **The test was wrong in part.** It demanded no expiry for 5 s, but the clone counts after 4 s. It is then the node, with a rolled-back disk, and reads lack the write, so the cursor must expire.
-`cloneOfTheNodeWithASoleCopyExpiresNoCursorBeforeItCounts` failed before the fix, and also checks that the cursor continues with the original. `cloneOfTheNodeWithASoleCopyExpiresACursorOnceReadsLackTheWrite` checks the expiry.
+`cloneOfTheNodeWithASoleCopyExpiresNoCursorBeforeItCounts` failed before the fix, and also checks that the cursor continues with the original. `cloneOfTheNodeWithASoleCopyExpiresACursorOnceReadsLackTheWrite` checks the expiry, and that the clone counts at the first one. The independent tester (a model) had noticed that an expiry between 1.5 s and 4 s passed both.
 Seed 900000117 passes. In seed 900000483 the expiry is right: the clone itself had the sole copy, beside full disks, and stopped for good.
 The simulator's consumer overlooked that lost disk. It now accepts an expiry if a witness with a sole copy has the incarnation of a stopped clone, and another node's disk had refused writes.
 

@@ -554,14 +554,20 @@ class ChangeFeedTest {
   /** The clone is then the node, with a disk that was rolled back. */
   @Test
   void cloneOfTheNodeWithASoleCopyExpiresACursorOnceReadsLackTheWrite() {
-    startCloneOfSoleHolder();
+    SimulatedHost clone = startCloneOfSoleHolder();
     coordinator = fixture.second;
-    for (int attempt = 0; attempt < 20; attempt++) {
+    for (int attempt = 0; attempt < 100; attempt++) {
       Response<ChangeResult> response = cluster.waitForResponse(submitRead(0));
+      if (response.getErrorCode() == ErrorCode.CURSOREXPIRED) {
+        break;
+      }
       cursor = response.isSuccess() ? response.getResult().cursor() : cursor;
-      fixture.runSeconds(0.5);
+      fixture.runSeconds(0.1);
     }
 
+    assertThat(clone.getNode().getReplica().getQuorumEpoch(fixture.getPartitionIndex("k0")))
+        .as("the clone counts for quorums at the first expiry")
+        .isEqualTo(cluster.getPlacement("k0").epoch());
     assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
     assertThat(cluster.readValues(coordinator, "k0")).isEmpty();
   }
