@@ -17,6 +17,10 @@ A refusal of only the longer retries was rejected by reasoning: reads would show
 
 A retry that only fallbacks store is not moved. The late marker replaces it, like any lower sequence that got `HINTED`, and the value expires with its first TTL. `LateMarkerTest.hintedRetryExtendsAPreservedValue` is expected to fail.
 
+**Attempt, not kept.** `EntryFetcher.isMissing` and the repair path of `WriteRule` moved each version that expires after its preserved copy. That passed the test, also with a hint that waited 40 s.
+It failed on a key with three more values of 900 kB: `KeyTransfer` requests no value that the receiver covers. By reading, such a key then always counts as missing, which fails a verification.
+A complete fix must also move the retry in `PartRequest`, on the source. It changes every repair merge, and no tester had time for it.
+
 **Tests.** The three longer cases of `LateMarkerTest.retryExtendsAPreservedValueOnlyWithALongerTtl` and `CopyMergerTest.successorThatPrecedesALongerRetryReplacesThePreservedValue` failed without the fix. The script is `longer_retry_of_preserved_value_is_lost.py`.
 
 **Cost.** None. No format changes.
