@@ -24,13 +24,13 @@ def count_values(stage, port):
     return counts
 
 
-def restore_after_activation(cluster, backup_directory):
-    """`weir status --wait` would also wait for the repair of n2, so this repeats the refused restore instead."""
-    deadline = time.monotonic() + 30
-    while True:
-        exit_status, output = cluster.run_cli("n0", "restore", "--dir", backup_directory)
-        if "finish the upgrade" not in output or time.monotonic() > deadline:
-            return require_precondition(exit_status == 0, f"weir restore exited with {exit_status}: {output}")
+def restore_before_repair(cluster, backup_directory):
+    """A restore that precedes the end of the upgrade is refused. A second one would follow the repair of n2."""
+    exit_status, output = cluster.run_cli("n0", "restore", "--dir", backup_directory)
+    if "finish the upgrade" in output:
+        print(f"INCONCLUSIVE: {output}")
+        sys.exit(2)
+    require_precondition(exit_status == 0, f"weir restore exited with {exit_status}: {output}")
 
 
 def run_scenario():
@@ -65,7 +65,7 @@ def run_scenario():
         count_values("before the restore", port)
         if not HAS_FAST_CLOCK:
             cluster.start_nodes(names[2:])
-        restore_after_activation(cluster, backup_directory)
+        restore_before_repair(cluster, backup_directory)
         count_values("after the restore", port)
         cluster.run_cli("n0", "status", "--wait", "--timeout", 30)
         time.sleep(5)
