@@ -1,6 +1,6 @@
 # ME-71: A clone turns an earlier reboot into a false `DATA_LOSS`
 
-Status: partly fixed
+Status: open
 
 **Found by** seed 30005096 of the random simulation.
 
@@ -9,11 +9,9 @@ Status: partly fixed
 **Cause.** n3 learned of the clone's log position, which no start of its directory had skipped. Such a position counted against the start of the running process, because a lost disk may have had a fast clock.
 That made the reboot a rollback, and `LateRollbackDetector` reported the sync between n2 and n3 that it had remembered from then.
 
-**Fix.** Invariant: a start is a rollback only by a process that may have preceded the start's catch-up. A position counts against no start if three facts agree: its incarnation is later than that of the running process, the process has synced all its partitions,
+**Tried and undone (90415ddb).** Invariant: a start is a rollback only by a process that may have preceded the start's catch-up. A position counts against no start if three facts agree: its incarnation is later than that of the running process, the process has synced all its partitions,
 and the same process of the peer has since answered without that position. The copy still counts as lost from then on, and catches up again.
 
-Every other case keeps the report, since a missed `DATA_LOSS` is worse than a false one. So the false report remains if the peer that tells of the clone has restarted meanwhile, or if the clone starts within a second of the catch-up's end.
+The seed passed with it. But a lost disk that boots late gives the same three facts, and the rule then hid a real loss ([ME-73](ME-73.md)). A missed `DATA_LOSS` is worse than a false one.
 
-**Test.** `FalseDataLossTest.laterCloneDoesNotTurnARebootIntoARollback` fails without the fix. The seed passes. Its variant `…IfThePeersRestart` is the expected failure.
-
-**Cost.** None. The saved format is the same.
+**Tests.** Both `FalseDataLossTest.laterCloneDoesNotTurnARebootIntoARollback` tests are expected to fail. Seed 30005096 failed on a build without the rule.

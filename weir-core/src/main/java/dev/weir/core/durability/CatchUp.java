@@ -293,7 +293,6 @@ public final class CatchUp {
         && !mayOwnUnknownLostCopies()) {
       lossDetector.recordRecovery();
       lateRollbacks.recordRecovery();
-      diskCheck.recordRecovery();
       if (context.node().pendingBlobs().isEmpty()) {
         context.store().confirmRepair();
       }

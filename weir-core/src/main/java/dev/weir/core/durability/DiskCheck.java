@@ -64,9 +64,6 @@ final class DiskCheck {
   private boolean isRolledBack;
   private boolean isChecked;
 
-  /** When this process first had all its partitions synced. */
-  private @Nullable Long recoveredNanos;
-
   /**
    * {@code conflictListener} gets a peer that has heard from a later process with this node's name.
    * {@code suspensionListener} gets one whose clock has run while this host's stood still. {@code
@@ -121,34 +118,15 @@ final class DiskCheck {
     LogPosition lostPosition = lineage.lostPosition();
     if (lostPosition != null && !positions.hasRecordedLoss(lostPosition)) {
       newRollbackListener.run();
-      recordLostPositions(List.of(lostPosition), /* followsRecovery= */ false);
+      recordLostPositions(List.of(lostPosition));
     }
   }
 
-  private void recordLostPositions(List<LogPosition> lostPositions, boolean followsRecovery) {
+  private void recordLostPositions(List<LogPosition> lostPositions) {
     isRolledBack = true;
     rollbackListeners.forEach(Runnable::run);
-    positions = positions.withLostPositions(lostPositions, followsRecovery);
+    positions = positions.withLostPositions(lostPositions);
     blob.requestWrite();
-  }
-
-  /** Reports that every owned partition is synced. */
-  void recordRecovery() {
-    if (recoveredNanos == null) {
-      recoveredNanos = context.loop().getNanos();
-    }
-  }
-
-  /**
-   * Returns whether the process that sent {@code reply} has already answered a report from after
-   * this process's recovery. Any new position in {@code reply} was then reported after it too.
-   */
-  private boolean hasAnsweredSinceRecovery(NodeId peer, Reply reply) {
-    Reply previous = replies.get(peer);
-    return previous != null
-        && previous.time().incarnation() == reply.time().incarnation()
-        && recoveredNanos != null
-        && Objects.requireNonNull(leaseStartTimesNanos.get(peer)) - recoveredNanos >= 0;
   }
 
   /** Reports to the peers that have not answered this process recently. */
@@ -305,7 +283,6 @@ final class DiskCheck {
     if (suspensions.recordSample(peer, reply.time(), sentNanos, context.loop().getNanos())) {
       suspensionListener.accept(peer);
     }
-    boolean followsRecovery = hasAnsweredSinceRecovery(peer, reply);
     Reply previous = replies.put(peer, reply);
     if (previous == null) {
       maxFirstReplyViewEpoch = Math.max(maxFirstReplyViewEpoch, reply.viewEpoch());
@@ -333,7 +310,7 @@ final class DiskCheck {
       if (isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
         newRollbackListener.run();
       }
-      recordLostPositions(lostPositions, followsRecovery);
+      recordLostPositions(lostPositions);
     }
     RecoveredPositions ordered = positions.withReportOrder(history);
     if (!ordered.equals(positions)) {

@@ -31,8 +31,7 @@ public record RecoveredPositions(
   /**
    * A {@link LogPosition} that the directory lacks.
    *
-   * @param startIncarnation the first process of this directory after it, or {@code incarnation} if
-   *     it followed the running one; 0 from directory format 3
+   * @param startIncarnation the first process of this directory after it; 0 from directory format 3
    */
   public record LostPosition(long incarnation, long offset, long startIncarnation) {}
 
@@ -46,12 +45,7 @@ public record RecoveredPositions(
     return new RecoveredPositions(updated, lostPositions);
   }
 
-  /**
-   * A position that no start has skipped counts against the running process's start, since the
-   * clocks may have been wrong. If it also {@code followsRecovery} of that process, it belongs to a
-   * later copy of this directory, and shows no start to be a rollback.
-   */
-  RecoveredPositions withLostPositions(List<LogPosition> positions, boolean followsRecovery) {
+  RecoveredPositions withLostPositions(List<LogPosition> positions) {
     return new RecoveredPositions(
         starts,
         Stream.concat(
@@ -61,11 +55,7 @@ public record RecoveredPositions(
                             new LostPosition(
                                 it.incarnation(),
                                 it.offset(),
-                                findSkippingStart(it)
-                                    .orElse(
-                                        followsRecovery
-                                            ? it.incarnation()
-                                            : getCurrentIncarnation()))),
+                                findSkippingStart(it).orElse(getCurrentIncarnation()))),
                 lostPositions.stream())
             .limit(MAX_LIST_SIZE)
             .toList());

@@ -64,6 +64,7 @@ class FalseDataLossTest {
   }
 
   @Test
+  @ExpectedToFail("ME-71")
   void laterCloneDoesNotTurnARebootIntoARollback() {
     checkCloneAfterReboot(() -> {});
   }
