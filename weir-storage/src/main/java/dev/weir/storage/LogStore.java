@@ -489,6 +489,11 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean hasSkippedWrites() {
+    return skippedWrites.hasRecords();
+  }
+
+  @Override
   public void setLossRisks(Supplier<CompletableFuture<List<String>>> lossRisks) {
     badSectorCheck.setLossRisks(lossRisks);
   }

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -40,7 +41,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a retained segment is a hard link that no checkpoint lists, so no operation of the
  * store waits for it, and a failure to read it fails no start. The link is deleted only once the
- * sink has accepted all its writes. Used by the opening thread, and then by the event loop.
+ * sink has merged all its writes: an omitted one may be a last copy. Used by the opening thread,
+ * and then by the event loop.
  */
 final class SkippedWrites {
   private static final Logger LOG = LoggerFactory.getLogger(SkippedWrites.class);
@@ -75,6 +77,9 @@ final class SkippedWrites {
   private final List<Long> droppedDeltaAddresses = new ArrayList<>();
   private final List<StoredRun> droppedRuns = new ArrayList<>();
 
+  /** Includes the record of this start, and one for a directory that cannot be listed. */
+  private int recordCount;
+
   /** Blocks. Keeps new segments from reusing the ids of retained ones. */
   SkippedWrites(StoreResources resources, KeyIndex index) {
     this.resources = resources;
@@ -85,6 +90,7 @@ final class SkippedWrites {
     }
     try {
       earlierRecordFiles.addAll(listRecordFiles());
+      recordCount = earlierRecordFiles.size();
       for (int segmentId : listRetainedIds()) {
         if (Addresses.isRunSegment(segmentId)) {
           resources.runs.skipSegmentId(segmentId);
@@ -94,7 +100,12 @@ final class SkippedWrites {
       }
     } catch (IOException e) {
       LOG.warn("cannot list {}: {}", directory, e.toString());
+      recordCount++;
     }
+  }
+
+  boolean hasRecords() {
+    return recordCount > 0;
   }
 
   private List<Path> listRecordFiles() throws IOException {
@@ -161,6 +172,7 @@ final class SkippedWrites {
             ChecksummedFile.replaceContent(file, content);
             return file;
           });
+      recordCount++;
       LOG.error(
           "skipped blockCount={} unreadable blocks; a later start merges their writes from"
               + " segmentIds={} in {} if it can read them",
@@ -191,19 +203,35 @@ final class SkippedWrites {
   }
 
   private CompletableFuture<Void> offerRecord(Path file, SkippedWriteSink sink) {
+    var omittedCount = new AtomicLong();
     return resources
         .skippedWriteThread
         .call(() -> new SkippedWriteReader(resources, SkipRecord.readFile(file)))
         .thenCompose(
             reader ->
-                Futures.repeatUntilDone(resources.loop, () -> offerPage(reader, sink))
+                Futures.repeatUntilDone(resources.loop, () -> offerPage(reader, sink, omittedCount))
                     .whenComplete(
                         (unused, failure) -> resources.skippedWriteThread.execute(reader::close)))
-        .thenCompose(unused -> resources.skippedWriteThread.run(() -> deleteRecord(file)));
+        .thenCompose(unused -> finishRecord(file, omittedCount.get()));
+  }
+
+  private CompletableFuture<Void> finishRecord(Path file, long omittedCount) {
+    if (omittedCount == 0) {
+      return resources
+          .skippedWriteThread
+          .run(() -> deleteRecord(file))
+          .thenRun(() -> recordCount--);
+    }
+    LOG.warn(
+        "merged the writes that a replay had skipped, except omittedCount={} that the watermark may have passed; {} and its segments stay",
+        omittedCount,
+        file);
+    return completedFuture(null);
   }
 
   /** Returns whether {@code reader} had no further write. */
-  private CompletableFuture<Boolean> offerPage(SkippedWriteReader reader, SkippedWriteSink sink) {
+  private CompletableFuture<Boolean> offerPage(
+      SkippedWriteReader reader, SkippedWriteSink sink, AtomicLong omittedCount) {
     return resources
         .skippedWriteThread
         .call(reader::readPage)
@@ -221,7 +249,10 @@ final class SkippedWrites {
               }
               return Futures.awaitAll(
                       deltasByPartition.entrySet().stream()
-                          .map(it -> sink.mergeWrites(it.getKey(), it.getValue()))
+                          .map(
+                              it ->
+                                  sink.mergeWrites(it.getKey(), it.getValue())
+                                      .thenAccept(omittedCount::addAndGet))
                           .toList())
                   .thenApply(unused -> false);
             });

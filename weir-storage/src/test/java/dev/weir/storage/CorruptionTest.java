@@ -732,7 +732,9 @@ class CorruptionTest extends StoreTestBase {
     Path file = makeValueUnreadable(4);
     Path link = fixture.store.resources.files.getRetainedDirectory().resolve(file.getFileName());
     fixture.linkBadSectors();
+    assertThat(fixture.loop.get(fixture.store::hasSkippedWrites)).isFalse();
     fixture.restart();
+    assertThat(fixture.loop.get(fixture.store::hasSkippedWrites)).isTrue();
     fixture.writeKeys(5, 100, StoreTestBase::createFirstPut);
     fixture.loop.execute(fixture.store::confirmRepair);
     fixture.writeCheckpoint();
@@ -752,6 +754,7 @@ class CorruptionTest extends StoreTestBase {
 
     fixture.verifyKeys(4, 100, StoreTestBase::createFirstPut);
     assertThat(link).doesNotExist();
+    assertThat(fixture.loop.get(fixture.store::hasSkippedWrites)).isFalse();
     fixture.restartAfterPowerLoss();
     fixture.verifyKeys(4, 100, StoreTestBase::createFirstPut);
     fixture.verifySummary(0);
@@ -760,7 +763,7 @@ class CorruptionTest extends StoreTestBase {
   @Test
   void leavesTheMergeOfASkippedWriteToTheSink() throws IOException {
     Path link = skipBlockAndRemoveSegment();
-    fixture.skippedWriteSink = (partitionIndex, deltas) -> CompletableFuture.completedFuture(null);
+    fixture.skippedWriteSink = (partitionIndex, deltas) -> CompletableFuture.completedFuture(0);
     fixture.disk.badSectorOffsets.clear();
 
     fixture.restart();
@@ -768,6 +771,38 @@ class CorruptionTest extends StoreTestBase {
     assertThat(fixture.read(0, getKey(4))).isEqualTo(KeyState.EMPTY);
     assertThat(fixture.getStatus().corruptionCount()).isZero();
     assertThat(link).doesNotExist();
+  }
+
+  @Test
+  void keepsSkippedWriteThatTheSinkOmits() throws IOException {
+    Path link = skipBlockAndRemoveSegment();
+    fixture.skippedWriteSink =
+        (partitionIndex, deltas) -> CompletableFuture.completedFuture(deltas.size());
+    fixture.disk.badSectorOffsets.clear();
+
+    fixture.restart();
+
+    assertThat(link).exists();
+    assertThat(fixture.loop.get(fixture.store::hasSkippedWrites)).isTrue();
+  }
+
+  @Test
+  void offersSkippedWriteThroughTheStoreInterface() throws Exception {
+    skipBlockAndRemoveSegment();
+    fixture.skippedWriteSink = (partitionIndex, deltas) -> CompletableFuture.completedFuture(1);
+    fixture.disk.badSectorOffsets.clear();
+    fixture.restart();
+    var offered = new CompletableFuture<List<KeyEntry>>();
+
+    fixture.loop.execute(
+        () ->
+            fixture.store.offerSkippedWrites(
+                (partitionIndex, deltas) -> {
+                  offered.complete(deltas);
+                  return new CompletableFuture<>();
+                }));
+
+    assertThat(fixture.loop.call(() -> offered)).extracting(KeyEntry::key).contains(getKey(4));
   }
 
   @Test

@@ -98,10 +98,12 @@ final class StoreFixture implements AutoCloseable {
     loop.call(() -> store.skippedWrites.offerWrites(skippedWriteSink));
   }
 
-  private CompletableFuture<Void> mergeSkippedWrites(int partitionIndex, List<KeyEntry> deltas) {
+  private CompletableFuture<Integer> mergeSkippedWrites(int partitionIndex, List<KeyEntry> deltas) {
     var result = new CompletableFuture<ApplyResult>();
     store.applyRepairs(partitionIndex, deltas, Origin.REPAIR, result::complete);
-    return result.thenAccept(it -> assertThat(it).isEqualTo(ApplyResult.DURABLE));
+    return result
+        .thenAccept(it -> assertThat(it).isEqualTo(ApplyResult.DURABLE))
+        .thenApply(unused -> 0);
   }
 
   /** {@link FaultyDisk} goes by paths, so this repeats the bad sectors for their retained links. */

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 public interface SkippedWriteSink {
   /**
    * Completes when each of {@code deltas}, which have their values, is durable in the store or is
-   * no longer needed.
+   * omitted, because its successor may be forgotten. Returns the number of omitted deltas.
    */
-  CompletableFuture<Void> mergeWrites(int partitionIndex, List<KeyEntry> deltas);
+  CompletableFuture<Integer> mergeWrites(int partitionIndex, List<KeyEntry> deltas);
 }

@@ -371,6 +371,11 @@ public interface Store {
    */
   default void offerSkippedWrites(SkippedWriteSink sink) {}
 
+  /** Returns whether the store retains writes that a start has skipped and that are not merged. */
+  default boolean hasSkippedWrites() {
+    return false;
+  }
+
   /**
    * {@code lossRisks} lists the reasons why this store may hold the last copy of a write. It gives
    * up unreadable data while there is none.

@@ -23,6 +23,8 @@ public final class DiskImage {
   /** Whether the next recovery finds damage. */
   boolean isCorrupt;
 
+  boolean hasSkippedWrites;
+
   public DiskImage copy() {
     var copy = new DiskImage();
     partitions.forEach((index, states) -> copy.partitions.put(index, new TreeMap<>(states)));
@@ -32,7 +34,13 @@ public final class DiskImage {
     copy.position = position;
     copy.storeIdentity = storeIdentity;
     copy.isCorrupt = isCorrupt;
+    copy.hasSkippedWrites = hasSkippedWrites;
     return copy;
+  }
+
+  /** Sets the result of {@link MemoryStore#hasSkippedWrites}. The test supplies the writes. */
+  public void setSkippedWrites(boolean hasSkippedWrites) {
+    this.hasSkippedWrites = hasSkippedWrites;
   }
 
   public DiskImage withoutBlob(String name) {

@@ -452,6 +452,11 @@ public final class MemoryStore implements Store {
     skippedWriteSink = sink;
   }
 
+  @Override
+  public boolean hasSkippedWrites() {
+    return image.hasSkippedWrites;
+  }
+
   /** This store skips no write, so tests offer their own. */
   public SkippedWriteSink getSkippedWriteSink() {
     return Objects.requireNonNull(skippedWriteSink);

@@ -12,10 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store offers a write that an earlier start could not read. */
 class SkippedWriteTest extends SingleKeyScenario {
+  private static final int HINT_OFFER_MESSAGE_ID = 80;
+
   enum Holder {
     REPLICA,
     REPLICA_AFTER_LOSS,
@@ -31,10 +34,10 @@ class SkippedWriteTest extends SingleKeyScenario {
   void writeWhoseSuccessorIsForgottenDoesNotReturn(Holder holder) {
     KeyState skipped = writeAndForgetValue();
 
-    CompletableFuture<Void> merge = offerWrite(prepareHolder(holder), skipped);
+    CompletableFuture<Integer> merge = offerWrite(prepareHolder(holder), skipped);
 
     fixture.waitUntil(merge::isDone, TIMEOUT);
-    assertThat(merge).isCompleted();
+    assertThat(merge).isCompletedWithValue(1);
     assertReplicasHold();
   }
 
@@ -44,7 +47,7 @@ class SkippedWriteTest extends SingleKeyScenario {
     replicas.forEach(SimulatedHost::cutPower);
     SimulatedHost holder = prepareHolder(Holder.REPLICA_AFTER_LOSS);
 
-    CompletableFuture<Void> merge = offerWrite(holder, skipped);
+    CompletableFuture<Integer> merge = offerWrite(holder, skipped);
     fixture.runSeconds(20);
     assertThat(merge).isNotDone();
     replicas.forEach(SimulatedHost::start);
@@ -75,17 +78,78 @@ class SkippedWriteTest extends SingleKeyScenario {
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastCopyOfAHintedWriteReturnsWhileALossIsUnacknowledged(boolean isOnFallback) {
+    SimulatedHost fallback = fallbacks.get(0);
+    SimulatedHost holder = isOnFallback ? fallback : first;
+    KeyState skipped = writeValue(fallback);
+    fixture.runSeconds(60);
+    holder.replaceDisk(createDiskWithSkippedWrites());
+    (isOnFallback ? first : fallback).replaceDisk(new DiskImage());
+    startHosts(List.of(first, fallback));
+    fixture.runSeconds(60);
+    assertThat(listLostPartitions(third))
+        .isNotEmpty()
+        .doesNotContain(fixture.getPartitionIndex(KEY));
+    holder.cutPower();
+    holder.start();
+    fixture.runSeconds(60);
+
+    assertWriteReturns(holder, skipped);
+
+    holder.getDisk().getImage().setSkippedWrites(false);
+    waitUntilWatermarkPassesNow();
+  }
+
+  @Test
+  void skippedWritesStopNoWatermarkAfterTheAcknowledgement() {
+    first.replaceDisk(createDiskWithSkippedWrites());
+    fallbacks.get(0).replaceDisk(new DiskImage());
+    startHosts(List.of(first, fallbacks.get(0)));
+    assertThat(listLostPartitions(third)).isNotEmpty();
+
+    cluster.callNode(third, node -> node.getAdmin().acknowledgeDataLoss());
+
+    waitUntilWatermarkPassesNow();
+  }
+
+  @Test
+  void skippedWritesStopNoWatermarkWithoutALoss() {
+    first.replaceDisk(createDiskWithSkippedWrites());
+    startHosts(List.of(first));
+
+    waitUntilWatermarkPassesNow();
+  }
+
   @Test
   @ExpectedToFail("ST-33: no DATA_LOSS keeps the watermark from passing a lost HINTED write")
   void lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt() {
     SimulatedHost fallback = fallbacks.get(0);
-    KeyState skipped = writeAndLoseDisks(fallback);
-    waitUntilWatermarkPassesNow();
+    KeyState skipped = writeValue(fallback);
+    dropMessages(HINT_OFFER_MESSAGE_ID);
+    first.replaceDisk(createDiskWithSkippedWrites());
+    startHosts(List.of(first));
+    fixture.runSeconds(10);
+    fallback.replaceDisk(new DiskImage());
+    dropMessages();
+    startHosts(List.of(fallback));
+    fixture.runSeconds(60);
 
-    CompletableFuture<Void> merge = offerWrite(first, skipped);
+    assertWriteReturns(first, skipped);
+  }
 
+  private void assertWriteReturns(SimulatedHost holder, KeyState skipped) {
+    CompletableFuture<Integer> merge = offerWrite(holder, skipped);
     fixture.waitUntil(merge::isDone, TIMEOUT);
     assertReplicasHold("writer:1");
+    assertThat(merge).isCompletedWithValue(0);
+  }
+
+  private static DiskImage createDiskWithSkippedWrites() {
+    var image = new DiskImage();
+    image.setSkippedWrites(true);
+    return image;
   }
 
   private KeyState writeAndForgetValue() {
@@ -98,7 +162,10 @@ class SkippedWriteTest extends SingleKeyScenario {
   }
 
   private KeyState writeAndLoseValue() {
-    KeyState state = writeAndLoseDisks(second);
+    KeyState state = writeValue(second);
+    List<SimulatedHost> holders = List.of(first, second);
+    holders.forEach(holder -> holder.replaceDisk(new DiskImage()));
+    startHosts(holders);
     fixture.runSeconds(60);
     assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
     assertThat(cluster.readValues(third, KEY)).isEmpty();
@@ -106,18 +173,18 @@ class SkippedWriteTest extends SingleKeyScenario {
   }
 
   /** Returns a write that {@link #first} and {@code otherHolder} have acknowledged. */
-  private KeyState writeAndLoseDisks(SimulatedHost otherHolder) {
-    List<SimulatedHost> holders = List.of(first, otherHolder);
+  private KeyState writeValue(SimulatedHost otherHolder) {
     waitUntilWatermarkPassesNow();
     fixture.runSeconds(7);
-    separateHosts(holders);
+    separateHosts(List.of(first, otherHolder));
     putSequence(first, 1, 0).getResult();
-    KeyState state = getState(first);
-    holders.forEach(holder -> holder.replaceDisk(new DiskImage()));
+    return getState(first);
+  }
+
+  private void startHosts(List<SimulatedHost> hosts) {
     cluster.getNetwork().heal();
-    holders.forEach(SimulatedHost::start);
+    hosts.forEach(SimulatedHost::start);
     fixture.waitUntilCaughtUp();
-    return state;
   }
 
   private SimulatedHost prepareHolder(Holder holder) {
@@ -128,7 +195,7 @@ class SkippedWriteTest extends SingleKeyScenario {
     return holder == Holder.FALLBACK ? fallbacks.get(0) : first;
   }
 
-  private CompletableFuture<Void> offerWrite(SimulatedHost host, KeyState skipped) {
+  private CompletableFuture<Integer> offerWrite(SimulatedHost host, KeyState skipped) {
     List<KeyEntry> deltas = List.of(new KeyEntry(Key.of(KEY), skipped));
     return cluster.submitCall(
         host,

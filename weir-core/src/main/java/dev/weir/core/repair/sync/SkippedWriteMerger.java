@@ -11,6 +11,7 @@ import dev.weir.core.version.Key;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: a write is merged only if no answering replica of its partition is complete to its
  * horizon, and one of them is caught up. No watermark has then passed it, so its successor is not
  * forgotten. This node's own watermark proves nothing: it is 0 for a hint, after a transfer and
- * after a loss. No complete time passes a lost write before the operator acknowledges the loss.
+ * after a loss. No complete time passes a skipped write before the operator acknowledges a loss
+ * that this node has recorded.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -43,21 +45,28 @@ public final class SkippedWriteMerger implements SkippedWriteSink {
 
   /** Retries until it succeeds. */
   @Override
-  public CompletableFuture<Void> mergeWrites(int partitionIndex, List<KeyEntry> deltas) {
+  public CompletableFuture<Integer> mergeWrites(int partitionIndex, List<KeyEntry> deltas) {
+    var omittedCount = new AtomicInteger();
     return Futures.forEachItem(
-        context.loop(),
-        EntryFetcher.splitIntoPages(deltas),
-        1,
-        page -> Futures.repeatUntilDone(context.loop(), () -> tryMergePage(partitionIndex, page)));
+            context.loop(),
+            EntryFetcher.splitIntoPages(deltas),
+            1,
+            page ->
+                Futures.repeatUntilDone(
+                    context.loop(), () -> tryMergePage(partitionIndex, page, omittedCount)))
+        .thenApply(unused -> omittedCount.get());
   }
 
-  private CompletableFuture<Boolean> tryMergePage(int partitionIndex, List<KeyEntry> page) {
+  private CompletableFuture<Boolean> tryMergePage(
+      int partitionIndex, List<KeyEntry> page, AtomicInteger omittedCount) {
     return Futures.startAction(() -> queryCompleteTimeMs(partitionIndex, page.get(0).key()))
         .thenCompose(
-            completeMs ->
-                sync.applyOwnEntries(
-                    partitionIndex,
-                    page.stream().filter(delta -> getHorizonMs(delta) >= completeMs).toList()))
+            completeMs -> {
+              List<KeyEntry> merged =
+                  page.stream().filter(delta -> getHorizonMs(delta) >= completeMs).toList();
+              return sync.applyOwnEntries(partitionIndex, merged)
+                  .thenRun(() -> omittedCount.addAndGet(page.size() - merged.size()));
+            })
         .thenApply(unused -> true)
         .exceptionallyCompose(
             failure -> {

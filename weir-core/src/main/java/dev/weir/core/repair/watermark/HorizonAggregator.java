@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class HorizonAggregator {
   private final Store store;
   private final StampClock stamps;
   private final Handoff handoff;
+  private final BooleanSupplier mayHoldSkippedLastCopy;
   private final Map<NodeId, Report> childReports = new HashMap<>();
   private @Nullable HorizonTree cachedTree;
   private @Nullable Floors clusterFloors;
@@ -65,11 +67,13 @@ final class HorizonAggregator {
   private boolean isSaving;
   private boolean isReporting;
 
-  HorizonAggregator(RepairContext context, Handoff handoff) {
+  HorizonAggregator(
+      RepairContext context, Handoff handoff, BooleanSupplier mayHoldSkippedLastCopy) {
     this.context = context;
     this.store = context.store();
     this.stamps = context.node().stamps();
     this.handoff = handoff;
+    this.mayHoldSkippedLastCopy = mayHoldSkippedLastCopy;
     this.holds = new CollectionHolds(context.loop());
   }
 
@@ -155,7 +159,7 @@ final class HorizonAggregator {
 
   /** A transfer target's data is exempt, because no watermark advances during a transfer. */
   private void awaitDelivery(long horizonFloorMs) {
-    if (isAwaitingDelivery || holds.hasHold()) {
+    if (isAwaitingDelivery || holds.hasHold() || mayHoldSkippedLastCopy.getAsBoolean()) {
       return;
     }
     isAwaitingDelivery = true;

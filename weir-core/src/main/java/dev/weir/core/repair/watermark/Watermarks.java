@@ -82,7 +82,7 @@ public final class Watermarks {
     this.partitions = context.partitions();
     this.sync = sync;
     this.catchUp = catchUp;
-    this.aggregator = new HorizonAggregator(context, handoff);
+    this.aggregator = new HorizonAggregator(context, handoff, this::mayHoldSkippedLastCopy);
     this.roundIntervalMs =
         Math.max(MIN_ROUND_INTERVAL_MS, Math.min(MAX_ROUND_INTERVAL_MS, graceMs / 20));
     this.stepMs = (graceMs / 4) & -HashTree.BUCKET_WIDTH_MS;
@@ -119,6 +119,19 @@ public final class Watermarks {
     } else {
       context.loop().scheduleMillis(CLOCK_POLL_INTERVAL_MS, this::raiseFirstWriteHorizon);
     }
+  }
+
+  /**
+   * A skipped write can be the last copy of a {@code HINTED} write of any partition, so it counts
+   * as an undelivered hint while this node has an unacknowledged data loss, or may still find one.
+   * A replica has the loss records of a partition once it is caught up.
+   */
+  private boolean mayHoldSkippedLastCopy() {
+    return context.store().hasSkippedWrites()
+        && (catchUp.hasOpenLoss()
+            || context.getOwnedPartitions().stream()
+                .filter(index -> context.getPlacement(index).isReplica(context.node().selfId()))
+                .anyMatch(index -> !catchUp.isCaughtUp(index)));
   }
 
   public CollectionHolds getHolds() {
