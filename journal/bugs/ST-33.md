@@ -56,9 +56,28 @@ The store still drops the entries at once, so no checkpoint waits. They return a
 `RunFaultTest.keepsRunThatIsUnreadableDuringWholeStart`, `RunShippingTest.keepsImportedRunWhoseRecordIsUnreadableDuringWholeStart` and `keepsImportedRunThatIsUnreadableDuringWholeStart`, and all 5 cases of `BulkWritesTest.keepsValuesWhoseRecordsAreUnreadableDuringWholeStart` failed before.
 `RunFaultTest.keepsSkippedRunAfterItsSegmentsAreFreed` covers the links. On real processes, `unreadable_run_at_start_loses_last_copies.py` lost all 4,900 keys before, and passes (1 run each).
 
-*What remains.* The loss of both disks of a `HINTED` write raises no `DATA_LOSS`, so the watermark passes its last copy after about the grace period. `SkippedWriteTest.lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt` is the expected failure.
+*Skipped `HINTED` writes.* The independent tester of the fix of ST-49 (a model) let two of five nodes skip the same writes, with a grace period of 5 s. When one could read them again, its 110 `OK` writes returned, and none of its 190 `HINTED` ones, in 2 of 2 runs.
+A `DATA_LOSS` stopped only the partitions that both nodes replicate. The complete times of the others passed the writes, so the merge omitted them and deleted the files.
+
+Invariant: a skipped write counts as an undelivered hint while its node has an unacknowledged loss, or has not caught up and may still find one. The node's delivered floor then stands still, as under a restore, and so does every complete time.
+The merge rule is unchanged, so ST-49 stays fixed. A record with an omitted write now keeps its files, and the log gives their number.
+
+| Option that was not built | Why not |
+|---|---|
+| Ignore a complete time that advanced while two nodes had lost data | The successors are forgotten by then, which is ST-49. A write also does not name its second holder. |
+| Stop all watermarks for every `DATA_LOSS` | It costs collection in clusters that have no skipped write to recover. |
+| Stop them for every skipped write | One bad sector would stop all collection, without a health check that names it. |
+
+Both cases of `SkippedWriteTest.lastCopyOfAHintedWriteReturnsWhileALossIsUnacknowledged` fail without the hold, and also if it starts only with the loss record. `CorruptionTest.keepsSkippedWriteThatTheSinkOmits` fails if the files are deleted.
+The tester's script, both cases of `watermark_passes_skipped_hinted_writes.py` and the script of ST-49 passed (1 run each).
+The cost is that no partition collects metadata during such a catch-up or until the acknowledgement, and that files with omitted writes stay until the operator deletes them. Each start reads them again.
+
+*The procedure.* The documents allowed the disk's replacement after the log line of the merge. The same tester lost 1,000 of 1,000 keys that way in 2 of 2 runs, since the second copy took another 2.7 s.
+The procedure now waits for `weir repair verify`. `disk_replacement_after_skipped_write_merge.py` follows it, and passed (1 run).
+
+*What remains.* Two faults raise no `DATA_LOSS` if the nodes share no partition, or if the first has caught up before the second fails. The watermark then passes the last copy of a `HINTED` write after about the grace period. `SkippedWriteTest.lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt` is the expected failure.
 The replicas then have no trace of the key, as when the other holder has delivered the write and its successor is forgotten. Merging would be right in the first history, which needs two disk faults, and ST-49 in the second, which needs one.
-A durable record of lost fallbacks could tell them apart, and was not tried.
+The files stay, but no command merges them. A durable record of lost fallbacks could raise a `DATA_LOSS` for these cases, and was not tried.
 
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
 `RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.

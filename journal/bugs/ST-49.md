@@ -25,5 +25,5 @@ The remaining writes take the path of fetched ones, with its check for late mark
 **Tests.** `SkippedWriteTest.writeWhoseSuccessorIsForgottenDoesNotReturn` fails for the fallback if the store's watermark is the cutoff. `mergeWaitsForACaughtUpReplica` fails if any answer suffices.
 They replace `CorruptionTest.ignoresSkippedWriteBelowTheWatermark`. `CorruptionTest.blockThatNeverRecoversMakesNoLaterStartReportALoss` failed before the fix. `skipped_write_returns_after_partition_move.py` passed (1 run).
 
-**Cost.** A recovered write appears shortly after the start, and not while no replica of its partition is caught up. A skipped hint is now dropped once the watermark has passed it, even if it is a last copy ([ST-33](ST-33.md)). 0.4.0 dropped it at once.
+**Cost.** A recovered write appears shortly after the start, and not while no replica of its partition is caught up. A skipped hint is now omitted once the watermark has passed it, even if it is a last copy whose loss is undetected ([ST-33](ST-33.md)). 0.4.0 dropped it at once.
 A watermark that passes both the write and its successor's period between the query and the hint's delivery would still revive it. That needs the end of a long stall within those seconds, and was not tested.

@@ -28,7 +28,8 @@ DESTROYS_DISK = "--destroy-disk" in sys.argv
 
 
 def run_scenario():
-    with Cluster(["storage.read_error_timeout_ms=1000", *([] if IS_CONTROL else ["tombstone.grace_ms=5000"])]) as cluster:
+    grace_settings = [] if IS_CONTROL else ["tombstone.grace_ms=5000"]
+    with Cluster(["storage.read_error_timeout_ms=1000", *grace_settings]) as cluster:
         bad_ranges = {name: BadRange(cluster, name) for name in (["n0"] if DESTROYS_DISK else ["n0", "n1"])}
         settings = cluster.settings
         cluster.settings = [*settings, "storage.checkpoint_interval_ms=3600000"]

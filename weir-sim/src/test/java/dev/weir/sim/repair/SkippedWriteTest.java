@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store offers a write that an earlier start could not read. */
 class SkippedWriteTest extends SingleKeyScenario {
+  private static final int DESCRIBE_MESSAGE_ID = 50;
   private static final int HINT_OFFER_MESSAGE_ID = 80;
 
   enum Holder {
@@ -87,7 +88,11 @@ class SkippedWriteTest extends SingleKeyScenario {
     fixture.runSeconds(60);
     holder.replaceDisk(createDiskWithSkippedWrites());
     (isOnFallback ? first : fallback).replaceDisk(new DiskImage());
-    startHosts(List.of(first, fallback));
+    cluster.getNetwork().heal();
+    dropMessages(DESCRIBE_MESSAGE_ID); // Delays the detection of the loss.
+    List.of(first, fallback).forEach(SimulatedHost::start);
+    fixture.runSeconds(30);
+    cluster.getNetwork().heal();
     fixture.runSeconds(60);
     assertThat(listLostPartitions(third))
         .isNotEmpty()
@@ -127,12 +132,13 @@ class SkippedWriteTest extends SingleKeyScenario {
   void lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt() {
     SimulatedHost fallback = fallbacks.get(0);
     KeyState skipped = writeValue(fallback);
-    dropMessages(HINT_OFFER_MESSAGE_ID);
     first.replaceDisk(createDiskWithSkippedWrites());
-    startHosts(List.of(first));
+    cluster.getNetwork().heal();
+    dropMessages(HINT_OFFER_MESSAGE_ID);
+    first.start();
+    fixture.waitUntilCaughtUp();
     fixture.runSeconds(10);
     fallback.replaceDisk(new DiskImage());
-    dropMessages();
     startHosts(List.of(fallback));
     fixture.runSeconds(60);
 
