@@ -135,3 +135,20 @@ In 1,677 of 545,851 checks of those 233 seeds, the wider excuse still exceeded b
 
 `HealthHistory`, `HttpConnectionTest` and `WorkingNodeTest` are stricter. `holders.pml` has a separate assertion for bans, and its earlier searches keep theirs.
 `RestartedWriterTest`, `SlowWitnessTest`, `ExamplesIT`, `FakeNode`, `DiscardServer` and the other scripts keep their assertions.
+
+## The changes since c2f41e67
+
+The independent testers of each group of fixes (models) reviewed these by reading.
+
+| Check | Verdict |
+|---|---|
+| Two reproducers' repeated writes ([CK-13](bugs/CK-13.md)) | As strict for their bugs. An `UNAVAILABLE` attempt excuses one sibling with its key and value, and never the backup's value. |
+| `restore_destroys_rewritten_sequence.py` | It repeated a restore that was refused during the upgrade. That was weaker: in a trial, the stale replica was repaired before the second restore. Such a run is now inconclusive. |
+| FE-19's clone test | Splitting it is justified, but it accepted a premature expiry. It now requires the clone to count at the first expiry. |
+| `RestartedWriterTest` | It had lost the clock step without a record. The case is back. |
+| ST-49's watermark test | Stricter on the rule. `LogStore.offerSkippedWrites` had lost its test and has one again. The boundary of 1 ms has none. |
+| Two `CorruptionTest` cases | They no longer require a reported loss at the start that merges. That is the intended change, and their checks of the data remain. |
+| CL-53's expected failure | Its replacement was weaker. It is back, with the undoing of that fix ([CL-81](bugs/CL-81.md)). |
+| `FeedConsumer` | Its excuse for a stopped clone was too wide, since a clone inherits the original's record of a sole copy. |
+| `CopyMergerTest`, `EndedSequenceTest`, `LaggingStampTest`, `FrameFuzzTest`, `BackupFaultTest`, the cases of CL-73 and ST-49 | Stricter |
+| `HostIdentityTest`, `ProxyTest`, `StoreFixture`, `FaultyDisk`, `CompletenessTest` | As strict |
