@@ -85,6 +85,27 @@ class MissedRetryTest extends SingleKeyScenario {
         .isEmpty();
   }
 
+  /** The permanent marker makes collection keep the key's last version, the expired value. */
+  @Test
+  void tombstoneThatOnlyTheSlowestReplicaStillHoldsPassesTheVerification() {
+    putSequence(first, 1, 0).getResult();
+    writeKey(first, null, 0, null, readContext(first), 0).getResult();
+    putSequence(first, 2, 1).getResult();
+    fixture.runSeconds(2);
+    KeyState uncollected = getState(third);
+    long boundMs =
+        uncollected.versions().stream().mapToLong(uncollected::getBoundMs).max().orElseThrow();
+    fixture.disableExchange();
+    cluster.callNode(
+        first,
+        node -> first.getStore().setWatermarkMs(fixture.getPartitionIndex(KEY), boundMs + 1));
+    fixture.waitUntil(() -> getState(first).versions().size() == 1, TIMEOUT);
+
+    assertThat(cluster.callNode(first, node -> node.getRepair().verifyReplicas()).failures())
+        .isEmpty();
+    assertThat(getState(third).versions()).hasSize(2);
+  }
+
   private void runWithoutThirdReplica(Runnable write) {
     third.crash();
     write.run();

@@ -8,6 +8,7 @@ import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** One {@link PartitionSync#verifyAgainst}. It changes nothing. */
 final class VerifyRun {
@@ -90,14 +91,17 @@ final class VerifyRun {
   /**
    * No read shows a value whose bound the watermark has passed. Each store collects it once its own
    * uptime has measured the TTL, so the replicas do that at different times.
+   *
+   * <p>Such values are removed after the collection, which must keep the same last version as a
+   * store's. They enter it as expired, so that they do not limit its watermark.
    */
   private KeyState collectState(KeyState state) {
     long watermarkMs = session.context.store().getWatermarkMs(session.target.partitionIndex());
-    return fetcher.collectState(
-        session.target,
-        state.retainVersions(
-            version ->
-                version.expiresAtMs() == Version.NEVER_EXPIRES
-                    || state.getBoundMs(version) >= watermarkMs));
+    Predicate<Version> isPassed =
+        version ->
+            version.expiresAtMs() != Version.NEVER_EXPIRES
+                && state.getBoundMs(version) < watermarkMs;
+    KeyState expired = state.mapVersions(it -> isPassed.test(it) ? it.toExpired() : it);
+    return fetcher.collectState(session.target, expired).retainVersions(isPassed.negate());
   }
 }
