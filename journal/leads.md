@@ -51,8 +51,8 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - One range read of 0.4.0's Java client timed out during a cold ramp, with no fault. It was not repeated.
 - While the only upgraded node is down, a new client's feed is `UNAVAILABLE` although two old nodes have a quorum. [FE-24](bugs/FE-24.md) names that cost, and `docs/change-feed.md` only implies it.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
-- After rollbacks of all disks of two linked clusters, with restores into both, `weir repair verify` once failed on a `HEALTHY` cluster: two replicas lacked a write of the third, about a minute after the load had stopped. The data was not kept, and that cluster was not verified again. Two later runs passed.
-  The same run's restored chain had one replaced value whose successor had expired, which the first [limit of backups](../docs/backup.md#limits) may cover.
+- After rollbacks of all disks of two linked clusters, with restores into both, `weir repair verify` once failed on a `HEALTHY` cluster: two replicas lacked a write of the third, about a minute after the load had stopped. The data was not kept, and that cluster was not verified again. Two later runs passed. [VE-82](bugs/VE-82.md) would explain it.
+  The same run's restored chain had one replaced value whose successor had expired, as in [BK-78](bugs/BK-78.md).
 - In two such runs, 3 keys had different expiry times in the two clusters. Each had a retry in the cluster that was rolled back or lost disks between the attempts, and the other cluster showed the first attempt.
 - Read errors for 4 s on 2% of a node's reads made it absent for over 15 s, so it was restored. The default timeout would hide that.
 - During additions and removals, an HTTP write to a leaving node got `UNAVAILABLE` for too few copies, and a lower sequence through the proxy got an unknown outcome. Neither was traced.
@@ -62,3 +62,7 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - By reading, after [VE-80](bugs/VE-80.md), two nodes that return together and take a write first may give their old writes the whole jump as a lag. A reboot may also add a middle timeline's lag twice.
 - By reading, `LateMarkers.moveRetry` drops a retry's context ([VE-79](bugs/VE-79.md)).
 - By reading, `IntactPeriod` starts at 0 after an upgrade, also on a node that lost its disk under 0.4.0 ([VE-77](bugs/VE-77.md)).
+- [BK-74](bugs/BK-74.md) was not tried on real processes with a forward clock step during a backup, a resumed increment or a link.
+- One tester only read the fixes for the rollbacks of [BK-36](bugs/BK-36.md) and [BK-69](bugs/BK-69.md), and for [BK-71](bugs/BK-71.md). A probe that misses one replica of a page just before a rollback of all disks may not expire.
+- By reading, `HistoryCheck.checkFormerHolder` drops the record of a sole holder that loses its disk and its partition before the cursor's next page.
+- After the loss of a sole copy, an increment fails with "no longer retains all changes", which does not name the cause.

@@ -430,6 +430,12 @@ class RestartedWriterTest {
   void backupThatWasResumedAfterOutageRevivesNoSequence(boolean isDeleted, boolean isNewestFirst) {
     BackupSource start = primary.createBackup().source;
     primary.advanceOutage();
+
+    assertResumedBackupRevivesNoSequence(start, isDeleted, isNewestFirst);
+  }
+
+  private void assertResumedBackupRevivesNoSequence(
+      BackupSource start, boolean isDeleted, boolean isNewestFirst) {
     primary.writeSequence(1, NO_TTL);
     Backup other = primary.createBackup();
     primary.writeSequence(2, NO_TTL);
@@ -442,6 +448,34 @@ class RestartedWriterTest {
     standby.restoreBackup(isNewestFirst ? other : resumed);
 
     assertThat(standby.readSequences()).isEqualTo(isDeleted ? List.of() : List.of(2L));
+  }
+
+  /** The writes after the rollback have lower stamps than the start of the resumed backup. */
+  @Test
+  @ExpectedToFail("BK-77: the same states follow from a write under fast wall clocks")
+  void backupThatWasResumedAfterRollbackRevivesNoSequence() {
+    BackupSource start = primary.createBackup().source;
+    primary.offsetMs -= TTL_MS;
+
+    assertResumedBackupRevivesNoSequence(start, /* isDeleted= */ false, /* isNewestFirst= */ true);
+  }
+
+  @Test
+  void restartAfterRollbackSurvivesSequenceThatWasWrittenUnderFastClocks() {
+    wallMs += 6 * TTL_MS;
+    primary.offsetMs -= 6 * TTL_MS;
+    primary.writeSequence(100, NO_TTL);
+    wallMs -= 6 * TTL_MS;
+    primary.offsetMs += 6 * TTL_MS;
+    wallMs += WRITE_INTERVAL_MS;
+    standby.restoreBackup(primary.createBackup());
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+    primary.writeSequence(1, NO_TTL);
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(1L, 100L);
   }
 
   @Test
@@ -473,6 +507,23 @@ class RestartedWriterTest {
     standby.restoreBackup(primary.createBackup());
 
     assertThat(standby.readSequences()).containsExactly(1L, 7L);
+  }
+
+  @Test
+  @ExpectedToFail("BK-78: a marker with a higher cover bound prunes one with a higher bound")
+  void repeatedRestoreRevivesNoSequenceThatAnExpiredValueReplacedAfterRollback() {
+    primary.writeSequence(5, NO_TTL);
+    Backup earlier = primary.createBackup();
+    standby.restoreBackup(earlier);
+    primary.state = KeyState.EMPTY;
+    primary.writeSequence(11, TTL_MS);
+    standby.restoreBackup(primary.createBackup());
+    wallMs += 3 * TTL_MS;
+    standby.mergeRepair(KeyState.EMPTY);
+
+    standby.restoreBackup(earlier);
+
+    assertThat(standby.readSequences()).isEmpty();
   }
 
   /** Collection keeps this version of the key, and not a later tombstone. */
