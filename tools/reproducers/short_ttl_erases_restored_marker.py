@@ -45,7 +45,9 @@ def run_scenario():
         target.form_cluster(3, 8, 90)
         target.require_cli("n0", "restore", "--dir", earlier)
         time.sleep(max(0, deadline - time.monotonic()))
-        write_until_acknowledged(source, "n0", [("KV.PUT", key, "new", "WRITER", "w", "SEQ", 11, "TTL", 1) for key in KEYS])
+        write_until_acknowledged(
+            source, "n0", [("KV.PUT", key, "new", "WRITER", "w", "SEQ", 11, "TTL", 1) for key in KEYS]
+        )
         source.require_cli("n0", "backup", "--dir", later)
         target.require_cli("n0", "restore", "--dir", later)
         time.sleep(COLLECTION_DELAY_S)

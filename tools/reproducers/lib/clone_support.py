@@ -9,7 +9,6 @@ CLONE = 9
 
 
 class CloneCluster(TopologyCluster):
-
     def __init__(self, node_count=5, settings=None):
         super().__init__(node_count, 16, settings)
 
