@@ -1,5 +1,4 @@
 """A 5-node namespace cluster in which a second machine (index 9) can run under a member's name."""
-import time
 
 from .harness import build_keys, log_message, wait_until
 from .membership_support import TopologyCluster
