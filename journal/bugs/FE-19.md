@@ -37,5 +37,6 @@ An older clone of the node also expires the cursor, as in seeds 900000117 and 90
 `cloneOfTheNodeWithASoleCopyExpiresNoCursorBeforeItCounts` failed before the fix, and also checks that the cursor continues with the original. `cloneOfTheNodeWithASoleCopyExpiresACursorOnceReadsLackTheWrite` checks the expiry, and that the clone counts at the first one. The independent tester (a model) had noticed that an expiry between 1.5 s and 4 s passed both.
 Seed 900000117 passes. In seed 900000483 the expiry is right: the clone itself had the sole copy, beside full disks, and stopped for good.
 The simulator's consumer overlooked that lost disk. It now accepts an expiry if a witness with a sole copy has the incarnation of a stopped clone, and another node's disk had refused writes.
+The independent tester of the data-loss guards (a model) noted that a clone's witness inherits the original's sole copy. The clone now counts only if the stamp of that copy rose on a page with the clone's incarnation.
 
 **Cost.** After a real loss, the cursor expires only once the node has caught up. Until then the consumer keeps the write, as it does while that node is down.

@@ -146,19 +146,33 @@ final class FeedConsumer {
   }
 
   /** A sole copy excuses an expiry only if another disk had refused writes before its delivery. */
-  private void recordSoleCopies(ChangeCursor next, long startNanos) {
+  private void recordSoleCopies(
+      @Nullable ChangeCursor previous, ChangeCursor next, long startNanos) {
     for (SimulatedHost host : cluster.getHostsAndClones()) {
-      Witness witness = next.witnesses().get(ChangeCursor.hashNode(host.getId()));
+      Witness witness = findWitness(next, host);
       if (witness == null
           || witness.soleCopyStampMs() == 0
           || (isClone(host) && !isLatestProcessOf(host, witness))) {
         soleCopyNanos.remove(host);
-      } else if (cluster.getHosts().stream()
-          .anyMatch(
-              peer -> !peer.getId().equals(host.getId()) && peer.getDisk().hasRefusedWrites())) {
+      } else if ((!isClone(host) || hasNewSoleCopy(findWitness(previous, host), witness))
+          && cluster.getHosts().stream()
+              .anyMatch(
+                  peer ->
+                      !peer.getId().equals(host.getId()) && peer.getDisk().hasRefusedWrites())) {
         soleCopyNanos.putIfAbsent(host, startNanos);
       }
     }
+  }
+
+  private static @Nullable Witness findWitness(@Nullable ChangeCursor cursor, SimulatedHost host) {
+    return cursor == null ? null : cursor.witnesses().get(ChangeCursor.hashNode(host.getId()));
+  }
+
+  /**
+   * A clone's witness inherits {@code soleCopyStampMs} from the original, which keeps the write.
+   */
+  private static boolean hasNewSoleCopy(@Nullable Witness previous, Witness next) {
+    return previous == null || next.soleCopyStampMs() > previous.soleCopyStampMs();
   }
 
   /** A clone runs one process, and its disk is lost when that stops. */
@@ -174,8 +188,8 @@ final class FeedConsumer {
   private void applyPage(Request request, long startNanos, ChangeResult page) {
     ChangeCursor next =
         ChangeCursor.parseToken(page.cursor().encodeToken().getBytes(US_ASCII), ALL_KEYS);
+    recordSoleCopies(cursor, next, startNanos);
     cursor = next;
-    recordSoleCopies(next, startNanos);
     counters.add("feed entries", page.entries().size());
     if (next.components().values().stream().anyMatch(it -> it.gapStampMs() >= 0)) {
       counters.increment("feed page with a gap");
