@@ -306,6 +306,17 @@ final class DiskCheck {
             .withPositions(reply.predecessors())
             .withPositions(history)
             .withPositions(isProcessRolledBack ? List.of(reply.lineagePosition()) : List.of());
+    // A snapshot of a running machine restores the evidence, and the process, with the disk.
+    boolean isEvidenceWrong =
+        isProcessRolledBack
+            || (previous == null
+                && lineage.isContinued()
+                && lostPositions.contains(reply.position()));
+    if (isEvidenceWrong
+        || (previous != null && reply.claim().mayFollowOtherLineageSince(previous.claim()))) {
+      conflictListener.accept(peer);
+    }
+    // After conflictListener, since a sync from before the conflict has not restored the copy.
     if (isProcessRolledBack || !lostPositions.isEmpty()) {
       if (isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
         newRollbackListener.run();
@@ -316,16 +327,6 @@ final class DiskCheck {
     if (!ordered.equals(positions)) {
       positions = ordered;
       blob.requestWrite();
-    }
-    // A snapshot of a running machine restores the evidence, and the process, with the disk.
-    boolean isEvidenceWrong =
-        isProcessRolledBack
-            || (previous == null
-                && lineage.isContinued()
-                && lostPositions.contains(reply.position()));
-    if (isEvidenceWrong
-        || (previous != null && reply.claim().mayFollowOtherLineageSince(previous.claim()))) {
-      conflictListener.accept(peer);
     }
     finishCheckIfAnswered();
   }
