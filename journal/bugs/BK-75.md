@@ -11,6 +11,6 @@ Another cluster restored both backups in order, and 100 of 100 keys lacked the r
 
 **Fix.** The second fix is undone. A limit on the write's wall time was rejected by reasoning: a rollback that follows the step by less than its length still matches.
 
-**Tests.** `RestartedWriterTest.restartAfterRollbackByLengthOfBackwardStepReachesTheStandby` failed before. The script is `rollback_by_step_length_drops_restart.py`.
+**Tests.** `RestartedWriterTest.restartAfterBackwardStepAndRollbackReachesTheStandby` failed before. The script is `rollback_by_step_length_drops_restart.py`.
 
 **Cost.** The known issues of BK-57 are as wide as before the second fix.

@@ -79,6 +79,9 @@ The procedure now waits for `weir repair verify`. `disk_replacement_after_skippe
 The replicas then have no trace of the key, as when the other holder has delivered the write and its successor is forgotten. Merging would be right in the first history, which needs two disk faults, and ST-49 in the second, which needs one.
 The files stay, but no command merges them. A durable record of lost fallbacks could raise a `DATA_LOSS` for these cases, and was not tried.
 
+The independent tester of that hold (a model) showed that a fence ends it, since `HorizonTree` omits a fenced member. With the node stopped beyond the absence timeout, all 190 `HINTED` keys were lost under an unacknowledged `DATA_LOSS`, in 2 of 2 runs.
+`fence_ends_hold_for_skipped_writes.py` is expected to fail. A fix left to try: refuse the fence of a node that an unacknowledged loss record names.
+
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
 `RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.
 

@@ -2,7 +2,7 @@
 """Two backups around a backward step of the wall clocks must restore to the later sequence, in either order.
 
 The primary writes sequence 1 and takes a backup while its clocks are an hour fast. After their correction it writes
-sequence 2 and takes another backup. A second cluster restores the later backup first, a third one last.
+sequence 2 and takes another backup. A second cluster restores the later backup first, or with --in-order last.
 --link copies sequence 2 with a link instead. --control leaves the clocks correct.
 """
 import sys
@@ -45,7 +45,7 @@ def run_scenario():
         write_and_back_up(primary, "earlier", 1)
         set_clock_offset(primary, NODES, 0)
         write_and_back_up(primary, "later", 2)
-        return restore_in_order(primary, ["later", "earlier"]) + restore_in_order(primary, ["earlier", "later"])
+        return restore_in_order(primary, ["earlier", "later"] if "--in-order" in sys.argv else ["later", "earlier"])
 
 
 run_main(run_scenario)

@@ -561,12 +561,13 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(1L, 100L);
   }
 
-  /** The restart has the same stamp offset as the writes before the step. */
-  @Test
-  void restartAfterRollbackByLengthOfBackwardStepReachesTheStandby() {
+  /** After a rollback by {@code TTL_MS}, the restart has the stamp offset from before the step. */
+  @ParameterizedTest
+  @ValueSource(longs = {200_000, TTL_MS, 900_000})
+  void restartAfterBackwardStepAndRollbackReachesTheStandby(long rollbackMs) {
     wallMs -= TTL_MS;
     primary.offsetMs += TTL_MS;
-    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, TTL_MS);
+    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, rollbackMs);
     primary.writeSequence(1, NO_TTL);
 
     standby.restoreBackup(primary.createBackup());
