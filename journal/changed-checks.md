@@ -149,6 +149,7 @@ The independent testers of each group of fixes (models) reviewed these by readin
 | ST-49's watermark test | Stricter on the rule. `LogStore.offerSkippedWrites` had lost its test and has one again. The boundary of 1 ms has none. |
 | Two `CorruptionTest` cases | They no longer require a reported loss at the start that merges. That is the intended change, and their checks of the data remain. |
 | CL-53's expected failure | Its replacement was weaker. It is back, with the undoing of that fix ([CL-81](bugs/CL-81.md)). |
-| `FeedConsumer` | Its excuse for a stopped clone was too wide, since a clone inherits the original's record of a sole copy. |
+| `FeedConsumer` | Its excuse for a stopped clone was too wide, since a clone inherits the original's record of a sole copy. That record must now have risen under the clone. |
+| `restore_misorders_backups_around_clock_step.py` | Its expected failure masked the order that must pass, which is a case of its own now. `RestartedWriterTest` has its rollbacks of 200 and 900 s back. |
 | `CopyMergerTest`, `EndedSequenceTest`, `LaggingStampTest`, `FrameFuzzTest`, `BackupFaultTest`, the cases of CL-73 and ST-49 | Stricter |
 | `HostIdentityTest`, `ProxyTest`, `StoreFixture`, `FaultyDisk`, `CompletenessTest` | As strict |

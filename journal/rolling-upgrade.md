@@ -30,3 +30,5 @@ That from 0.3.0 finished every step, but failed: a CI run started beside its fin
 
 On c2f41e67, four convergence checks of the upgrade from 0.4.0 failed in that way. The cause was [TI-18](bugs/TI-18.md), and that upgrade passed on 413f1741.
 One run between the two failed promise 5 with a result of 2,000 ms. Its errors began while every node and the generator still ran 0.4.0, and another reproducer shared its 6 cores.
+
+On a3eb9ae5, run in turn on 12 cores of a busy host, the upgrade from 0.3.0 passed in 446 s and that from 0.4.0 in 482 s.

@@ -133,8 +133,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-76](VE-76.md) | Reads omitted or removed a restart that repair would have kept | fixed |
 | [VE-77](VE-77.md) | An unacknowledged write removed a restart that got `OK` while a fallback was down | fixed |
 | [VE-78](VE-78.md) | Reads omit a restart until the one replica that preserves it is read | partly fixed |
-| [VE-79](VE-79.md) | A longer retry of a preserved value got `OK` and was not stored | fixed |
+| [VE-79](VE-79.md) | A longer retry of a preserved value got `OK` and was not stored | partly fixed |
 | [VE-80](VE-80.md) | A returning node made reads show expired values again | fixed |
+| [VE-81](VE-81.md) | A rollback that was detected late revived a deleted value | partly fixed |
+| [VE-82](VE-82.md) | `repair verify` fails on a healthy cluster while its replicas collect a key | fixed |
+| [VE-83](VE-83.md) | Two nodes that return together make quorum reads show expired values again | open |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -209,6 +212,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-74](BK-74.md) | A backup that was resumed after a reboot keeps replaced and deleted values | fixed |
 | [BK-75](BK-75.md) | A rollback by the length of an earlier clock step loses a restart | fixed |
 | [BK-76](BK-76.md) | After one node's fast clock, a restore removes a restart that followed a rollback | open, as a case of [BK-57](BK-57.md) |
+| [BK-77](BK-77.md) | A backup that is resumed after a rollback of all disks keeps replaced and deleted values | open |
+| [BK-78](BK-78.md) | After a loss, a sequence with a short TTL erases a restored marker, and the replaced value returns | open |
+| [BK-79](BK-79.md) | After a retry across a rollback, linked clusters keep different expiry times | open |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
@@ -304,8 +310,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-68](ME-68.md) | A node that reaches only the metadata leader is never restored | fixed |
 | [ME-69](ME-69.md) | A write ignores the copy of a node that has become a holder again | fixed |
 | [ME-70](ME-70.md) | After a partial reboot of one of two hosts, the other refuses every write | fixed |
-| [ME-71](ME-71.md) | A clone turns an earlier reboot into a false `DATA_LOSS` | partly fixed |
+| [ME-71](ME-71.md) | A clone turns an earlier reboot into a false `DATA_LOSS` | open |
 | [ME-72](ME-72.md) | The reboot of an absent node prevents its own removal | fixed |
+| [ME-73](ME-73.md) | The attempt at ME-71 hid a real loss of two copies | fixed, by undoing its cause; no release had it |
+| [ME-74](ME-74.md) | A running original hides the loss of its clone's disk | fixed; [ME-76](ME-76.md) is a remaining case |
+| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | open |
+| [ME-76](ME-76.md) | A process records only its first rollback | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
