@@ -142,3 +142,21 @@ Nearly all errors came from the starved generator ([TI-17](bugs/TI-17.md)).
 - The shared disk was slow during the third run of 67de92e4: a write took 0.32 ms in the fault, against 0.14 to 0.17 in the other five. That run widens the ranges of 0.4.0. Against its other two runs, every healing p99 is 1 to 12% higher, and every healthy p99 at least 15%.
 - The errors did not rise again. All were writes with `UNAVAILABLE`. The generator logs the first message of each kind, and on b9ca5b11 each began with `one attempt was refused, but another may still take effect` ([CL-26](bugs/CL-26.md#the-unknown-outcomes-that-remain)).
   0.4.0 had the same messages, and in its third run also a client timeout.
+
+## Release 0.4.1 with 84ff60d2
+
+`benchmarks/run triple-fault --distribution zipf --nodes 6` ran alternately on an idle machine with 32 cores, 0.4.0 first. Every run passed promises 1 to 5.
+
+| | 0.4.0 (67de92e4) | 84ff60d2 |
+|---|---|---|
+| Write p99 in the first 15 s, ms | 8.3, 14.3, 8.7 | 30.2, 11.8, 10.1 |
+| Healthy p99, ms | 6.2, 7.5, 6.7 | 6.1, 7.1, 6.1 |
+| Fault p99, ms | 7.0, 13.3, 6.8 | 7.3, 7.9, 7.5 |
+| Healing p99, ms | 10.3, 10.7, 10.8 | 11.8, 11.9, 11.8 |
+| Server CPU per write in the fault, µs | 154, 161, 149 | 158, 165, 164 |
+| Client CPU per write in the fault, µs | 21.5, 23.1, 21.5 | 22.1, 23.5, 23.2 |
+| Convergence, s | 10.3, 10.2, 10.4 | 11.3, 9.9, 11.4 |
+| Errors in the whole run | 12, 7, 5 | 0, 8, 0 |
+
+By medians, the healing p99 is 11% higher and the CPU time 7 to 8%, both beyond the range of 0.4.0. The second run of 0.4.0 had the most steal time. No difference was diagnosed.
+This is the Java client. Plain RESP clients lost more, which is [TI-19](bugs/TI-19.md).

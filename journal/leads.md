@@ -51,9 +51,6 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - One range read of 0.4.0's Java client timed out during a cold ramp, with no fault. It was not repeated.
 - While the only upgraded node is down, a new client's feed is `UNAVAILABLE` although two old nodes have a quorum. [FE-24](bugs/FE-24.md) names that cost, and `docs/change-feed.md` only implies it.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
-- After rollbacks of all disks of two linked clusters, with restores into both, `weir repair verify` once failed on a `HEALTHY` cluster: two replicas lacked a write of the third, about a minute after the load had stopped. The data was not kept, and that cluster was not verified again. Two later runs passed. [VE-82](bugs/VE-82.md) would explain it.
-  The same run's restored chain had one replaced value whose successor had expired, as in [BK-78](bugs/BK-78.md).
-- In two such runs, 3 keys had different expiry times in the two clusters. Each had a retry in the cluster that was rolled back or lost disks between the attempts, and the other cluster showed the first attempt.
 - Read errors for 4 s on 2% of a node's reads made it absent for over 15 s, so it was restored. The default timeout would hide that.
 - During additions and removals, an HTTP write to a leaving node got `UNAVAILABLE` for too few copies, and a lower sequence through the proxy got an unknown outcome. Neither was traced.
 - By reading, [VE-76](bugs/VE-76.md) needs the ended marker on the replica that has the restart. A replica that missed that sequence would let a read omit the restart.
@@ -67,3 +64,5 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - By reading, `HistoryCheck.checkFormerHolder` drops the record of a sole holder that loses its disk and its partition before the cursor's next page.
 - After the loss of a sole copy, an increment fails with "no longer retains all changes", which does not name the cause.
 - By reading, `computeCopyTimeMs` lets a sibling from up to 4 s before a marker date it, so a reboot between them may bring [BK-74](bugs/BK-74.md) back. A marker also loses its copy time if an expired successor was collected, or if another cluster's write replaced its version.
+- By reading, `DeliveryRecords.addPeriod` can replace a true record from before a rollback by a longer, unchecked one. `HolderCheck` fails every batch with a conflict if the source's round trip exceeds 1 s.
+- [ME-77](bugs/ME-77.md) may need no broken link, if the peers that recorded the clone are down while the partner recovers.

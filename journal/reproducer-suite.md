@@ -54,3 +54,14 @@ Five scripts outside the group `ci` were deleted after a last pass. Each bug's f
 | `pipeline_fails_plain_writes_behind_context_writes.py` | [CL-32](bugs/CL-32.md) |
 | `isolated_node_fails_requests_in_short_pause.py` | [CL-41](bugs/CL-41.md) |
 | `sweep_fills_disk.py` | [ST-14](bugs/ST-14.md) |
+
+## Runs of 0.4.1
+
+Each case ran once, on a host with a load average of 50 to 95.
+
+| Group | Result |
+|---|---|
+| `ci` on c2f41e67 with [CK-13](bugs/CK-13.md)'s fix, 3 at once on 4 cores | All 192 as expected |
+| `ci` on 634d9892, 16 at once | All 192 as expected |
+| `release` on ba4368c3, without the rolling upgrades | 36 of 37. `restore_destroys_rewritten_sequence.py` started its restore before the upgrade had finished, which is [inconclusive](changed-checks.md#the-changes-since-c2f41e67) now. |
+| `heavy` on ba4368c3 | 145 as expected, one of them after `ioredis` was installed. The Kubernetes case lacked `etcd`. The last 32 did not run. |

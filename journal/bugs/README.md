@@ -313,9 +313,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-71](ME-71.md) | A clone turns an earlier reboot into a false `DATA_LOSS` | open |
 | [ME-72](ME-72.md) | The reboot of an absent node prevents its own removal | fixed |
 | [ME-73](ME-73.md) | The attempt at ME-71 hid a real loss of two copies | fixed, by undoing its cause; no release had it |
-| [ME-74](ME-74.md) | A running original hides the loss of its clone's disk | fixed; [ME-76](ME-76.md) is a remaining case |
+| [ME-74](ME-74.md) | A running original hides the loss of its clone's disk | fixed; [ME-76](ME-76.md) and [ME-77](ME-77.md) are remaining cases |
 | [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | open |
 | [ME-76](ME-76.md) | A process records only its first rollback | open |
+| [ME-77](ME-77.md) | No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -415,6 +416,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-16](TI-16.md) | A slow disk's backlog misses the convergence limit | partly fixed |
 | [TI-17](TI-17.md) | A Java client that is short of CPU time fails requests late | open |
 | [TI-18](TI-18.md) | Overloaded `KV.LOCALSEQ` requests all time out, so a convergence check misses its limit | fixed |
+| [TI-19](TI-19.md) | Plain RESP clients miss promise 4 in the promise check, which 0.4.0 passes | open |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |
