@@ -1,6 +1,6 @@
 # BK-77: A backup that is resumed after a rollback of all disks keeps replaced and deleted values
 
-Status: open
+Status: fixed, except for backups that the command of 0.4.0 or earlier wrote
 
 **Found by.** The independent tester of backups and links (a model), on real processes. It is the remainder of [BK-74](BK-74.md). Release 0.4.0 and the control pass.
 
@@ -18,12 +18,21 @@ Another cluster restored the resumed backup first, and all 200 old values return
 
 A write under fast clocks that are corrected before the backup also has a stamp before the backup's start and a write time after it. The stored states do not tell the two histories apart, and a returned value is better than a lost one.
 
-**Not tried.** Only the command knows that it was resumed.
+Two more were rejected by reasoning. Refusing a stamp clock below that of the start misses a resumption after the clock has caught up.
+Refusing by a cursor from the start needs a quorum of every partition at once, and misses running snapshots of an idle cluster.
 
-- A resumed backup without a file could take a new start time. By reading, a backup that already has a file has the same bug in its other partitions.
-- `--resume` could refuse a stamp clock below that of the start. That misses a resumption after the stamp clock has caught up.
-- Each partition's file could record its own start and stamp offset. That addresses the cause, and needs a new backup format.
+**Fix.** Invariant: a file's stamp offset exceeds none that the cluster reported during its export by more than the clock skew.
+The command already reads the cluster's clocks with the cursor before and after each file, and with each page of an increment. If the offset has fallen, `FileStart` takes the new one, and the lower of the two stamps.
+It saves them in a `.start` file, with which the restore replaces the manifest's times. No resumption is refused, and a rollback under a running command is covered too.
 
-**Remedy.** After a rollback, take a full backup in a new `--dir`.
+- A backup without an outage, a rollback or a forward step has no such file, and restores as before.
+- A file for which no reply had confirmed clocks gets no offset, as a backup that started then would.
+- A cluster with a member of 0.3.0 has no cursors, so there the command uses the clocks of its own start.
 
-**Tests.** `RestartedWriterTest.backupThatWasResumedAfterRollbackRevivesNoSequence` and `backup_resumed_after_rollback.py` are expected to fail. In the unit test, restoring the resumed backup last was right for replaced and deleted values.
+**Cost.** One more synced file of 24 bytes for each affected partition, and no request. The backup format stays 3, and earlier releases ignore the file. A restore does not notice if it is deleted.
+By reasoning, a file that is exported during a forward step is dated like a backup under fast clocks ([BK-57](BK-57.md)).
+
+**What remains.** A backup of an earlier release's command has no such file, and its states equal those of the table's other history. Restoring it last is right.
+
+**Tests.** All six cases of `ChainRestoreTest.backupThatWasResumedAfterRollbackRevivesNoSequence` failed before, as did `rollbackDuringExportOfOneFileRevivesNoSequence` and `backupThatWasResumedUnderUnconfirmedClocksRevivesNoSequence`.
+`backup_resumed_after_rollback.py` passes, and no longer accepts a refusal. `RestartedWriterTest.backupThatWasResumedAfterRollbackRevivesNoSequence` is expected to fail.

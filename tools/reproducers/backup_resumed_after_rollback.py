@@ -52,8 +52,6 @@ def run_scenario():
         write_until_acknowledged(source, "n0", [("KV.PUT", key, "new", "WRITER", "w", "SEQ", 2) for key in replaced])
         write_until_acknowledged(source, "n0", [("KV.DEL", key, "WRITER", "w", "SEQ", 2) for key in deleted])
         exit_status, output = source.run_cli("n0", "backup", "--dir", resumed, "--resume")
-        if exit_status != 0 and "rolled back" in output:
-            return []
         require_precondition(exit_status == 0, f"the resumed backup failed: {output}")
 
         for directory in (other, resumed) if "--in-order" in sys.argv else (resumed, other):

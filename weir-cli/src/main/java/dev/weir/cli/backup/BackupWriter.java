@@ -3,6 +3,7 @@ package dev.weir.cli.backup;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.ChangedStates;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.PartitionFileWriter;
 import dev.weir.server.backup.SlotRange;
@@ -179,15 +180,23 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
       return new IncrementSource(cluster, file, previous.getFile(partitionIndex));
     }
     var source = new PartitionSource(cluster, partitionIndex);
+    var start = new FileStart(file);
     if (!cluster.hasChangeFeed()) {
+      start.recordClocks(
+          file.manifest()
+              .toSource(/* isFormat1= */ false)
+              .withStart(cluster.getClusterTime().toEpochMilli(), cluster.getStampOffsetMs()));
+      file.writeStart(start);
       return source;
     }
     SlotRange slots = SlotRange.ofPartition(partitionIndex, cluster.getPartitionCount());
-    String cursor = cluster.readChanges(slots, PageClient.NOW_CURSOR, 0).cursor();
+    ChangedStates first = cluster.readChanges(slots, PageClient.NOW_CURSOR, 0);
+    start.recordClocks(first.source());
     return afterKey -> {
       BackupPage page = source.readPage(afterKey);
       if (page.lastKey() == null) {
-        file.writeCursor(cluster.confirmExport(slots, cursor));
+        file.writeCursor(cluster.confirmExport(slots, first.cursor(), start));
+        file.writeStart(start);
       }
       return page;
     };

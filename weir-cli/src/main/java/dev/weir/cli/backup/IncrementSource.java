@@ -26,6 +26,7 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
   private final PageClient cluster;
   private final PartitionFile file;
   private final PartitionFile previous;
+  private final FileStart start;
   private final Queue<LargeKeySource> largeKeys = new ArrayDeque<>();
   private String cursor;
   private boolean hasRead;
@@ -36,6 +37,7 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
     this.cluster = cluster;
     this.file = file;
     this.previous = previous;
+    this.start = new FileStart(file);
     this.cursor = previous.readCursor();
   }
 
@@ -53,10 +55,11 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
     }
     SlotRange slots = SlotRange.ofPartition(file.partitionIndex(), cluster.getPartitionCount());
     if (hasLargeKey) {
-      cursor = cluster.confirmExport(slots, cursor);
+      cursor = cluster.confirmExport(slots, cursor, start);
       hasLargeKey = false;
     }
     if (hasRead && CursorFlags.isCaughtUp(cursor)) {
+      file.writeStart(start);
       file.writeCursor(cursor);
       return new BackupPage(List.of(), null);
     }
@@ -73,6 +76,7 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
             getStartStampMs(file),
             getStartStampMs(previous));
     hasRead = true;
+    start.recordClocks(changes.source());
     cursor = changes.cursor();
     if (CursorFlags.hasBacklog(cursor)) {
       progressNanos = System.nanoTime();

@@ -197,17 +197,22 @@ public class PageClient {
     return readChanges(slots, cursor, Map.of("probe", true));
   }
 
-  /** Returns {@code cursor} so that it also expires if a state that was exported since is lost. */
-  String confirmExport(SlotRange slots, String cursor) {
+  /**
+   * Returns {@code cursor} so that it also expires if a state that was exported since is lost, and
+   * records the reply's clocks in {@code start}.
+   */
+  String confirmExport(SlotRange slots, String cursor, FileStart start) {
     if (!hasCompletenessChecks) {
       return cursor;
     }
     Set<String> holders =
         soleHolders.getOrDefault(
             SlotRange.getPartitionIndex(slots.first(), getPartitionCount()), Set.of());
-    return readChanges(
-            slots, cursor, Map.of("confirm", true, "sole_holders", String.join(",", holders)))
-        .cursor();
+    ChangedStates reply =
+        readChanges(
+            slots, cursor, Map.of("confirm", true, "sole_holders", String.join(",", holders)));
+    start.recordClocks(reply.source());
+    return reply.cursor();
   }
 
   private <T> T acceptExport(

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.PageCompression;
 import dev.weir.server.backup.PartitionFileWriter;
@@ -14,6 +15,7 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -21,6 +23,8 @@ import java.util.function.Consumer;
 
 /** One partition of a backup, as {@link PartitionFileWriter} writes it. Memory use is one page. */
 record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
+  private static final int START_BYTES = 3 * Long.BYTES;
+
   void writePages(PartitionFileWriter.PageSource source) {
     try {
       PartitionFileWriter.writePages(path, manifest, partitionIndex, source);
@@ -37,6 +41,53 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
     } catch (IOException e) {
       throw new CommandException("cannot write " + getCursorPath() + ": " + e, e);
     }
+  }
+
+  /**
+   * Saves the result of {@code start}, unless the manifest has it. Call it before the last page.
+   */
+  void writeStart(FileStart start) {
+    BackupSource source = start.getSource();
+    try {
+      if (source.equals(manifest.toSource(/* isFormat1= */ false))) {
+        Files.deleteIfExists(getStartPath());
+      } else {
+        DurableFiles.replaceFile(
+            getStartPath(), encodeStart(source.startedAtMs(), source.stampOffsetMs()));
+      }
+    } catch (IOException e) {
+      throw new CommandException("cannot write " + getStartPath() + ": " + e, e);
+    }
+  }
+
+  private byte[] encodeStart(long startedAtMs, long stampOffsetMs) {
+    HashStream64 checksum =
+        PartitionFileWriter.startChecksum(manifest.formatFileHeader(partitionIndex));
+    return ByteBuffer.allocate(START_BYTES)
+        .putLong(startedAtMs)
+        .putLong(stampOffsetMs)
+        .putLong(checksum.putLong(startedAtMs).putLong(stampOffsetMs).getAsLong())
+        .array();
+  }
+
+  /** Returns the manifest's source with the times of {@link #writeStart}. */
+  private BackupSource readSource(boolean isFormat1) throws IOException {
+    BackupSource source = manifest.toSource(isFormat1);
+    if (!Files.exists(getStartPath())) {
+      return source;
+    }
+    byte[] bytes = Files.readAllBytes(getStartPath());
+    ByteBuffer input = ByteBuffer.wrap(Arrays.copyOf(bytes, START_BYTES));
+    long startedAtMs = input.getLong();
+    long stampOffsetMs = input.getLong();
+    requireValid(
+        Arrays.equals(bytes, encodeStart(startedAtMs, stampOffsetMs)),
+        "checksum mismatch in " + getStartPath().getFileName());
+    return source.withStart(startedAtMs, stampOffsetMs);
+  }
+
+  private Path getStartPath() {
+    return path.resolveSibling(path.getFileName() + ".start");
   }
 
   boolean hasCursor() {
@@ -78,7 +129,7 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
       requireValid(
           Arrays.equals(input.readNBytes(expectedHeader.length), expectedHeader),
           "its header does not match its name and the manifest");
-      boolean isFormat1 = false;
+      BackupSource source = readSource(/* isFormat1= */ false);
       BackupPage page;
       do {
         int length = input.readInt();
@@ -94,8 +145,10 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
         } catch (IllegalArgumentException e) {
           throw createDamageError(String.valueOf(e.getMessage()));
         }
-        isFormat1 |= BackupPage.hasFormat1States(bytes);
-        consumer.accept(new RestorePage(page, manifest.toSource(isFormat1)));
+        if (!source.isFormat1() && BackupPage.hasFormat1States(bytes)) {
+          source = readSource(/* isFormat1= */ true);
+        }
+        consumer.accept(new RestorePage(page, source));
       } while (page.lastKey() != null);
       requireValid(input.read() < 0, "bytes follow the last page");
     } catch (EOFException e) {

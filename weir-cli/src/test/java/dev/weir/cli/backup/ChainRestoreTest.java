@@ -1,10 +1,12 @@
 package dev.weir.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.migration.PinnedLosses;
+import dev.weir.core.restore.BackupSource;
 import dev.weir.core.restore.RestoreRule;
 import dev.weir.core.restore.StateImport;
 import dev.weir.core.store.KeyEntry;
@@ -30,12 +32,15 @@ import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The order of a chain's files and pages decides which of a writer's sequences are replaced. */
 class ChainRestoreTest {
   private static final SlotRange ALL_SLOTS = new SlotRange(0, 16_383);
   private static final long START_MS = 1_800_000_000_000L;
   private static final long HOUR_MS = 3_600_000;
+  private static final long ROLLBACK_MS = 600_000;
   private static final Key KEY = Key.of("a");
   private static final Key OTHER_KEY = Key.of("b");
 
@@ -72,6 +77,130 @@ class ChainRestoreTest {
     assertThat(restoreSequences("increment")).containsExactly(2L);
   }
 
+  /** All disks return to snapshots, so both sequences have stamps below the backup's start. */
+  @ParameterizedTest
+  @CsvSource({
+    "FULL, 0",
+    "FULL, 3600000",
+    "INCREMENT, 0",
+    "INCREMENT, 3600000",
+    "FORMAT_2, 0",
+    "FORMAT_2, 3600000"
+  })
+  void backupThatWasResumedAfterRollbackRevivesNoSequence(BackupKind kind, long resumeDelayMs)
+      throws IOException {
+    try (var node = new FakeNode("a1")) {
+      interruptBackup(node, kind);
+      rollBackAndReplaceSequence(node, resumeDelayMs);
+      runBackup(node, "resumed", kind);
+    }
+
+    assertOnlySuccessorIsRestored();
+  }
+
+  @Test
+  void rollbackDuringExportOfOneFileRevivesNoSequence() throws IOException {
+    try (var node = new FakeNode("a1")) {
+      node.clocks = createClocks(START_MS, 0);
+      node.pageListener = () -> rollBackAndReplaceSequence(node, 0);
+      runBackup(node, "resumed", BackupKind.FULL);
+    }
+
+    assertOnlySuccessorIsRestored();
+  }
+
+  @Test
+  void backupThatWasResumedUnderUnconfirmedClocksRevivesNoSequence() throws IOException {
+    try (var node = new FakeNode("a1")) {
+      interruptBackup(node, BackupKind.FULL);
+      rollBackAndReplaceSequence(node, 0);
+      node.clocks = createClocks(START_MS + 60_000, BackupSource.NO_OFFSET);
+      runBackup(node, "resumed", BackupKind.FULL);
+    }
+
+    assertOnlySuccessorIsRestored();
+  }
+
+  @Test
+  void damagedStartFileFailsRestoreAndIsWrittenAgainOnResume() throws IOException {
+    Path shardDirectory = BackupManifest.getDirectory(directory.resolve("resumed"), ALL_SLOTS);
+    Path startPath = shardDirectory.resolve("partition-00000.weir.start");
+    try (var node = new FakeNode("a1")) {
+      interruptBackup(node, BackupKind.FULL);
+      rollBackAndReplaceSequence(node, 0);
+      runBackup(node, "resumed", BackupKind.FULL);
+      byte[] bytes = Files.readAllBytes(startPath);
+      bytes[7] ^= 1;
+      Files.write(startPath, bytes);
+      var reader = new BackupReader(directory.resolve("resumed"), ALL_SLOTS);
+      assertThatThrownBy(() -> reader.verifyFiles(new ParallelPass(1, log)))
+          .hasMessageContaining("checksum mismatch in partition-00000.weir.start");
+
+      Files.move(
+          shardDirectory.resolve(BackupManifest.FILE_NAME),
+          shardDirectory.resolve(Shard.INCOMPLETE_NAME));
+      node.clocks = createClocks(START_MS + 60_000, -Version.MAX_CLOCK_SKEW_MS);
+      runBackup(node, "resumed", BackupKind.FULL);
+
+      assertThat(startPath).doesNotExist();
+      assertThat(reader.verifyFiles(new ParallelPass(1, log)).totals().keyCount()).isEqualTo(1);
+    }
+  }
+
+  private enum BackupKind {
+    FULL,
+    INCREMENT,
+    FORMAT_2
+  }
+
+  /** Leaves the incomplete backup "resumed", which started at {@link #START_MS}. */
+  private void interruptBackup(FakeNode node, BackupKind kind) {
+    node.isUpgraded = kind != BackupKind.FORMAT_2;
+    node.clocks = createClocks(START_MS - HOUR_MS, 0);
+    runBackup(node, "previous", BackupKind.FULL);
+    node.clocks = createClocks(START_MS, 0);
+    var cluster = new PageClient(node.createClient());
+    node.errorStatus = 400;
+    assertThatThrownBy(() -> runBackup(cluster, "resumed", kind)).hasMessageContaining("--resume");
+    node.errorStatus = 0;
+  }
+
+  private static void rollBackAndReplaceSequence(FakeNode node, long resumeDelayMs) {
+    KeyEntry successor = createWrite(KEY, 2, START_MS + 50_000 - ROLLBACK_MS, -ROLLBACK_MS);
+    node.entries = List.of(successor);
+    node.changes.add(successor);
+    node.clocks = createClocks(START_MS + 60_000 + resumeDelayMs, -ROLLBACK_MS);
+  }
+
+  private void assertOnlySuccessorIsRestored() throws IOException {
+    writeBackup(
+        "other",
+        START_MS + 45_000,
+        -ROLLBACK_MS,
+        BackupManifest.Previous.NONE,
+        createWrite(KEY, 1, START_MS + 40_000 - ROLLBACK_MS, -ROLLBACK_MS));
+
+    assertThat(restoreSequences("resumed", "other")).containsExactly(2L);
+    assertThat(restoreSequences("other", "resumed")).containsExactly(2L);
+  }
+
+  private static BackupSource createClocks(long wallMs, long offsetMs) {
+    return new BackupSource(0xa1, wallMs, /* isFormat1= */ false, offsetMs);
+  }
+
+  private void runBackup(FakeNode node, String name, BackupKind kind) {
+    runBackup(new PageClient(node.createClient()), name, kind);
+  }
+
+  private void runBackup(PageClient cluster, String name, BackupKind kind) {
+    new BackupWriter(cluster, new ParallelPass(1, log))
+        .writeBackup(
+            directory.resolve(name),
+            ALL_SLOTS,
+            /* resumes= */ true,
+            kind == BackupKind.INCREMENT ? directory.resolve("previous") : null);
+  }
+
   private static KeyEntry createWrite(Key key, long sequence, long stampMs, long offsetMs) {
     var dot = new Dot(new Actor(true, new byte[1]), sequence, 0);
     Version version =
@@ -103,13 +232,15 @@ class ChainRestoreTest {
   }
 
   /** Applies the command's requests to {@link #KEY} as a replica does. */
-  private List<Long> restoreSequences(String name) throws IOException {
+  private List<Long> restoreSequences(String... names) throws IOException {
     long nowMs = START_MS + 2 * HOUR_MS;
     KeyState state = KeyState.EMPTY;
     try (var node = new FakeNode("b1")) {
       var target = new RestoreTarget(new PageClient(node.createClient()), directory, log);
-      new BackupReader(directory.resolve(name), ALL_SLOTS)
-          .restoreFiles(new ParallelPass(1, log), target, false);
+      for (String name : names) {
+        new BackupReader(directory.resolve(name), ALL_SLOTS)
+            .restoreFiles(new ParallelPass(1, log), target, false);
+      }
       for (RestorePage request : node.restoredPages) {
         var time = new WriteTime(nowMs, nowMs - 3_000, nowMs);
         var stateImport = new StateImport(request.source(), 0xb1, time, Bounds.DEFAULT_GRACE_MS);

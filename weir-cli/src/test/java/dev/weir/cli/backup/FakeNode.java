@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The operator API of a cluster with one partition, whose replies a test sets. */
 final class FakeNode implements AutoCloseable {
@@ -50,6 +51,9 @@ final class FakeNode implements AutoCloseable {
 
   /** Runs before each page of a full copy is sent. */
   volatile Runnable pageListener = () -> {};
+
+  /** The cluster's wall time and stamp offset, or null if the node reports none. */
+  volatile @Nullable BackupSource clocks;
 
   private final HttpServer server;
 
@@ -91,6 +95,7 @@ final class FakeNode implements AutoCloseable {
             + lossCount
             + "index"
             + allChanges.size();
+    BackupSource source = clocks;
     requestedPaths.add(path);
     if (query.contains("confirm=true")) {
       cursor += (query.contains("sole_holders=n2") ? "sole" : "") + "confirmed";
@@ -104,9 +109,13 @@ final class FakeNode implements AutoCloseable {
       sendJson(
           exchange,
           200,
-          "{'cluster_id': '%s', 'replicas': [[]]%s}"
+          "{'cluster_id': '%s', 'replicas': [[]]%s%s}"
               .formatted(
                   clusterId,
+                  source == null
+                      ? ""
+                      : ", 'time_ms': %d, 'stamp_offset_ms': %d"
+                          .formatted(source.startedAtMs(), source.stampOffsetMs()),
                   isUpgraded
                       ? ", 'change_feed': true, 'completeness_checks': " + hasCompletenessChecks
                       : ""));
@@ -147,7 +156,7 @@ final class FakeNode implements AutoCloseable {
       sendReply(
           exchange,
           200,
-          ChangedStates.of(cursor, new BackupSource(1, 0, false), unread)
+          ChangedStates.of(cursor, source == null ? new BackupSource(1, 0, false) : source, unread)
               .withRestart(query.contains("start") && !query.contains(start))
               .toBytes());
     } else {

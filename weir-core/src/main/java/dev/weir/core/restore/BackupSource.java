@@ -67,8 +67,11 @@ public record BackupSource(
     if (startedAtMs <= maxMs || stampOffsetMs == NO_OFFSET) {
       return this;
     }
-    return new BackupSource(
-        clusterId, maxMs, isFormat1, stampOffsetMs + startedAtMs - maxMs, hasNewOrigin);
+    return withStart(maxMs, stampOffsetMs + startedAtMs - maxMs);
+  }
+
+  public BackupSource withStart(long newStartedAtMs, long newStampOffsetMs) {
+    return new BackupSource(clusterId, newStartedAtMs, isFormat1, newStampOffsetMs, hasNewOrigin);
   }
 
   public BackupSource withNewOrigin() {

@@ -452,7 +452,7 @@ class RestartedWriterTest {
 
   /** The writes after the rollback have lower stamps than the start of the resumed backup. */
   @Test
-  @ExpectedToFail("BK-77: the same states follow from a write under fast wall clocks")
+  @ExpectedToFail("BK-77: the command of 0.4.0 records no start for a file")
   void backupThatWasResumedAfterRollbackRevivesNoSequence() {
     BackupSource start = primary.createBackup().source;
     primary.offsetMs -= TTL_MS;
