@@ -1,6 +1,6 @@
 # ST-33: Read errors of one file destroy intact history
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the independent storage tester (a model). [ST-30](ST-30.md) had recorded the rule as a limit.
 
@@ -75,12 +75,29 @@ The cost is that no partition collects metadata during such a catch-up or until 
 *The procedure.* The documents allowed the disk's replacement after the log line of the merge. The same tester lost 1,000 of 1,000 keys that way in 2 of 2 runs, since the second copy took another 2.7 s.
 The procedure now waits for `weir repair verify`. `disk_replacement_after_skipped_write_merge.py` follows it, and passed (1 run).
 
-*What remains.* Two faults raise no `DATA_LOSS` if the nodes share no partition, or if the first has caught up before the second fails. The watermark then passes the last copy of a `HINTED` write after about the grace period. `SkippedWriteTest.lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt` is the expected failure.
-The replicas then have no trace of the key, as when the other holder has delivered the write and its successor is forgotten. Merging would be right in the first history, which needs two disk faults, and ST-49 in the second, which needs one.
-The files stay, but no command merges them. A durable record of lost fallbacks could raise a `DATA_LOSS` for these cases, and was not tried.
+*Losses without a `DATA_LOSS`.* Two faults raised none if the nodes shared no partition, or if the first had caught up before the second failed. The watermark then passed the last copy of a `HINTED` write after about the grace period.
+The replicas have no trace of such a key, as when its successor is forgotten, so the merge cannot decide it. The loss must be found before the watermark passes.
 
-The independent tester of that hold (a model) showed that a fence ends it, since `HorizonTree` omits a fenced member. With the node stopped beyond the absence timeout, all 190 `HINTED` keys were lost under an unacknowledged `DATA_LOSS`, in 2 of 2 runs.
-`fence_ends_hold_for_skipped_writes.py` is expected to fail. A fix left to try: refuse the fence of a node that an unacknowledged loss record names.
+Invariant: a node with skipped writes records a `DATA_LOSS` if it and a related node on another host have lost data, and neither has confirmed the other. `LastCopyTracker` already kept that state durably on both.
+Its queries and its responses now list the nodes that may hold the sender's last copies, since either node can confirm the other first. A forced removal of an unconfirmed partner counts as its loss.
+The record covers each partition that lists both, except those of which both are replicas. Until all partners are confirmed, the node stops the watermarks.
+
+The first version looked only 5 s after the start, with the first confirmation. `skippedWritesStopNoWatermarkAfterTheAcknowledgement` then failed: a second `DATA_LOSS` followed a prompt acknowledgement. The node now asks from its start.
+
+*The fence.* The independent tester of the hold (a model) showed that a fence ended it, since `HorizonTree` omits a fenced member. With the node stopped beyond the absence timeout, all 190 `HINTED` keys were lost under an unacknowledged `DATA_LOSS`, in 2 of 2 runs.
+The partner had confirmed the node, because only the watermark counted its skipped writes as hints. Now the confirmation and the release of former holders do too, and the existing rules refuse the fence and the forced removal.
+
+| Option that was not built | Why not |
+|---|---|
+| Refuse the fence of each node that an unacknowledged loss names | It also holds for nodes without skipped writes, and a poll that misses the replicas with the record would permit the fence. |
+| Refuse the confirmation until the node has confirmed its partners | Two nodes with skipped writes would wait for each other. |
+| Raise `DATA_LOSS` for any two related nodes that lose data together | Without skipped writes, nothing can be recovered, and most such pairs share no write. |
+
+All 4 cases of `SkippedHintTest`, `SkippedWriteTest.lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt` and both cases of `nodeWithSkippedWritesIsNotFencedBeforeTheAcknowledgement` failed before. `fence_ends_hold_for_skipped_writes.py --long-stop` passed (1 run).
+`lastCopyOfAHintedWriteReturnsWhileALossIsUnacknowledged` had required that the write's partition has no loss record, and now requires one. `skippedWritesStopAllWatermarksUntilTheyAreMerged` covers the hold without it.
+
+The cost: such a `DATA_LOSS` names more partitions, and is raised even if the two nodes shared no write. Until the merge or the acknowledgement, `COPIES_MISSING` stays, no node that is related to this one is fenced, and a node that has rebooted cannot finish a removal.
+A partner of release 0.4.0 does not report its lost disk, so during an upgrade only a shared partition raises `DATA_LOSS`.
 
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
 `RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * Two or more copies of a partition were lost before either was restored, so an acknowledged write
  * may have no copy left.
  *
- * @param nodes the replicas that lost their copies, sorted
+ * @param nodes the holders that lost their copies, sorted
  */
 public record DataLoss(int partitionIndex, List<NodeId> nodes, long detectedAtMillis) {
   /** Returns one loss for each partition, ordered by its index. */

@@ -147,8 +147,13 @@ public final class LossRecords {
   }
 
   /** Records a loss that this node has just found. */
-  void addLoss(DataLoss loss) {
+  public void addLoss(DataLoss loss) {
     mergeEntry(new Entry(loss, new LossPeriod(0, 0), false));
+  }
+
+  /** Completes when the present records are durable on this node. */
+  public CompletableFuture<Void> awaitDurability() {
+    return blob.awaitDurability();
   }
 
   /** Completes when this node durably has the records that {@code peer} has of the partition. */

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -98,6 +99,16 @@ public final class Repair {
 
   public CollectionHolds getCollectionHolds() {
     return watermarks.getHolds();
+  }
+
+  /** See {@link Watermarks#mayHoldSkippedLastCopy}. */
+  public boolean mayHoldSkippedLastCopy() {
+    return watermarks.mayHoldSkippedLastCopy();
+  }
+
+  /** See {@link Watermarks#setUnconfirmedPartnerCheck}. */
+  public void setUnconfirmedPartnerCheck(BooleanSupplier check) {
+    watermarks.setUnconfirmedPartnerCheck(check);
   }
 
   public PartitionSync getPartitionSync() {

@@ -1,10 +1,11 @@
 package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.Key;
+import dev.weir.core.durability.DataLoss;
 import dev.weir.core.version.KeyState;
+import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
@@ -13,12 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store offers a write that an earlier start could not read. */
-class SkippedWriteTest extends SingleKeyScenario {
+class SkippedWriteTest extends SkippedWriteScenario {
   private static final int DESCRIBE_MESSAGE_ID = 50;
   private static final int HINT_OFFER_MESSAGE_ID = 80;
+  private static final long ABSENCE_TIMEOUT_MS = 150_000;
 
   enum Holder {
     REPLICA,
@@ -27,7 +28,11 @@ class SkippedWriteTest extends SingleKeyScenario {
   }
 
   SkippedWriteTest() {
-    super(5);
+    super(
+        SimulatedCluster.builder()
+            .nodeCount(5)
+            .partitionCount(8)
+            .setting("node.absence_timeout_ms", Long.toString(ABSENCE_TIMEOUT_MS)));
   }
 
   @ParameterizedTest
@@ -94,9 +99,7 @@ class SkippedWriteTest extends SingleKeyScenario {
     fixture.runSeconds(30);
     cluster.getNetwork().heal();
     fixture.runSeconds(60);
-    assertThat(listLostPartitions(third))
-        .isNotEmpty()
-        .doesNotContain(fixture.getPartitionIndex(KEY));
+    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
     holder.cutPower();
     holder.start();
     fixture.runSeconds(60);
@@ -104,7 +107,102 @@ class SkippedWriteTest extends SingleKeyScenario {
     assertWriteReturns(holder, skipped);
 
     holder.getDisk().getImage().setSkippedWrites(false);
+    cluster.callNode(third, node -> node.getAdmin().acknowledgeDataLoss());
     waitUntilWatermarkPassesNow();
+  }
+
+  /** A partner of release 0.4.0 leaves the partition of a {@code HINTED} write without a record. */
+  @Test
+  void skippedWritesStopAllWatermarksUntilTheyAreMerged() {
+    first.replaceDisk(createDiskWithSkippedWrites());
+    startHosts(List.of(first));
+    fixture.runSeconds(10);
+    int otherIndex =
+        cluster.getView().getOwnedPartitions(first.getId()).stream()
+            .filter(index -> index != fixture.getPartitionIndex(KEY))
+            .findFirst()
+            .orElseThrow();
+    var loss = new DataLoss(otherIndex, List.of(first.getId(), second.getId()), 0);
+    first
+        .getLoop()
+        .execute(() -> first.getNode().getRepair().getCatchUp().getLossRecords().addLoss(loss));
+    long lossMs = getStamps(first).getMillis();
+
+    fixture.runSeconds(60);
+    assertThat(fixture.getWatermarkMs(third, KEY)).isLessThan(lossMs);
+
+    first.getDisk().getImage().setSkippedWrites(false);
+    waitUntilWatermarkPassesNow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithSkippedWritesIsNotFencedBeforeTheAcknowledgement(boolean isPartnerRemoved) {
+    SimulatedHost fallback = fallbacks.get(0);
+    KeyState skipped = writeValue(fallback);
+    first.replaceDisk(createDiskWithSkippedWrites());
+    fallback.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    first.start();
+    if (isPartnerRemoved) {
+      fixture.runSeconds(10);
+      cluster.callNode(
+          third, it -> it.getOperations().removeNode(fallback.getId(), true, true, false));
+    } else {
+      fallback.start();
+    }
+    fixture.runSeconds(60);
+    first.crash();
+    fixture.runSeconds(20);
+
+    var removal =
+        cluster.submitCall(
+            third, it -> it.getOperations().removeNode(first.getId(), true, false, true));
+    fixture.waitUntil(removal::isDone, TIMEOUT);
+    assertThatThrownBy(removal::join).hasMessageContaining("--accept-data-loss");
+    fixture.runSeconds(ABSENCE_TIMEOUT_MS / 1000 + 60);
+    assertThat(cluster.getView().getOwnedPartitions(first.getId())).isEmpty();
+    assertThat(cluster.getView().getFences().fencedNodes()).isEmpty();
+
+    first.start();
+    fixture.runSeconds(60);
+    CompletableFuture<Integer> merge = offerWrite(first, skipped);
+    fixture.runSeconds(10);
+    assertThat(merge).isCompletedWithValue(0);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
+  }
+
+  @Test
+  void acknowledgementLetsTwoNodesWithSkippedWritesConfirmEachOther() {
+    List<SimulatedHost> holders = List.of(first, fallbacks.get(0));
+    holders.forEach(holder -> holder.replaceDisk(createDiskWithSkippedWrites()));
+    startHosts(holders);
+    fixture.runSeconds(30);
+    first.crash();
+    startHosts(List.of(first));
+    fixture.runSeconds(30);
+
+    cluster.callNode(third, node -> node.getAdmin().acknowledgeDataLoss());
+
+    waitUntilWatermarkPassesNow();
+    assertThat(holders).noneMatch(it -> it.getNode().getLastCopyTracker().isTrackingLoss());
+    assertThat(listLostPartitions(third)).isEmpty();
+  }
+
+  @Test
+  void laterFaultsRaiseNoLossOnceThePartnersAreConfirmed() {
+    SimulatedHost fallback = fallbacks.get(0);
+    first.replaceDisk(createDiskWithSkippedWrites());
+    startHosts(List.of(first));
+    fixture.runSeconds(20);
+
+    first.cutPower();
+    fallback.replaceDisk(new DiskImage());
+    startHosts(List.of(first, fallback));
+
+    waitUntilWatermarkPassesNow();
+    assertThat(listLostPartitions(third)).isEmpty();
   }
 
   @Test
@@ -128,7 +226,6 @@ class SkippedWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("ST-33: no DATA_LOSS keeps the watermark from passing a lost HINTED write")
   void lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt() {
     SimulatedHost fallback = fallbacks.get(0);
     KeyState skipped = writeValue(fallback);
@@ -143,19 +240,6 @@ class SkippedWriteTest extends SingleKeyScenario {
     fixture.runSeconds(60);
 
     assertWriteReturns(first, skipped);
-  }
-
-  private void assertWriteReturns(SimulatedHost holder, KeyState skipped) {
-    CompletableFuture<Integer> merge = offerWrite(holder, skipped);
-    fixture.waitUntil(merge::isDone, TIMEOUT);
-    assertReplicasHold("writer:1");
-    assertThat(merge).isCompletedWithValue(0);
-  }
-
-  private static DiskImage createDiskWithSkippedWrites() {
-    var image = new DiskImage();
-    image.setSkippedWrites(true);
-    return image;
   }
 
   private KeyState writeAndForgetValue() {
@@ -178,36 +262,11 @@ class SkippedWriteTest extends SingleKeyScenario {
     return state;
   }
 
-  /** Returns a write that {@link #first} and {@code otherHolder} have acknowledged. */
-  private KeyState writeValue(SimulatedHost otherHolder) {
-    waitUntilWatermarkPassesNow();
-    fixture.runSeconds(7);
-    separateHosts(List.of(first, otherHolder));
-    putSequence(first, 1, 0).getResult();
-    return getState(first);
-  }
-
-  private void startHosts(List<SimulatedHost> hosts) {
-    cluster.getNetwork().heal();
-    hosts.forEach(SimulatedHost::start);
-    fixture.waitUntilCaughtUp();
-  }
-
   private SimulatedHost prepareHolder(Holder holder) {
     if (holder == Holder.REPLICA_AFTER_LOSS) {
       first.replaceDisk(new DiskImage());
       first.start();
     }
     return holder == Holder.FALLBACK ? fallbacks.get(0) : first;
-  }
-
-  private CompletableFuture<Integer> offerWrite(SimulatedHost host, KeyState skipped) {
-    List<KeyEntry> deltas = List.of(new KeyEntry(Key.of(KEY), skipped));
-    return cluster.submitCall(
-        host,
-        node ->
-            host.getStore()
-                .getSkippedWriteSink()
-                .mergeWrites(fixture.getPartitionIndex(KEY), deltas));
   }
 }

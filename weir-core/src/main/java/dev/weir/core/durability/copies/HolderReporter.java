@@ -120,6 +120,9 @@ public final class HolderReporter {
                         || view.getHolders().mayHaveSameHostCopies())
             .toList();
     trackSavedViews(view, placements);
+    if (repair.mayHoldSkippedLastCopy()) {
+      return List.of();
+    }
     List<HolderReport.Partition> partitions = new ArrayList<>();
     for (Placement placement : placements) {
       long viewEpoch = placement.formerHolders().viewEpoch();

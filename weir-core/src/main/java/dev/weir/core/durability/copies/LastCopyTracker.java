@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.durability.CatchUp;
+import dev.weir.core.durability.DataLoss;
+import dev.weir.core.durability.LossRecords;
 import dev.weir.core.durability.RecoveredPositions;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
@@ -36,8 +38,11 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tracks which members may hold the last copy of an acknowledged write.
@@ -52,9 +57,15 @@ import org.jspecify.annotations.Nullable;
  * prevents only its removal. The same holds for corruption in a partition that does not list it, or
  * of a value that the present replicas have.
  *
+ * <p>Skipped writes count as hints, so a node is not confirmed while they may be last copies. It
+ * records a {@link DataLoss} if it and a partner have lost data, and neither has confirmed the
+ * other. Queries and responses both carry the sender's state, so it sees that before either
+ * confirmation.
+ *
  * <p>Thread ownership: the event loop.
  */
 public final class LastCopyTracker implements DataLossCheck {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LastCopyTracker.class);
 
   /** Fits into the timeout of a call to the metadata leader. */
   private static final long QUERY_TIMEOUT_MS = 2_500;
@@ -76,9 +87,15 @@ public final class LastCopyTracker implements DataLossCheck {
   /** The fields of a {@link Loss} that hold for every later process of {@code lineageId}. */
   record Progress(long lineageId, Set<NodeId> confirmedNodes, @Nullable Set<NodeId> relatedNodes) {}
 
-  private record LossQuery(long lossId, NodeId node) {}
+  /** {@code lastCopyHolders} is the sender's {@link #listLastCopyHolders}; 0.4.0 omits it. */
+  private record LossQuery(
+      long lossId, NodeId node, @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> lastCopyHolders) {}
 
-  private record Unreplicated(List<NodeId> nodes, long viewEpoch) {}
+  /** {@code lastCopyHolders} is as in {@link LossQuery}. */
+  private record Unreplicated(
+      List<NodeId> nodes,
+      long viewEpoch,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> lastCopyHolders) {}
 
   /**
    * The reasons why the node in the request may hold a last copy.
@@ -121,6 +138,9 @@ public final class LastCopyTracker implements DataLossCheck {
     final boolean areDisksIntact;
 
     final Set<NodeId> confirmedNodes = new TreeSet<>();
+
+    /** The partners with which this loss is recorded as a {@link DataLoss}. */
+    final Set<NodeId> lostPartners = new TreeSet<>();
 
     /** A view of this epoch lists every node that was related at the loss. */
     long minViewEpoch = Long.MAX_VALUE;
@@ -180,11 +200,13 @@ public final class LastCopyTracker implements DataLossCheck {
     syncAge.start();
     fanOut.registerCommand(
         LIST_UNREPLICATED,
-        query ->
-            completedFuture(
-                listUnreplicatedNodes(
-                    query.lossId(),
-                    requireView().getHolders().findListingPlacements(query.node()))));
+        query -> {
+          ClusterView view = requireView();
+          checkPartnerLoss(view, query.node(), query.lastCopyHolders());
+          return completedFuture(
+              listUnreplicatedNodes(
+                  query.lossId(), view.getHolders().findListingPlacements(query.node())));
+        });
     fanOut.registerCommand(
         LIST_ALL_UNREPLICATED,
         lossId -> completedFuture(listUnreplicatedNodes(lossId, requireView().getPlacements())));
@@ -195,6 +217,7 @@ public final class LastCopyTracker implements DataLossCheck {
             DiskProbe.probeDisk(context.loop(), context.store())
                 .thenApply(isWorking -> getPositions(node, isWorking)));
     repair.getCatchUp().addRollbackListener(() -> recordLoss(/* isDiskLost= */ true));
+    repair.setUnconfirmedPartnerCheck(() -> !listLastCopyHolders().isEmpty());
     context.store().addCorruptionListener(this::recordCorruption);
     membership.addListener(this::followView);
     followView();
@@ -462,13 +485,60 @@ public final class LastCopyTracker implements DataLossCheck {
     }
     long startNanos =
         firstQueryNanosByLossId.computeIfAbsent(lossId, id -> context.loop().getNanos());
-    return new Unreplicated(
-        placements.stream()
-            .flatMap(
-                it -> replicationCheck.listUnreplicatedNodes(view, it, node -> startNanos).stream())
-            .distinct()
-            .toList(),
-        view.getEpoch());
+    Set<NodeId> nodes = new TreeSet<>();
+    placements.forEach(
+        it -> nodes.addAll(replicationCheck.listUnreplicatedNodes(view, it, node -> startNanos)));
+    if (repair.mayHoldSkippedLastCopy()) {
+      nodes.add(context.selfId());
+      firstQueryNanosByLossId.remove(lossId); // The merged writes need a later delivery.
+    }
+    return new Unreplicated(List.copyOf(nodes), view.getEpoch(), listLastCopyHolders());
+  }
+
+  /** {@code lastCopyHolders} is the {@link #listLastCopyHolders} of {@code partner}. */
+  private void checkPartnerLoss(ClusterView view, NodeId partner, List<NodeId> lastCopyHolders) {
+    if (lastCopyHolders.contains(context.selfId())) {
+      recordLostPartner(view, partner);
+    }
+  }
+
+  /**
+   * Records that the skipped writes may be the last copies of those that {@code partner} has lost.
+   * The catch-up does that for the partitions of which both are replicas.
+   */
+  private void recordLostPartner(ClusterView view, NodeId partner) {
+    NodeId selfId = context.selfId();
+    if (!context.store().hasSkippedWrites()
+        || partner.equals(selfId)
+        || view.getHolders().areOnOneHost(selfId, partner)
+        || !isUnconfirmed(partner)
+        || !hasLostSharedData(view, partner)
+        || !Objects.requireNonNull(loss).lostPartners.add(partner)) {
+      return;
+    }
+    List<NodeId> nodes = Stream.of(selfId, partner).sorted().toList();
+    LossRecords records = repair.getCatchUp().getLossRecords();
+    Set<Integer> recordedIndexes =
+        records.listLosses().stream()
+            .filter(it -> it.nodes().containsAll(nodes))
+            .map(DataLoss::partitionIndex)
+            .collect(Collectors.toSet());
+    Set<Placement> partnerPlacements = Set.copyOf(view.getHolders().findListingPlacements(partner));
+    List<Integer> indexes =
+        view.getHolders().findListingPlacements(selfId).stream()
+            .filter(it -> partnerPlacements.contains(it) && !it.replicas().containsAll(nodes))
+            .map(Placement::partitionIndex)
+            .filter(index -> !recordedIndexes.contains(index))
+            .toList();
+    if (!indexes.isEmpty()) {
+      LOGGER.error(
+          "node {} has lost data while this node has skipped writes; HINTED writes of"
+              + " partitionCount={} partitions may be lost",
+          partner,
+          indexes.size());
+    }
+    long nowMs = context.clock().getMillis();
+    indexes.forEach(index -> records.addLoss(new DataLoss(index, nodes, nowMs)));
   }
 
   private ClusterView requireView() {
@@ -500,6 +570,9 @@ public final class LastCopyTracker implements DataLossCheck {
       blob.requestWrite();
     } else {
       resumeTracking(blob.readBlob());
+    }
+    if (loss != null && context.store().hasSkippedWrites()) {
+      listRelatedBannedNodes(view, context.selfId()).forEach(node -> recordLostPartner(view, node));
     }
   }
 
@@ -575,11 +648,14 @@ public final class LastCopyTracker implements DataLossCheck {
       @Nullable Loss tracked,
       Supplier<CompletableFuture<Long>> readCommittedEpoch) {
     NodeId selfId = context.selfId();
-    if (view == null
-        || tracked == null
-        || view.isBanned(selfId)
-        || context.loop().getNanos() - tracked.nanos < CatchUp.IN_FLIGHT_NANOS) {
+    if (view == null || tracked == null || view.isBanned(selfId)) {
       return completedFuture(null);
+    }
+    if (context.loop().getNanos() - tracked.nanos < CatchUp.IN_FLIGHT_NANOS) {
+      // Finds a lost partner as early as the catch-up does. Another lossId starts no confirmation.
+      return context.store().hasSkippedWrites()
+          ? queryRelatedNodes(view, ~tracked.id).thenAccept(unused -> {})
+          : completedFuture(null);
     }
     // The view of an old disk may lack related nodes. If all members have it, it is the newest.
     if (view.getEpoch() < tracked.minViewEpoch
@@ -588,6 +664,13 @@ public final class LastCopyTracker implements DataLossCheck {
             .containsAll(view.getFences().requiredNodes())) {
       return readCommittedEpoch.get().thenAccept(epoch -> recordCommittedEpoch(tracked, epoch));
     }
+    return queryRelatedNodes(view, tracked.id)
+        .thenAccept(responses -> recordResponses(view, tracked, responses));
+  }
+
+  private CompletableFuture<Map<NodeId, Unreplicated>> queryRelatedNodes(
+      ClusterView view, long lossId) {
+    NodeId selfId = context.selfId();
     // A withdrawn node would delay each query until its timeout.
     List<NodeId> nodes =
         listRelatedMembers(view, selfId).stream()
@@ -595,9 +678,25 @@ public final class LastCopyTracker implements DataLossCheck {
             .toList();
     CompletableFuture<FanOut.Result<Unreplicated>> query =
         view.getHolders().areBounded()
-            ? callMembers(view, nodes, LIST_UNREPLICATED, new LossQuery(tracked.id, selfId))
-            : callMembers(view, nodes, LIST_ALL_UNREPLICATED, tracked.id);
-    return query.thenAccept(result -> recordResponses(view, tracked, result.responses()));
+            ? callMembers(
+                view,
+                nodes,
+                LIST_UNREPLICATED,
+                new LossQuery(lossId, selfId, listLastCopyHolders()))
+            : callMembers(view, nodes, LIST_ALL_UNREPLICATED, lossId);
+    return query.thenCompose(
+        result ->
+            checkPartnerLosses(view, result.responses()).thenApply(unused -> result.responses()));
+  }
+
+  /** A confirmation ends the check of that partner, so it must not outlast the loss record. */
+  private CompletableFuture<Void> checkPartnerLosses(
+      ClusterView view, Map<NodeId, Unreplicated> responses) {
+    if (!context.store().hasSkippedWrites()) {
+      return completedFuture(null);
+    }
+    responses.forEach((node, it) -> checkPartnerLoss(view, node, it.lastCopyHolders()));
+    return repair.getCatchUp().getLossRecords().awaitDurability();
   }
 
   private void recordCommittedEpoch(Loss tracked, long epoch) {

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ public final class Watermarks {
 
   private final Map<Integer, Ownership> ownerships = new HashMap<>();
   private final Set<Integer> syncingPartitions = new HashSet<>();
+  private BooleanSupplier hasUnconfirmedPartner = () -> false;
 
   public Watermarks(RepairContext context, PartitionSync sync, CatchUp catchUp, Handoff handoff) {
     long graceMs = context.node().settings().get(StampClock.GRACE);
@@ -82,7 +84,7 @@ public final class Watermarks {
     this.partitions = context.partitions();
     this.sync = sync;
     this.catchUp = catchUp;
-    this.aggregator = new HorizonAggregator(context, handoff, this::mayHoldSkippedLastCopy);
+    this.aggregator = new HorizonAggregator(context, handoff, this::hasUndeliveredSkippedWrites);
     this.roundIntervalMs =
         Math.max(MIN_ROUND_INTERVAL_MS, Math.min(MAX_ROUND_INTERVAL_MS, graceMs / 20));
     this.stepMs = (graceMs / 4) & -HashTree.BUCKET_WIDTH_MS;
@@ -126,12 +128,23 @@ public final class Watermarks {
    * as an undelivered hint while this node has an unacknowledged data loss, or may still find one.
    * A replica has the loss records of a partition once it is caught up.
    */
-  private boolean mayHoldSkippedLastCopy() {
+  public boolean mayHoldSkippedLastCopy() {
     return context.store().hasSkippedWrites()
         && (catchUp.hasOpenLoss()
             || context.getOwnedPartitions().stream()
                 .filter(index -> context.getPlacement(index).isReplica(context.node().selfId()))
                 .anyMatch(index -> !catchUp.isCaughtUp(index)));
+  }
+
+  /** {@code check} tells whether a write that this disk has lost may be on only one other node. */
+  public void setUnconfirmedPartnerCheck(BooleanSupplier check) {
+    hasUnconfirmedPartner = check;
+  }
+
+  /** The loss of an unconfirmed partner's disk is a data loss that this node has yet to find. */
+  private boolean hasUndeliveredSkippedWrites() {
+    return mayHoldSkippedLastCopy()
+        || (context.store().hasSkippedWrites() && hasUnconfirmedPartner.getAsBoolean());
   }
 
   public CollectionHolds getHolds() {
