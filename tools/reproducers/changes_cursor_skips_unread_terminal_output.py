@@ -3,6 +3,7 @@
 
 The command's standard output is a pseudo-terminal, as under `ssh -t`, `docker run -t` or pexpect. Its reader is busy while
 15 keys are written, and then closes the terminal before it has read a line. The next run must print those keys.
+The command may instead refuse a terminal at its start, if it names the cause and saves no cursor.
 
 --control  connects the command with a pipe instead.
 """
@@ -30,10 +31,16 @@ def run_scenario():
         cursor_file = cluster.directory / "cursor"
         command = [cluster.launcher, "changes", "--cursor-file", str(cursor_file), "--host", cluster.get_seeds()]
         reader, writer = os.pipe() if IS_CONTROL else os.openpty()
-        consumer = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=writer)
+        consumer = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=writer, stderr=subprocess.PIPE)
         os.close(writer)
         try:
-            require_precondition(wait_until(cursor_file.exists, 30), "the command saved no cursor within 30 s")
+            wait_until(lambda: cursor_file.exists() or consumer.poll() is not None, 30)
+            if not IS_CONTROL and consumer.poll() == 1 and not cursor_file.exists():
+                error = consumer.stderr.read().decode().strip()
+                require_precondition("standard output is a terminal" in error, f"the command failed: {error}")
+                log_message(f"the command refused the terminal: {error}")
+                return []
+            require_precondition(cursor_file.exists(), "the command saved no cursor within 30 s")
             keys = build_keys("vehicle", 15)
             require_writes(cluster, "n0", [build_put(key, value_bytes=100) for key in keys])
             time.sleep(5)

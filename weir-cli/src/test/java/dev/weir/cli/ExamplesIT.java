@@ -225,6 +225,26 @@ class ExamplesIT {
   }
 
   @Test
+  void changesRefusesACursorFileOnlyOnATerminal() {
+    putValue("terminal-line", "1", WriteOptions.ofWriter("writer", 1));
+    String command =
+        "bin/weir changes --host %s --match terminal-line --cursor START --until-caught-up"
+            .formatted(address);
+    String savingCommand = command + " --cursor-file terminal.cursor";
+    String terminalLauncher =
+        "python3 -c 'import os, subprocess, sys; reader, writer = os.openpty();"
+            + " sys.exit(subprocess.call(sys.argv[1:], stdout=writer))' ";
+
+    assertThat(runScript(1, terminalLauncher + savingCommand))
+        .contains("standard output is a terminal");
+    assertThat(directory.resolve("terminal.cursor")).doesNotExist();
+
+    runScript(0, terminalLauncher + command);
+    runScript(0, savingCommand + " > /dev/null");
+    assertThat(directory.resolve("terminal.cursor")).exists();
+  }
+
+  @Test
   void changesEndsAPartialLineOfItsOutputFile() {
     putValue("appended-line", "1", WriteOptions.ofWriter("writer", 1));
     String command =

@@ -46,7 +46,9 @@ public final class ChangesCommand implements Callable<Integer> {
   @Option(
       names = "--cursor-file",
       paramLabel = "FILE",
-      description = "Save the cursor in FILE every second. If FILE exists, it replaces --cursor.")
+      description =
+          "Save the cursor in FILE every second. If FILE exists, it replaces --cursor."
+              + " Standard output must not be a terminal.")
   @Nullable Path cursorFile;
 
   @Option(names = "--limit", paramLabel = "N", description = "Stop after N entries.")

@@ -1,5 +1,6 @@
 package dev.weir.cli.export;
 
+import dev.weir.cli.api.CommandException;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
  */
 public final class StandardOutput {
   private static final Path PATH = Path.of("/dev/stdout");
+  private static final Path NULL_DEVICE_PATH = Path.of("/dev/null");
 
   // The file types of st_mode.
   private static final int TYPE_MASK = 0xF000;
@@ -28,12 +30,24 @@ public final class StandardOutput {
     return Files.exists(PATH) ? (Integer) Files.getAttribute(PATH, "unix:mode") & TYPE_MASK : 0;
   }
 
-  /** Returns true for any character device. {@link System#console} also needs standard input. */
+  /**
+   * Returns true for any character device except the null device. {@link System#console} also needs
+   * standard input.
+   */
   public static boolean isTerminal() throws IOException {
-    return readFileType() == CHARACTER_DEVICE_TYPE;
+    // A container can inherit another inode of the same device.
+    return readFileType() == CHARACTER_DEVICE_TYPE
+        && !Files.getAttribute(PATH, "unix:rdev")
+            .equals(Files.getAttribute(NULL_DEVICE_PATH, "unix:rdev"));
   }
 
+  /** Refuses a terminal, whose writer cannot measure the bytes that its reader has not taken. */
   public static CursorFile.Output detectOutput() throws IOException {
+    if (isTerminal()) {
+      throw new CommandException(
+          "standard output is a terminal, so --cursor-file could skip lines that it has not shown;"
+              + " append `>> FILE` or `| cat`, or omit --cursor-file");
+    }
     return switch (readFileType()) {
       case REGULAR_FILE_TYPE ->
           () -> {
