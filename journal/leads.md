@@ -16,7 +16,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - At a load average of about 110, `multi_get_retries_overload_client.py` refused 6,654 reads, and also shed reads before its fault. It passed at about 95. `large_multi_get_fails_keys.py --many-tags` and `multi_get_fails_beside_isolated_node.py` were each inconclusive once.
 - At a load average above 60, `unobserved_rollback_discards_writes.py --unrecorded` failed 111 of 1,000 pipelined reads on 0.4.0, with `OVERLOADED` or `UNAVAILABLE`. No key was absent.
 - A half-close over TLS 1.2 dropped outstanding replies. TLS 1.3 kept them.
-- `secret  # old` in a secret file and `; unused` as a setting's value are passwords, not comments. An empty `auth.password_file` starts a loopback node without a password.
 - With one node's disk reads blocked, a backup of 3 s was half done after 80 s, and that node's replacement was unfinished after 70 s.
 - With saturated CPUs and a grace period of 5 s, `COPIES_MISSING` persisted and the watermark stopped.
 - With `peer.window_requests=4`, two lower sequences got `UNAVAILABLE` instead of `SUPERSEDED`.

@@ -38,5 +38,6 @@ If such a disk is lost before the confirmation, the backup succeeds, because it 
 
 **Tests.** `incrementFailsAfterTheLossOfASoleCopyIfDisksGotSpaceDuringTheExport` was an expected failure. It passes, and now demands the expiry for pages, parts and a loss during the export.
 `incrementFailsOnlyAfterTheLossOfAnExportedSoleCopy` and `fullBackupSavesCursorThatCoversItsExport` had not been seen failing. Both failed with the earlier confirmation disabled.
+`CompletenessTest.incrementSavesCursorThatCoversItsLargeKey` and `incrementConfirmsLargeKeyBeforeItsNextPage` fail without an increment's confirmation. The second also fails if it confirms only at its end.
 
 **Cost.** None in requests. The names follow the page, where the commands of earlier releases ignore them. A backup beside full disks that exported no sole copy now survives the loss of the third.

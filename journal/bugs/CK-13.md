@@ -13,6 +13,6 @@ Every failure was at the standby's first client writes, beside two new links. On
 **Fix.** `write_until_acknowledged` returns the attempts with an unknown outcome, and each excuses one surplus sibling with its key and value. The backup's value is never excused.
 `delete_fails_after_restore_of_leading_stamps.py` had the same mistake. `run.py` now repeats each failed case's last lines at the end of its output.
 
-**Tests.** `RepeatedWriteTest` in `test_harness.py`. The case passed 4 of 4 runs beside three other cases on four cores, one of them after 163 `UNAVAILABLE` replies.
+**Tests.** Both cases of `RepeatedWriteTest` in `test_harness.py` fail if the helpers report and excuse no attempt. The case passed 4 of 4 runs beside three other cases on four cores, one of them after 163 `UNAVAILABLE` replies.
 
 **Cost.** None; the product is unchanged.

@@ -14,3 +14,6 @@ An empty source beside one with a value stays valid, because the node then has t
 **Tests.** Eleven cases of `ConfigurationTest` failed before. `empty_password_file_setting_disables_password.py` passes.
 
 **Cost.** A node that used an empty setting or variable to mean "none" does not start until it is removed. Neither does one whose secret looks like such a comment.
+
+**Checked again on a real node.** An empty setting, an empty file and `; unused` each stop the start. With the line `secret  # old` in a secret file, `AUTH` accepts only that whole text, and none of its parts.
+That stays: such a value is no easier to guess than `secret`, and refusing it would stop nodes whose passphrase contains ` #`.

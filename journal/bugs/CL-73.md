@@ -23,8 +23,9 @@ CL-71's invariant no longer depends on the delay: a write that is older than the
 **What stays open.** If a hypervisor stops all of the client's clocks, it sees only that its connections close, and its new requests fail for 100 ms as before.
 It cannot tell the writes in flight from new ones, so an earlier reconnect would bring CL-71's loss back.
 After a suspension of the host, the writes that start before the client has read the wall clock are refused for the same reason. That takes at most one tick of 5 ms.
+A reading of the wall clock in each call would spare an application's writes, but not a proxy's, whose age starts before the call. It was not tried.
 
-**Tests.** `PausedClientTest.runsNewRequestsAfterAPause…`, `runsNewWriteThatStartsBetween…`, `reconnectsAfterASuspension…` and `sendsNoWriteThatIsOlder…` failed without the fix, and `runsNewWriteAfterAPauseThatStoppedAllClocks` is expected to fail.
+**Tests.** `PausedClientTest.runsNewRequestsAfterAPause…`, `runsNewWriteThatStartsBetween…`, `reconnectsAfterASuspension…` and `sendsNoWriteThatIsOlder…` failed without the fix, and `runsNewWriteAfterAPauseThatStoppedAllClocks` and `runsNewWriteThatStartsBeforeASuspensionIsDetected` are expected to fail.
 `resumed_client_fails_new_requests.py` passes, and so does `busy_paused_proxy_revives_replaced_write.py`, also with a `proxy.timeout_ms` of 60 s across its pause of 31 s (1 run each). No real host was suspended.
 
 **Cost.** One round trip after such a pause, and one reading of the wall clock for each batch of submitted operations. With a `timeout` above `tombstone.grace_ms`, a write is not sent after that period.

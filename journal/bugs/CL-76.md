@@ -15,6 +15,6 @@ The tester's 14 pauses of real processes did not show it.
 
 **Fix.** Invariant: no stamp is sent for the first time after the write's deadline. `acceptDelta`, `start` and `restampWrite` end an overdue write as the timer would.
 
-**Tests.** Both cases of `PausedCoordinatorTest` failed without the fix. The check in `start`, for a write that waited for a sequence check, has no test of its own.
+**Tests.** Both cases of `PausedCoordinatorTest` failed without the fix. A third, `sendsNoWriteWhoseSequenceCheckPassesAfterItsDeadline`, fails without the check in `start`.
 
 **Cost.** One comparison per write.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The error says that the cursor belongs in that file. The precedence stays, since a supervisor repeats `--cursor START` at every restart.
 
-**Tests.** `ChangesCommandTest.advisesTheCursorFileAtAKeyThatIsTooLarge` checks the new text. On real nodes, the old build gave the old advice, and following the new one passed the key.
+**Tests.** `ChangesCommandTest.advisesTheCursorFileAtAKeyThatIsTooLarge` checks the new text, and fails without the fix. On real nodes, the old build gave the old advice, and following the new one passed the key.
 
 **Cost.** None.

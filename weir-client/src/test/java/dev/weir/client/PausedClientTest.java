@@ -121,6 +121,15 @@ class PausedClientTest extends ClientTestBase {
     resumeClient(0, 0, () -> client.put(key, VALUE, WRITER)).join();
   }
 
+  /** The write starts after the resume, and before the event loop has read the wall clock. */
+  @Test
+  @ExpectedToFail("CL-73: a write that precedes the detection of a suspension counts as an old one")
+  void runsNewWriteThatStartsBeforeASuspensionIsDetected() {
+    connectClientWithHeartbeats();
+
+    resumeClient(HEARTBEAT_TIMEOUT_MS, 0, () -> client.put(key, VALUE, WRITER)).join();
+  }
+
   @Test
   void reconnectsAfterASuspensionWithoutResendingAWrite() {
     connectClientWithHeartbeats();

@@ -155,14 +155,41 @@ class CompletenessTest {
     source.soleHolders = hasSoleCopy ? List.of(new NodeId("n2")) : List.of();
     writeFullBackup();
 
-    try (Stream<Path> paths = Files.walk(directory)) {
+    assertSavedCursorEndsWith(directory, hasSoleCopy ? "soleconfirmed" : "0confirmed");
+  }
+
+  @Test
+  void incrementSavesCursorThatCoversItsLargeKey(@TempDir Path incrementDirectory)
+      throws IOException {
+    writeIncrementWithSoleCopyOfLargeKey(incrementDirectory, /* backlogPageCount= */ 0);
+
+    assertSavedCursorEndsWith(incrementDirectory, "index1soleconfirmed");
+  }
+
+  @Test
+  void incrementConfirmsLargeKeyBeforeItsNextPage(@TempDir Path incrementDirectory) {
+    writeIncrementWithSoleCopyOfLargeKey(incrementDirectory, /* backlogPageCount= */ 1);
+
+    assertThat(source.requestedCursors).last().asString().endsWith("index1soleconfirmed");
+  }
+
+  private void writeIncrementWithSoleCopyOfLargeKey(Path incrementDirectory, int backlogPageCount) {
+    writeFullBackup();
+    KeyEntry entry = createEntry();
+    source.entries = List.of(entry);
+    source.changes.add(new KeyEntry(entry.key(), entry.state().toMetadata()));
+    source.soleHolders = List.of(new NodeId("n2"));
+    source.backlogPageCount.set(backlogPageCount);
+    new BackupWriter(new PageClient(source.createClient()), pass)
+        .writeBackup(incrementDirectory, ALL_SLOTS, false, directory);
+  }
+
+  private static void assertSavedCursorEndsWith(Path backupDirectory, String expectedSuffix)
+      throws IOException {
+    try (Stream<Path> paths = Files.walk(backupDirectory)) {
       assertThat(paths.filter(it -> it.toString().endsWith(".cursor")).toList())
           .singleElement()
-          .satisfies(
-              path ->
-                  assertThat(path)
-                      .content()
-                      .endsWith(hasSoleCopy ? "soleconfirmed" : "0confirmed"));
+          .satisfies(path -> assertThat(path).content().endsWith(expectedSuffix));
     }
   }
 

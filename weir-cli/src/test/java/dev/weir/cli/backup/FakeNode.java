@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,12 @@ import org.jspecify.annotations.Nullable;
 /** The operator API of a cluster with one partition, whose replies a test sets. */
 final class FakeNode implements AutoCloseable {
   final List<String> requestedPaths = new CopyOnWriteArrayList<>();
+  final List<String> requestedCursors = new CopyOnWriteArrayList<>();
   final List<RestorePage> restoredPages = new CopyOnWriteArrayList<>();
   final List<KeyEntry> changes = new CopyOnWriteArrayList<>();
+
+  /** This many further pages of changes report a backlog instead of being caught up. */
+  final AtomicInteger backlogPageCount = new AtomicInteger();
 
   volatile int restartCount;
   volatile boolean refusesProbes;
@@ -88,8 +93,10 @@ final class FakeNode implements AutoCloseable {
         Base64.getEncoder().encodeToString(("operator:" + password).getBytes(UTF_8));
     List<KeyEntry> allChanges = List.copyOf(changes);
     String start = "start" + restartCount;
+    boolean hasBacklog =
+        path.equals("/v1/backup/changes") && backlogPageCount.getAndDecrement() > 0;
     String cursor =
-        CursorFlags.encodePrefix(false, true)
+        CursorFlags.encodePrefix(hasBacklog, !hasBacklog)
             + start
             + "loss"
             + lossCount
@@ -97,8 +104,15 @@ final class FakeNode implements AutoCloseable {
             + allChanges.size();
     BackupSource source = clocks;
     requestedPaths.add(path);
+    Matcher requestedCursor = Pattern.compile("cursor=([^&]*)").matcher(query);
+    if (requestedCursor.find()) {
+      requestedCursors.add(requestedCursor.group(1));
+    }
     if (query.contains("confirm=true")) {
-      cursor += (query.contains("sole_holders=n2") ? "sole" : "") + "confirmed";
+      cursor =
+          requestedCursor.group(1)
+              + (query.contains("sole_holders=n2") ? "sole" : "")
+              + "confirmed";
     }
     if (errorStatus != 0) {
       sendJson(exchange, errorStatus, "{}");
@@ -139,6 +153,9 @@ final class FakeNode implements AutoCloseable {
           200,
           BackupPage.encodeBody(
               Export.PAGE_CODEC, new Export<>(new BackupPage(entries, null), soleHolders), 0));
+    } else if (path.equals("/v1/backup/part")) {
+      var part = new Export<>(entries.get(0).state(), soleHolders);
+      sendReply(exchange, 200, BackupPage.encodeBody(Export.PART_CODEC, part, 0));
     } else if (!path.equals("/v1/backup/changes")) {
       if (path.equals("/v1/restore/page")) {
         restoredPages.add(RestorePage.fromBytes(exchange.getRequestBody().readAllBytes()));

@@ -14,6 +14,7 @@ import dev.weir.client.WriteOptions;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
@@ -25,6 +26,7 @@ import dev.weir.server.WeirServer;
 import dev.weir.server.resp.Upstream;
 import dev.weir.storage.StorageSettings;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -51,6 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A proxy in front of three nodes, all in this process. */
@@ -287,19 +290,87 @@ class ProxyTest {
     assertThat(requestCount).hasValue(1);
   }
 
+  /** The write waits in the proxy's client, whose timeout exceeds the pause. */
+  @Test
+  @ExpectedToFail("CL-75: a proxy cannot withdraw a write that it has passed to its client")
+  void sendsNoWriteThatWaitedInItsClientDuringAPause() throws IOException {
+    Duration timeout = Duration.ofMinutes(1);
+    WeirClient client =
+        WeirClient.builder()
+            .seeds("127.0.0.1:" + nodePort)
+            .password("secret")
+            .eventLoopThreadCount(1)
+            .timeout(timeout)
+            .build();
+    var pauseEnd = new CompletableFuture<Void>();
+    ProxyServer pausedProxy =
+        startProxy(
+            "127.0.0.1:" + (proxyPort + 1),
+            ENVIRONMENT,
+            (loop, connected) -> {
+              connected.close();
+              Upstream target =
+                  ClientUpstream.start(loop, new ValueBudget(1L << 30), client, timeout);
+              return createUpstream(
+                  (instance, method, arguments) -> {
+                    if (method.getName().equals("write")) {
+                      loop.execute(() -> Polling.sleep(Duration.ofMillis(Bounds.MIN_GRACE_MS)));
+                    }
+                    return method.invoke(target, arguments);
+                  });
+            });
+
+    try (pausedProxy;
+        var socket = new Socket(InetAddress.getLoopbackAddress(), proxyPort + 1)) {
+      blockEventLoop(client, pauseEnd);
+      String pipeline = "AUTH secret\r\nKV.PUT passed v WRITER w SEQ 1\r\n";
+      socket.getOutputStream().write(pipeline.getBytes(ISO_8859_1));
+      try {
+        socket.getInputStream().readAllBytes(); // The proxy closes the connection after its pause.
+      } finally {
+        pauseEnd.complete(null);
+      }
+    } // Closing the proxy waits for the result of the write.
+
+    assertThat(sendCommands(nodePort, "GET passed")).isEqualTo("$-1\r\n");
+  }
+
+  /** Returns once the only event loop of {@code client} waits for {@code end}. */
+  private static void blockEventLoop(WeirClient client, CompletableFuture<Void> end) {
+    Thread caller = Thread.currentThread();
+    for (boolean isBlocked = false; !isBlocked; ) {
+      var result = new CompletableFuture<Boolean>();
+      // The callback of a read that has already completed runs on the caller's thread.
+      client
+          .get(new byte[] {'k'})
+          .whenComplete(
+              (read, failure) -> {
+                boolean isEventLoop = !Thread.currentThread().equals(caller);
+                result.complete(isEventLoop);
+                if (isEventLoop) {
+                  end.join();
+                }
+              });
+      isBlocked = result.join();
+    }
+  }
+
   /** Passes the callback of each read and write to {@code handler}, instead of {@code target}. */
   private static Upstream interceptRequests(Upstream target, Consumer<ResultCallback<?>> handler) {
+    return createUpstream(
+        (instance, method, arguments) -> {
+          if (!List.of("read", "write").contains(method.getName())) {
+            return method.invoke(target, arguments);
+          }
+          handler.accept((ResultCallback<?>) arguments[arguments.length - 1]);
+          return null;
+        });
+  }
+
+  private static Upstream createUpstream(InvocationHandler handler) {
     return (Upstream)
         Proxy.newProxyInstance(
-            Upstream.class.getClassLoader(),
-            new Class<?>[] {Upstream.class},
-            (instance, method, arguments) -> {
-              if (!List.of("read", "write").contains(method.getName())) {
-                return method.invoke(target, arguments);
-              }
-              handler.accept((ResultCallback<?>) arguments[arguments.length - 1]);
-              return null;
-            });
+            Upstream.class.getClassLoader(), new Class<?>[] {Upstream.class}, handler);
   }
 
   /** The successes of earlier commands postpone a deadline without limit. */

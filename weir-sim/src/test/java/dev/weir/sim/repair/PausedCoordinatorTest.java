@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class PausedCoordinatorTest extends SingleKeyScenario {
   private static final int RESPONSE_ID_OFFSET = 128;
   private static final int WRITE_REPLY_MESSAGE_ID = 2;
+  private static final int CHECK_SEQUENCE_ID = 9;
   private static final int PAUSE_SECONDS = 3;
 
   private final SimulatedHost coordinator = fallbacks.get(0);
@@ -45,6 +46,18 @@ class PausedCoordinatorTest extends SingleKeyScenario {
 
     assertNothingIsSentAfterThePause(submitWrite(coordinator, "writer", 1, "late", null, 60));
     assertReplicasHold();
+  }
+
+  /** The reply that completes the quorum of the sequence check arrives during the pause. */
+  @Test
+  void sendsNoWriteWhoseSequenceCheckPassesAfterItsDeadline() {
+    putSequence(coordinator, 1, 0).getResult();
+    fixture.runSeconds(1);
+    byte[] context = readContext(coordinator);
+    pauseAtFirstFrame(RESPONSE_ID_OFFSET + CHECK_SEQUENCE_ID);
+
+    assertNothingIsSentAfterThePause(submitWrite(coordinator, "writer", 2, "late", context, 0));
+    assertReplicasHold("writer:1");
   }
 
   private void pauseAtFirstFrame(int messageId) {
