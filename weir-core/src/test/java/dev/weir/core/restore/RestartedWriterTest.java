@@ -242,6 +242,78 @@ class RestartedWriterTest {
         .containsExactly(hint.versions().get(0).expiresAtMs());
   }
 
+  /** The retry's stamp is below the first attempt's, or between that and the copy's. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void linkedClustersKeepTheExpiryTimeOfARetryAfterRollback(
+      boolean hasLowerStamp, boolean isReverseLinkFirst) {
+    retryAfterRollback(hasLowerStamp);
+    List<Long> expectedTimesMs = primary.readExpiryTimesMs();
+    wallMs += 10 * WRITE_INTERVAL_MS;
+
+    if (isReverseLinkFirst) {
+      primary.restoreBackup(standby.createBackup());
+    }
+    assertConvergence(List.of(1L));
+
+    assertThat(primary.readExpiryTimesMs()).as("primary").isEqualTo(expectedTimesMs);
+    assertThat(standby.readExpiryTimesMs()).as("standby").isEqualTo(expectedTimesMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void successorReplacesARetryAfterRollbackInTheStandby(boolean hasLowerStamp, boolean isDelete) {
+    retryAfterRollback(hasLowerStamp);
+    standby.restoreBackup(primary.createBackup());
+    if (isDelete) {
+      primary.deleteWithContext();
+    } else {
+      primary.writeSequence(2, TTL_MS);
+    }
+
+    standby.restoreBackup(primary.createBackup());
+
+    List<Long> expectedSequences = isDelete ? List.of() : List.of(2L);
+    assertThat(standby.readSequences()).isEqualTo(expectedSequences);
+    assertConvergence(expectedSequences);
+  }
+
+  @Test
+  void retryAfterRollbackRevivesNoValueThatTheStandbyHasDeleted() {
+    retryAfterRollback(/* hasLowerStamp= */ true);
+    standby.deleteWithContext();
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierBackupShortensNoRetryAfterRollbackInTheStandby(boolean isStandbyEmpty) {
+    Backup earlier = retryAfterRollback(/* hasLowerStamp= */ true);
+    if (isStandbyEmpty) {
+      standby.state = KeyState.EMPTY;
+    }
+    assertConvergence(List.of(1L));
+
+    standby.restoreBackup(earlier);
+
+    assertThat(standby.readExpiryTimesMs()).isEqualTo(primary.readExpiryTimesMs());
+  }
+
+  /** Returns the backup of the first attempt, which the standby has restored. */
+  private Backup retryAfterRollback(boolean hasLowerStamp) {
+    primary.writeSequence(1, TTL_MS);
+    wallMs += 4 * WRITE_INTERVAL_MS;
+    Backup backup = primary.createBackup();
+    standby.restoreBackup(backup);
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= (hasLowerStamp ? 9 : 3) * WRITE_INTERVAL_MS;
+    primary.writeSequence(1, TTL_MS);
+    return backup;
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {NO_TTL, TTL_MS})
   void bothClustersShowTheFirstAttemptAfterARetryInTheStandby(long ttlMs) {
@@ -942,6 +1014,13 @@ class RestartedWriterTest {
 
     VersionVector readContext() {
       return ReadContext.createContext(state, getTime().horizonMs(), ReadTime.ofWallTime(wallMs));
+    }
+
+    List<Long> readExpiryTimesMs() {
+      return state.selectVisibleVersions(getTime().horizonMs()).versions().stream()
+          .filter(it -> it.isLive(wallMs))
+          .map(Version::expiresAtMs)
+          .toList();
     }
 
     List<Long> readSequences() {
