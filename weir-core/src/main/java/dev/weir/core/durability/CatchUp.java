@@ -374,8 +374,8 @@ public final class CatchUp {
     resetAllPartitions();
   }
 
-  private void handleRollback() {
-    lossDetector.recordRollback(synced);
+  private void handleRollback(boolean isSeparateLoss) {
+    lossDetector.recordRollback(synced, isSeparateLoss);
     intactPeriod.recordLoss();
   }
 

@@ -105,8 +105,9 @@ final class DataLossDetector {
     corruptPartitions.set(partitionIndex);
   }
 
-  void recordRollback(BitSet syncedPartitions) {
-    if (hasRecordedRollback) {
+  /** Unless {@code isSeparateLoss}, a second call is more evidence of the first rollback. */
+  void recordRollback(BitSet syncedPartitions, boolean isSeparateLoss) {
+    if (hasRecordedRollback && !isSeparateLoss) {
       return;
     }
     hasRecordedRollback = true;

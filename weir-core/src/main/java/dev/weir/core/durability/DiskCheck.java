@@ -43,10 +43,17 @@ final class DiskCheck {
   record Saved(
       @JsonAlias("uncheckedPositions") @Nullable RecoveredPositions positions, boolean checked) {}
 
+  /** Does not run for more evidence of a rollback from before a known start. */
+  interface RollbackListener {
+    /** See {@link ConflictLosses} for {@code isSeparateLoss}. */
+    void handleRollback(boolean isSeparateLoss);
+  }
+
   private final RepairContext context;
   private final Consumer<NodeId> conflictListener;
   private final Consumer<NodeId> suspensionListener;
-  private final Runnable newRollbackListener;
+  private final RollbackListener newRollbackListener;
+  private final ConflictLosses conflictLosses = new ConflictLosses();
   private final SuspensionDetector suspensions = new SuspensionDetector();
   private final DiskLineage lineage;
   private final long processStartNanos;
@@ -66,14 +73,13 @@ final class DiskCheck {
 
   /**
    * {@code conflictListener} gets a peer that has heard from a later process with this node's name.
-   * {@code suspensionListener} gets one whose clock has run while this host's stood still. {@code
-   * newRollbackListener} does not run for more evidence of a known rollback.
+   * {@code suspensionListener} gets one whose clock has run while this host's stood still.
    */
   DiskCheck(
       RepairContext context,
       Consumer<NodeId> conflictListener,
       Consumer<NodeId> suspensionListener,
-      Runnable newRollbackListener) {
+      RollbackListener newRollbackListener) {
     this.newRollbackListener = newRollbackListener;
     this.suspensionListener = suspensionListener;
     this.context = context;
@@ -117,7 +123,7 @@ final class DiskCheck {
   private void checkLocalEvidence() {
     LogPosition lostPosition = lineage.lostPosition();
     if (lostPosition != null && !positions.hasRecordedLoss(lostPosition)) {
-      newRollbackListener.run();
+      newRollbackListener.handleRollback(/* isSeparateLoss= */ false);
       recordLostPositions(List.of(lostPosition));
     }
   }
@@ -312,14 +318,25 @@ final class DiskCheck {
             || (previous == null
                 && lineage.isContinued()
                 && lostPositions.contains(reply.position()));
-    if (isEvidenceWrong
-        || (previous != null && reply.claim().mayFollowOtherLineageSince(previous.claim()))) {
+    boolean hasConflict =
+        isEvidenceWrong
+            || (previous != null && reply.claim().mayFollowOtherLineageSince(previous.claim()));
+    if (hasConflict) {
       conflictListener.accept(peer);
     }
+    boolean hasLostPosition = isProcessRolledBack || !lostPositions.isEmpty();
+    boolean isSeparateLoss = false;
+    conflictLosses.recordUnknownProcesses(
+        lostPositions.stream().filter(positions::lacksProcess).toList());
+    if (hasConflict && previous != null) {
+      isSeparateLoss = conflictLosses.recordConflict(peer, reply.position(), hasLostPosition);
+    } else {
+      conflictLosses.recordAnswer(peer);
+    }
     // After conflictListener, since a sync from before the conflict has not restored the copy.
-    if (isProcessRolledBack || !lostPositions.isEmpty()) {
-      if (isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
-        newRollbackListener.run();
+    if (isSeparateLoss || hasLostPosition) {
+      if (isSeparateLoss || isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
+        newRollbackListener.handleRollback(isSeparateLoss);
       }
       recordLostPositions(lostPositions);
     }

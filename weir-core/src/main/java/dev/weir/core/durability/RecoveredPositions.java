@@ -133,6 +133,11 @@ public record RecoveredPositions(
             it -> it.incarnation() == position.incarnation() && it.offset() >= position.offset());
   }
 
+  /** As {@link #lacksPosition}, and no loss is recorded for any offset of that process. */
+  boolean lacksProcess(LogPosition reported) {
+    return lacksPosition(reported) && !hasRecordedLoss(new LogPosition(reported.incarnation(), 0));
+  }
+
   /** Returns the processes that started without one of the lost positions before them. */
   List<Long> listRolledBackIncarnations() {
     return streamRolledBackStarts().map(Start::incarnation).toList();

@@ -2,20 +2,16 @@ package dev.weir.core.durability;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.context.NodeContext;
-import dev.weir.core.store.LogPosition;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The simulator has one process per address, so the original sends its clone's position report. */
 class SameAddressCloneTest {
-  private static final long REPORT_TIMEOUT_MS = 1_000;
-
   private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
   private final SimulatedHost original = cluster.getHost(0);
   private final SimulatedHost partner = cluster.getHost(1);
@@ -46,7 +42,6 @@ class SameAddressCloneTest {
   }
 
   @Test
-  @ExpectedToFail("ME-76")
   void lossIsReportedIfTheOriginalHasRepairedAnEarlierLoss() {
     cluster.runFor(Duration.ofSeconds(2));
     original.replaceDisk(new DiskImage());
@@ -55,24 +50,27 @@ class SameAddressCloneTest {
     lossOfTheCloneAndAnotherDiskIsReported();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void lossIsReportedAfterARepairedConflict(int cloneNumber) {
+    loseClone(/* erasesPartner= */ false);
+
+    loseClone(/* erasesPartner= */ true, cloneNumber, /* offset= */ 2);
+
+    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+  }
+
   private void loseClone(boolean erasesPartner) {
+    loseClone(erasesPartner, /* cloneNumber= */ 1, /* offset= */ 1);
+  }
+
+  private void loseClone(boolean erasesPartner, int cloneNumber, long offset) {
     cluster.runFor(Duration.ofSeconds(10));
     partner.cutPower();
     if (erasesPartner) {
       partner.replaceDisk(new DiskImage());
     }
-    NodeContext context = original.getNode().getContext();
-    var report =
-        new PositionRegistry.Report(
-            context.lineage().id() + 1,
-            new LogPosition(context.store().getDurablePosition().incarnation() + 1, 1),
-            List.of());
-    cluster.callNode(
-        original,
-        node ->
-            context
-                .rpc()
-                .call(observer.getId(), PositionRegistry.REPORT, report, REPORT_TIMEOUT_MS));
+    CloneReports.sendReport(cluster, original, observer, cloneNumber, offset);
     cluster.runFor(Duration.ofSeconds(2));
     startAndConverge(partner);
   }

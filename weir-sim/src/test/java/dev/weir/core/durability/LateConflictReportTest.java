@@ -1,0 +1,98 @@
+package dev.weir.core.durability;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A peer has recorded a clone at the original's address, and cannot tell the original at once. */
+class LateConflictReportTest {
+  private static final String KEY = "key";
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.builder().nodeCount(5).partitionCount(16).build();
+  private final SimulatedHost original = cluster.getReplicas(KEY).get(0);
+  private final SimulatedHost partner = cluster.getReplicas(KEY).get(1);
+  private final SimulatedHost thirdReplica = cluster.getReplicas(KEY).get(2);
+  private final SimulatedHost otherPeer = cluster.getFallbacks(KEY).get(0);
+
+  @BeforeEach
+  void waitForFirstReports() {
+    assertThat(cluster.getView().getPeers(original.getId())).contains(otherPeer.getId());
+    assertThat(cluster.getView().getPeers(partner.getId())).contains(otherPeer.getId());
+    runSeconds(10);
+  }
+
+  @Test
+  void lateReportOfARepairedCloneIsNoSecondLoss() {
+    recordCloneAndBlockLink(otherPeer, /* offset= */ 2);
+    CloneReports.sendReport(cluster, original, thirdReplica, 1, /* offset= */ 1);
+    runSeconds(20);
+
+    erasePartner();
+    cluster.getNetwork().heal();
+    runSeconds(2);
+    startPartnerAndConverge();
+
+    assertThat(hasLoss()).isFalse();
+  }
+
+  @Test
+  void lossIsReportedIfAPeerWithoutAConflictRevealsTheCloneFirst() {
+    blockLink(otherPeer);
+    original.cutPower();
+    original.start();
+    runSeconds(20);
+    erasePartner();
+    recordCloneAndBlockLink(thirdReplica, 1);
+
+    // The first answer of otherPeer to this process shows the clone's position, but no conflict.
+    cluster.getNetwork().heal();
+    blockLink(thirdReplica);
+    CloneReports.sendReport(cluster, original, otherPeer, 1, 1);
+    runSeconds(2);
+    cluster.getNetwork().heal();
+    startPartnerAndConverge();
+
+    assertThat(hasLoss()).isTrue();
+  }
+
+  private void recordCloneAndBlockLink(SimulatedHost witness, long offset) {
+    CloneReports.sendReport(cluster, original, witness, 1, offset);
+    blockLink(witness);
+  }
+
+  private void blockLink(SimulatedHost peer) {
+    cluster.getNetwork().blockLink(original.getId(), peer.getId());
+    cluster.getNetwork().blockLink(peer.getId(), original.getId());
+  }
+
+  private void erasePartner() {
+    partner.cutPower();
+    partner.replaceDisk(new DiskImage());
+  }
+
+  private void startPartnerAndConverge() {
+    partner.start();
+    runSeconds(20);
+    cluster.getNetwork().heal();
+    runSeconds(10);
+    cluster.waitUntilConverged();
+  }
+
+  private void runSeconds(int seconds) {
+    cluster.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private boolean hasLoss() {
+    return getCatchUp(partner).getLossRecords().hasLoss(cluster.getPlacement(KEY).partitionIndex());
+  }
+
+  private static CatchUp getCatchUp(SimulatedHost host) {
+    return host.getNode().getRepair().getCatchUp();
+  }
+}
