@@ -2,6 +2,7 @@ package dev.weir.core.durability;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.clock.StampClock;
+import dev.weir.core.durability.SourceCheck.Link;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.repair.sync.PartitionSync;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +92,10 @@ public final class CatchUp {
     /** Sources with a sync that is queued, running or waiting for its retry. */
     final Set<NodeId> busySources = new HashSet<>();
 
+    /** The links that were silent at each source's last sync, until a {@link SourceCheck}. */
+    final Set<Link> uncheckedLinks = new LinkedHashSet<>();
+
+    boolean isCheckRunning;
     int failureCount;
 
     Attempt(long placementEpoch) {
@@ -104,6 +111,7 @@ public final class CatchUp {
   private final LossRecords lossRecords;
   private final DataLossDetector lossDetector;
   private final LateRollbackDetector lateRollbacks;
+  private final SourceCheck sourceCheck;
   private final IntactPeriod intactPeriod;
   private final BlobWriter<Saved> blob;
   private final CatchUpClaims claims;
@@ -134,7 +142,12 @@ public final class CatchUp {
     this.lateRollbacks = new LateRollbackDetector(context.node(), diskCheck, lossDetector);
     this.intactPeriod = new IntactPeriod(context.node(), diskCheck);
     this.registry =
-        new PositionRegistry(context.node(), context.topology(), lateRollbacks::getStatus);
+        new PositionRegistry(
+            context.node(),
+            context.topology(),
+            lateRollbacks::getStatus,
+            diskCheck::listSilentPeers);
+    this.sourceCheck = new SourceCheck(context.node(), diskCheck, registry, this::isCopyLost);
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
@@ -150,6 +163,7 @@ public final class CatchUp {
     lossRecords.start();
     lateRollbacks.start();
     registry.start();
+    sourceCheck.start();
     diskCheck.start();
     context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
     context.store().addDataLossListener(lossDetector::recordCorruption);
@@ -436,7 +450,12 @@ public final class CatchUp {
           Long startNanos = attempt.syncStartTimesNanos.get(source);
           return startNanos != null && followsEarlierWrites(partitionIndex, omitted, startNanos);
         });
-    if (sources.isEmpty()) {
+    Optional<Link> uncheckedLink =
+        attempt.uncheckedLinks.stream()
+            .filter(link -> !sources.contains(link.source()) && sourceCheck.canCheck(link))
+            .findFirst();
+    uncheckedLink.ifPresent(link -> startCheck(partitionIndex, link, attempt));
+    if (sources.isEmpty() && uncheckedLink.isEmpty()) {
       markCaughtUp(partitionIndex);
       return;
     }
@@ -547,6 +566,7 @@ public final class CatchUp {
             .withBlocksQuorum(blocksQuorum(partitionIndex))
             .withCancellation(() -> !isCurrent(partitionIndex, attempt));
     LateRollbackDetector.Status sourceStatus = diskCheck.findRollbacks(source);
+    List<NodeId> silentPeers = diskCheck.listSilentPeersOf(source);
     return sync.syncFrom(partitionIndex, source, options)
         .thenCompose(
             result -> {
@@ -554,16 +574,14 @@ public final class CatchUp {
                 context.topology().onEpochMismatch(source);
                 return CompletableFuture.completedFuture(MAX_RETRY_DELAY_MS);
               }
-              if (!result.wasSourceCaughtUp()
-                  && !isRestored(partitionIndex)
-                  && context.getPlacement(partitionIndex).isReplica(source)) {
-                if (result.wasSourceCopyLost()) {
-                  lossDetector.recordLostReplica(partitionIndex, source);
-                }
-                if (sourceStatus != null) {
-                  lateRollbacks.recordOverlap(
-                      partitionIndex, source, sourceStatus, result.wasSourceCopyLost());
-                }
+              if (!result.wasSourceCaughtUp()) {
+                recordOverlap(partitionIndex, source, sourceStatus, result.wasSourceCopyLost());
+              }
+              attempt.uncheckedLinks.removeIf(link -> link.source().equals(source));
+              if (!result.wasSourceCopyLost() && isRestoringFrom(partitionIndex, source)) {
+                // The earlier answer may be from another process than the sync.
+                Stream.concat(silentPeers.stream(), diskCheck.listSilentPeersOf(source).stream())
+                    .forEach(witness -> attempt.uncheckedLinks.add(new Link(source, witness)));
               }
               return lossRecords
                   .exchangeRecords(partitionIndex, source)
@@ -573,6 +591,55 @@ public final class CatchUp {
                         return 0L;
                       });
             });
+  }
+
+  private boolean isRestoringFrom(int partitionIndex, NodeId source) {
+    return !isRestored(partitionIndex) && context.getPlacement(partitionIndex).isReplica(source);
+  }
+
+  /** Reports a sync from a copy that may lack acknowledged writes. */
+  private void recordOverlap(
+      int partitionIndex,
+      NodeId source,
+      LateRollbackDetector.@Nullable Status sourceStatus,
+      boolean isSourceCopyLost) {
+    if (!isRestoringFrom(partitionIndex, source)) {
+      return;
+    }
+    if (isSourceCopyLost) {
+      lossDetector.recordLostReplica(partitionIndex, source);
+    }
+    if (sourceStatus != null) {
+      lateRollbacks.recordOverlap(partitionIndex, source, sourceStatus, isSourceCopyLost);
+    }
+  }
+
+  /** A later tick repeats a failed check. */
+  private void startCheck(int partitionIndex, Link link, Attempt attempt) {
+    if (attempt.isCheckRunning) {
+      return;
+    }
+    attempt.isCheckRunning = true;
+    Futures.handleOutcome(
+        loop,
+        sourceCheck
+            .checkLink(partitionIndex, link)
+            .whenComplete((isLost, failure) -> attempt.isCheckRunning = false),
+        isLost -> {
+          attempt.uncheckedLinks.remove(link);
+          if (isLost) {
+            NodeId source = link.source();
+            recordOverlap(
+                partitionIndex,
+                source,
+                diskCheck.findRollbacks(source),
+                /* isSourceCopyLost= */ true);
+          }
+          if (isCurrent(partitionIndex, attempt)) {
+            updatePartition(partitionIndex);
+          }
+        },
+        failure -> {});
   }
 
   private boolean blocksQuorum(int partitionIndex) {

@@ -175,6 +175,16 @@ final class DiskCheck {
     return hasAnswerWithin(peer, LEASE_NANOS);
   }
 
+  List<NodeId> listSilentPeers() {
+    return context.getPeers().stream().filter(peer -> !hasLeaseFrom(peer)).toList();
+  }
+
+  /** Returns the {@link #listSilentPeers} of the last answer of {@code peer}. */
+  List<NodeId> listSilentPeersOf(NodeId peer) {
+    Reply reply = replies.get(peer);
+    return reply == null ? List.of() : reply.silentPeers();
+  }
+
   private boolean hasAnswerWithin(NodeId peer, long maxAgeNanos) {
     Long startNanos = leaseStartTimesNanos.get(peer);
     return startNanos != null && context.loop().getNanos() - startNanos < maxAgeNanos;

@@ -45,6 +45,7 @@ final class PositionRegistry {
    *     release 0.3.0
    * @param predecessors the union of the name's {@link Report#predecessors}; empty from release
    *     0.4.0
+   * @param silentPeers those from which the responder has no lease; empty from release 0.4.0
    */
   record Reply(
       @Nullable LogPosition position,
@@ -55,7 +56,16 @@ final class PositionRegistry {
       long viewEpoch,
       LateRollbackDetector.Status rollbacks,
       long exclusiveNanos,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> predecessors) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> predecessors,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> silentPeers) {}
+
+  /**
+   * What a node has recorded of a peer's name.
+   *
+   * @param succeededLineageIds the lineages after which another one has claimed the name
+   * @param positions see {@link #listReportedPositions}
+   */
+  record NameHistory(List<Long> succeededLineageIds, List<LogPosition> positions) {}
 
   /** The process that last reported in a name. No other has since {@code exclusiveSinceNanos}. */
   private record Reporter(
@@ -102,6 +112,7 @@ final class PositionRegistry {
   private final NodeContext context;
   private final Topology topology;
   private final Supplier<LateRollbackDetector.Status> rollbacks;
+  private final Supplier<List<NodeId>> silentPeers;
   private final Map<String, History> histories = new TreeMap<>();
   private final Map<String, PositionSet> predecessors = new TreeMap<>();
   private final BlobWriter<Saved> blob;
@@ -112,8 +123,12 @@ final class PositionRegistry {
   private boolean hasUnsavedOffsets;
 
   PositionRegistry(
-      NodeContext context, Topology topology, Supplier<LateRollbackDetector.Status> rollbacks) {
+      NodeContext context,
+      Topology topology,
+      Supplier<LateRollbackDetector.Status> rollbacks,
+      Supplier<List<NodeId>> silentPeers) {
     this.rollbacks = rollbacks;
+    this.silentPeers = silentPeers;
     this.topology = topology;
     this.context = context;
     this.startNanos = context.loop().getNanos();
@@ -166,6 +181,10 @@ final class PositionRegistry {
             .toList();
   }
 
+  NameHistory getHistory(NodeId peer) {
+    return new NameHistory(claims.listPredecessorIds(peer), listReportedPositions(peer));
+  }
+
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
     History history = recordPosition(sender, report.durablePosition());
     Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);
@@ -188,7 +207,8 @@ final class PositionRegistry {
                     view == null ? 0 : view.getEpoch(),
                     rollbacks.get(),
                     exclusiveNanos,
-                    known.positions()));
+                    known.positions(),
+                    silentPeers.get()));
   }
 
   private PositionSet recordPredecessors(NodeId sender, List<LogPosition> positions) {

@@ -8,10 +8,14 @@ import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A peer has recorded a clone at the original's address, and cannot tell the original at once. */
 class LateConflictReportTest {
   private static final String KEY = "key";
+  private static final int DESCRIBE_MESSAGE_ID = 50;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final SimulatedCluster cluster =
       SimulatedCluster.builder().nodeCount(5).partitionCount(16).build();
@@ -59,6 +63,105 @@ class LateConflictReportTest {
     startPartnerAndConverge();
 
     assertThat(hasLoss()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossIsReportedIfTheOriginalDoesNotReachTheThirdReplica(boolean erasesPartner) {
+    partner.cutPower();
+    if (erasesPartner) {
+      erasePartner();
+    }
+    recordCloneAndBlockLink(thirdReplica, 1);
+
+    startPartnerAndConverge();
+
+    assertThat(hasLoss()).isEqualTo(erasesPartner);
+  }
+
+  @Test
+  void lossIsReportedIfTheThirdReplicaIsExcluded() {
+    thirdReplica.crash();
+    cluster.runUntil(() -> cluster.getPlacement(KEY).inSync().isExclusionComplete(), TIMEOUT);
+    erasePartner();
+    recordCloneAndBlockLink(otherPeer, 1);
+
+    partner.start();
+    waitUntilPartnerIsCaughtUp();
+
+    assertThat(hasLoss()).isTrue();
+  }
+
+  @Test
+  void lossIsReportedIfTheThirdReplicaReturnsAfterTheSyncFromTheOriginal() {
+    erasePartner();
+    recordCloneAndBlockLink(thirdReplica, 1);
+    syncPartnerFromOriginalOnly();
+
+    // The original hears of the clone, but the partner finishes before the original syncs from it.
+    cluster.getNetwork().heal();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != DESCRIBE_MESSAGE_ID || !sender.equals(original.getId()));
+    waitUntilPartnerIsCaughtUp();
+
+    assertThat(hasLoss()).isTrue();
+  }
+
+  @Test
+  void rebootOfTheSourceIsNoConflict() {
+    erasePartner();
+    syncPartnerFromOriginalOnly();
+
+    original.cutPower();
+    original.start();
+    cluster.getNetwork().heal();
+    startPartnerAndConverge();
+
+    assertThat(hasLoss()).isFalse();
+  }
+
+  @Test
+  void oldRecordOfARepairedLossIsNoConflict() {
+    recordCloneAndBlockLink(otherPeer, /* offset= */ 2);
+    CloneReports.sendReport(cluster, original, thirdReplica, 1, /* offset= */ 1);
+    runSeconds(20);
+
+    erasePartner();
+    startPartnerAndConverge();
+
+    assertThat(hasLoss()).isFalse();
+  }
+
+  @Test
+  void catchUpFinishesIfTheSourceStopsBeforeItsCheck() {
+    erasePartner();
+    syncPartnerFromOriginalOnly();
+
+    original.crash();
+    cluster.getNetwork().heal();
+    waitUntilPartnerIsCaughtUp();
+
+    assertThat(hasLoss()).isFalse();
+  }
+
+  /** That sync begins late enough to be the last one from the original. */
+  private void syncPartnerFromOriginalOnly() {
+    cluster.isolateHost(thirdReplica);
+    blockLink(partner);
+    partner.start();
+    runSeconds(10);
+    cluster.getNetwork().heal();
+    cluster.isolateHost(thirdReplica);
+    runSeconds(10);
+  }
+
+  private void waitUntilPartnerIsCaughtUp() {
+    int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
+    cluster.runUntil(
+        () -> partner.isResponsive() && getCatchUp(partner).isCaughtUp(partitionIndex), TIMEOUT);
   }
 
   private void recordCloneAndBlockLink(SimulatedHost witness, long offset) {
