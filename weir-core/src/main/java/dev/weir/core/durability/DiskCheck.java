@@ -1,6 +1,8 @@
 package dev.weir.core.durability;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.durability.PositionRegistry.Reply;
 import dev.weir.core.durability.PositionRegistry.Report;
 import dev.weir.core.net.NodeId;
@@ -39,9 +41,15 @@ final class DiskCheck {
 
   private static final long LEASE_RENEWAL_NANOS = LEASE_NANOS / 2;
 
-  /** {@code checked} holds once all peers have answered a process on this directory. */
+  /**
+   * @param checked holds once all peers have answered a process on this directory
+   * @param laterPredecessors those that a process knew of, although their incarnation was later
+   *     than its own. A start that skips one has not lost it.
+   */
   record Saved(
-      @JsonAlias("uncheckedPositions") @Nullable RecoveredPositions positions, boolean checked) {}
+      @JsonAlias("uncheckedPositions") @Nullable RecoveredPositions positions,
+      boolean checked,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> laterPredecessors) {}
 
   /** Does not run for more evidence of a rollback from before a known start. */
   interface RollbackListener {
@@ -67,6 +75,7 @@ final class DiskCheck {
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private RecoveredPositions positions;
   private PositionSet predecessors;
+  private PositionSet laterPredecessors;
   private long maxFirstReplyViewEpoch;
   private boolean isRolledBack;
   private boolean isChecked;
@@ -94,6 +103,7 @@ final class DiskCheck {
     Saved saved = recovered.equals(LogPosition.EMPTY) ? null : blob.readBlob();
     RecoveredPositions earlier = saved == null ? null : saved.positions();
     this.wasChecked = saved != null && saved.checked();
+    this.laterPredecessors = new PositionSet(saved == null ? List.of() : saved.laterPredecessors());
     this.positions =
         Objects.requireNonNullElse(earlier, RecoveredPositions.NONE)
             .withStart(
@@ -229,6 +239,30 @@ final class DiskCheck {
     return positions;
   }
 
+  /**
+   * Returns the starts that lack a position of an earlier process, even if only a later process on
+   * another directory has reported it.
+   */
+  List<Long> listStartsWithoutPredecessor() {
+    return positions.listStartsWithout(
+        predecessors.positions().stream()
+            .filter(it -> !laterPredecessors.hasProcessOf(it))
+            .toList());
+  }
+
+  private void recordLaterPredecessors() {
+    long incarnation = context.store().getDurablePosition().incarnation();
+    PositionSet updated =
+        laterPredecessors.withPositions(
+            predecessors.positions().stream()
+                .filter(it -> it.incarnation() > incarnation && !laterPredecessors.hasProcessOf(it))
+                .toList());
+    if (!updated.equals(laterPredecessors)) {
+      laterPredecessors = updated;
+      blob.requestWrite();
+    }
+  }
+
   /** See {@link CatchUp#checkPosition}. */
   PositionStatus checkPosition(LogPosition position, boolean hasDiverged) {
     if (hasPosition(position, hasDiverged)) {
@@ -256,7 +290,7 @@ final class DiskCheck {
   }
 
   private Saved createSaved() {
-    return new Saved(positions, wasChecked || isChecked);
+    return new Saved(positions, wasChecked || isChecked, laterPredecessors.positions());
   }
 
   /** Returns whether the disk was empty, and no other process has claimed at {@code peers}. */
@@ -322,6 +356,7 @@ final class DiskCheck {
             .withPositions(reply.predecessors())
             .withPositions(history)
             .withPositions(isProcessRolledBack ? List.of(reply.lineagePosition()) : List.of());
+    recordLaterPredecessors();
     // A snapshot of a running machine restores the evidence, and the process, with the disk.
     boolean isEvidenceWrong =
         isProcessRolledBack

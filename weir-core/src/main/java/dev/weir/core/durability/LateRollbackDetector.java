@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Finds the loss of two copies whose rollback a peer reveals only after they have synced from each
@@ -75,7 +76,9 @@ final class LateRollbackDetector {
     List<Long> rolledBackStarts = positions.listRolledBackIncarnations();
     long knownIncarnation = rolledBackStarts.stream().reduce(recoveredIncarnation, Math::max);
     return new Status(
-        rolledBackStarts,
+        Stream.concat(rolledBackStarts.stream(), diskCheck.listStartsWithoutPredecessor().stream())
+            .distinct()
+            .toList(),
         positions.starts().stream()
             .map(RecoveredPositions.Start::incarnation)
             .filter(it -> it > knownIncarnation)

@@ -29,6 +29,10 @@ record PositionSet(List<LogPosition> positions) {
             .toList());
   }
 
+  boolean hasProcessOf(LogPosition position) {
+    return positions.stream().anyMatch(it -> it.incarnation() == position.incarnation());
+  }
+
   boolean coversPosition(LogPosition position) {
     return positions.stream().anyMatch(it -> it.coversPosition(position));
   }

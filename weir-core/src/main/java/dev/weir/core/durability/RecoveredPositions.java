@@ -144,6 +144,27 @@ public record RecoveredPositions(
   }
 
   /**
+   * Returns the processes that started without one of {@code predecessors}, which have no report
+   * order. A start that skips a lost position is left to {@link #withReportOrder}, unless it has
+   * recovered a lower offset of the predecessor, which no clock affects.
+   */
+  List<Long> listStartsWithout(List<LogPosition> predecessors) {
+    return starts.stream()
+        .filter(
+            start ->
+                predecessors.stream()
+                    .filter(start::skipsPosition)
+                    .anyMatch(it -> it.coversPosition(start.recovered()) || !skipsLoss(start)))
+        .map(Start::incarnation)
+        .toList();
+  }
+
+  private boolean skipsLoss(Start start) {
+    return lostPositions.stream()
+        .anyMatch(it -> start.skipsPosition(new LogPosition(it.incarnation(), it.offset())));
+  }
+
+  /**
    * Returns whether all that the directory lacks of a peer's {@code history} was lost in a known
    * rollback. A later loss under a slow clock differs: the peer has then also seen the process that
    * followed that rollback.

@@ -1,0 +1,136 @@
+package dev.weir.core.durability;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A position that no peer has heard is reported by a later process on the same disk. */
+class LateDiskTest {
+  private static final int POSITION_MESSAGE_ID = 60;
+
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
+  private final SimulatedHost original = cluster.getHost(0);
+  private final SimulatedHost partner = cluster.getHost(1);
+  private final SimulatedHost observer = cluster.getHost(2);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackIsReportedAfterAnotherReboot(boolean restartsAfterBackup) {
+    runSeconds(10);
+    cluster.isolateHost(observer);
+    if (restartsAfterBackup) {
+      original.crash();
+    }
+    DiskImage backup = original.getDisk().getImage().copy();
+    original.start();
+    runSeconds(2);
+    cluster.writeValue(partner, "key", "value");
+    original.cutPower();
+    DiskImage lateDisk = original.getDisk().getImage().copy();
+    original.replaceDisk(backup);
+    rebootBesideEmptyDisk();
+    assertThat(cluster.readValues(observer, "key")).isEmpty();
+    assertThat(listLosses()).isEmpty();
+
+    runDiskDuringReboot(lateDisk);
+
+    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+  }
+
+  @Test
+  void lateDiskWithoutLaterWritesIsNoRollback() {
+    runSeconds(10);
+    original.cutPower();
+    DiskImage lateDisk = original.getDisk().getImage().copy();
+    rebootBesideEmptyDisk();
+
+    runDiskDuringReboot(lateDisk);
+
+    assertThat(listLosses()).isEmpty();
+  }
+
+  @Test
+  void unreportedProcessWithAFastClockDoesNotTurnARebootIntoARollback() {
+    original.crash();
+    original.setClockSkewMs(60_000);
+    runUnreportedProcess();
+    original.setClockSkewMs(3_600_000);
+    startHostsAndConverge();
+    original.replaceDisk(new DiskImage());
+    original.setClockSkewMs(0);
+    startHostsAndConverge();
+    runSeconds(60);
+
+    rebootBesideEmptyDisk();
+
+    assertThat(listLosses()).isEmpty();
+  }
+
+  @Test
+  void unreportedProcessDoesNotTurnARebootWithAFastClockIntoARollback() {
+    runSeconds(10);
+    original.cutPower();
+    original.setClockSkewMs(3_600_000);
+    rebootBesideEmptyDisk();
+    original.cutPower();
+    original.setClockSkewMs(0);
+    DiskImage ownDisk = original.getDisk().getImage().copy();
+
+    original.replaceDisk(new DiskImage());
+    runUnreportedProcess();
+    startHostsAndConverge();
+    original.replaceDisk(ownDisk);
+    startHostsAndConverge();
+
+    assertThat(listLosses()).isEmpty();
+  }
+
+  private void runUnreportedProcess() {
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != POSITION_MESSAGE_ID);
+    original.start();
+    runSeconds(2);
+    original.crash();
+    cluster.getNetwork().heal();
+  }
+
+  /** The process on {@code disk} stops before its copies count. */
+  private void runDiskDuringReboot(DiskImage disk) {
+    original.cutPower();
+    DiskImage ownDisk = original.getDisk().getImage().copy();
+    original.replaceDisk(disk);
+    original.start();
+    runSeconds(2);
+    original.cutPower();
+    original.replaceDisk(ownDisk);
+    startHostsAndConverge();
+  }
+
+  private void rebootBesideEmptyDisk() {
+    original.cutPower();
+    partner.cutPower();
+    partner.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    startHostsAndConverge();
+  }
+
+  private void startHostsAndConverge() {
+    cluster.getHosts().forEach(SimulatedHost::start);
+    runSeconds(20);
+    cluster.waitUntilConverged();
+  }
+
+  private void runSeconds(int seconds) {
+    cluster.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private List<DataLoss> listLosses() {
+    return observer.getNode().getRepair().getCatchUp().getLossRecords().listLosses();
+  }
+}
