@@ -64,4 +64,3 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - After the loss of a sole copy, an increment fails with "no longer retains all changes", which does not name the cause.
 - By reading, `computeCopyTimeMs` lets a sibling from up to 4 s before a marker date it, so a reboot between them may bring [BK-74](bugs/BK-74.md) back. A marker also loses its copy time if an expired successor was collected, or if another cluster's write replaced its version.
 - By reading, `DeliveryRecords.addPeriod` can replace a true record from before a rollback by a longer, unchecked one. `HolderCheck` fails every batch with a conflict if the source's round trip exceeds 1 s.
-- [ME-77](bugs/ME-77.md) may need no broken link, if the peers that recorded the clone are down while the partner recovers.

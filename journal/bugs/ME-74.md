@@ -1,6 +1,6 @@
 # ME-74: A running original hides the loss of its clone's disk
 
-Status: fixed; [ME-76](ME-76.md) and [ME-77](ME-77.md) are remaining cases
+Status: fixed; [ME-76](ME-76.md) and [ME-77](ME-77.md) were remaining cases
 
 **Found by** the independent tester of the data-loss guards (a model), on real processes.
 

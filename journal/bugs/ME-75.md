@@ -1,6 +1,6 @@
 # ME-75: A reboot hides a rollback that the lost disk reveals late
 
-Status: open
+Status: fixed
 
 **Found by** the independent tester of the data-loss guards (a model), on real processes.
 
@@ -12,7 +12,15 @@ The first node's own disk then booted on another machine, reported its position,
 
 **It is not the limit ME-29.** The late disk also reports the position that it recovered, which the replacement's first start skips. Peers of 0.4.1 save it and return it in `Reply.predecessors`, so their state differs from that of a history without a rollback.
 
-**Fix left to try.** None was attempted. Count each of `Reply.predecessors` that the directory lacks as a lost position of the start that skips it.
-That set outlasts the 64 lost positions that a directory remembers, and has no report order to correct a fast clock. Without a rule for both, the change can raise a false `DATA_LOSS`. It may also distinguish the clone of [ME-71](ME-71.md) from a late disk.
+**Fix.** Invariant: a start that skips any known position of its name is a rollback, whichever process has reported that position. `LateRollbackDetector` now also counts the starts that skip one of `Reply.predecessors`. That marks no copy as lost, and removes no report.
 
-**Test.** `late_disk_raises_no_data_loss.py --other-address --reboot` is expected to fail.
+**Wrong clocks.** Those positions have no report order. Without either of these rules, a test of `LateDiskTest` gets a false `DATA_LOSS`:
+
+- A position that the directory knew before a start does not count against it. The directory saves those whose incarnation is later than that of its process.
+- If a start also skips a recorded lost position, the report order decides, unless the start has recovered a lower offset of the same process.
+
+A wrong clock can still hide the rollback if the copy was taken from a stopped node, and only unreported processes took the writes: the peers then have only the incarnations to order the two directories by.
+
+**Tests.** Both cases of `LateDiskTest.rollbackIsReportedAfterAnotherReboot` failed before, as did `late_disk_raises_no_data_loss.py --other-address --reboot`.
+
+**Cost.** One new field in a blob. The late disk and a peer must run 0.4.1.

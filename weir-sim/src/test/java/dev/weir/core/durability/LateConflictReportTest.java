@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer has recorded a clone at the original's address, and cannot tell the original at once. */
 class LateConflictReportTest {
@@ -111,6 +112,21 @@ class LateConflictReportTest {
   }
 
   @Test
+  @ExpectedToFail("ME-78")
+  void lossIsReportedIfAllWitnessesAreDownDuringTheCatchUp() {
+    erasePartner();
+    recordCloneAndBlockLink(otherPeer, 1);
+    runSeconds(1);
+    otherPeer.crash();
+    startPartnerWithoutWitness();
+
+    otherPeer.start();
+    startPartnerAndConverge();
+
+    assertThat(hasLoss()).isTrue();
+  }
+
+  @Test
   void rebootOfTheSourceIsNoConflict() {
     erasePartner();
     syncPartnerFromOriginalOnly();
@@ -155,6 +171,13 @@ class LateConflictReportTest {
     runSeconds(10);
     cluster.getNetwork().heal();
     cluster.isolateHost(thirdReplica);
+    runSeconds(10);
+  }
+
+  private void startPartnerWithoutWitness() {
+    cluster.getNetwork().heal();
+    partner.start();
+    waitUntilPartnerIsCaughtUp();
     runSeconds(10);
   }
 
