@@ -21,4 +21,8 @@ Ordered connections [get backpressure](../read-floods.md#when-the-disk-is-the-li
 **Why it is open.** No change was tried. The client cannot tell a read that waits for a disk from one that waits for a quorum, and a window that holds the latter [fails healthy reads](CL-53.md#the-reads).
 The node can tell, but its refusals of unordered reads would also reach the released clients' bursts, which succeed today.
 
+**Other clients are not starved.** Three nodes on 2 cores took 4 ms per disk read, and one client sent four bursts of 6,000 uncached reads (1 run). It got 3,658 results, 11,715 timeouts and 8,627 refusals.
+Meanwhile all 260 uncached reads and 440 writes of two other clients succeeded, in at most 722 and 480 ms. With bursts of 300 they took at most 608 and 240 ms.
+So only the overloading client's reads fail, and a fix would mostly replace one error by another. After [CL-81](CL-81.md), that did not justify a third window.
+
 **Test.** `excess_cold_reads_time_out.py` is expected to fail: 4,125 of 6,000 reads timed out. With 300 reads, none did.

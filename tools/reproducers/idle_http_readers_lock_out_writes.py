@@ -6,6 +6,7 @@ gateway then connects and sends a PUT, 20 times. Each must be acknowledged (prom
 
 --control  has 400 readers, which is below the default of http.max_connections.
 --resp     does the same over RESP, with 60 readers and client.max_connections=50, for comparison.
+--writers  has idle connections that have each written one key instead.
 """
 import collections
 import contextlib
@@ -18,18 +19,22 @@ from lib.guards_cluster import CLIENT_PASSWORD, READ_ONLY_PASSWORD, SecuredClust
 from lib.harness import IS_CONTROL, build_put, log_message, require_precondition, run_main
 
 USES_RESP = "--resp" in sys.argv
+HAS_IDLE_WRITERS = "--writers" in sys.argv
 READER_COUNT = 60 if USES_RESP else 400 if IS_CONTROL else 520
 WRITE_COUNT = 20
 
 
 def open_reader(cluster, connections):
-    """Open a connection, read one key, and return the reply's code."""
+    """Open a connection, read or write one key, and return the reply's code."""
+    password = CLIENT_PASSWORD if HAS_IDLE_WRITERS else READ_ONLY_PASSWORD
     if USES_RESP:
-        connection = connections.enter_context(cluster.open_connection("n0", READ_ONLY_PASSWORD))
-        return get_reply_code(connection.execute_command("KV.GET", "vehicle"))
+        connection = connections.enter_context(cluster.open_connection("n0", password))
+        command = build_put("idle", 1) if HAS_IDLE_WRITERS else ("KV.GET", "vehicle")
+        return get_reply_code(connection.execute_command(*command))
     host, port = cluster.get_address("n0")
     connection = connections.enter_context(contextlib.closing(http.client.HTTPConnection(host, port + 1, timeout=15)))
-    connection.request("GET", "/v1/kv/vehicle", headers={"Authorization": f"Bearer {READ_ONLY_PASSWORD}"})
+    request = ("PUT", "/v1/kv/idle?writer=gateway&seq=1", b"x") if HAS_IDLE_WRITERS else ("GET", "/v1/kv/vehicle")
+    connection.request(*request, headers={"Authorization": f"Bearer {password}"})
     response = connection.getresponse()
     response.read()
     return response.status
@@ -59,12 +64,12 @@ def run_scenario():
         cluster.form_cluster(3)
         require_precondition(write_report(cluster, 0) == "OK", "a write fails without readers")
         with contextlib.ExitStack() as connections:
-            log_message(f"reads: {dict(count_results(lambda _: open_reader(cluster, connections), READER_COUNT))}")
+            log_message(f"first: {dict(count_results(lambda _: open_reader(cluster, connections), READER_COUNT))}")
             time.sleep(15)
             counts = count_results(lambda index: write_report(cluster, index + 1), WRITE_COUNT)
             log_message(f"writes: {dict(counts)}")
     failure_count = WRITE_COUNT - counts["OK"] - counts["HINTED"]
-    return [f"{failure_count} of {WRITE_COUNT} writes failed beside idle readers"] if failure_count else []
+    return [f"{failure_count} of {WRITE_COUNT} writes failed beside idle connections"] if failure_count else []
 
 
 if __name__ == "__main__":

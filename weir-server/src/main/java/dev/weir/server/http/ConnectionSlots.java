@@ -9,11 +9,19 @@ import java.util.Set;
 /**
  * Bounds the HTTP connections so that data clients cannot lock out operators. A connection is
  * classified by its first authorized request, and each class has its own limit. At the limit of
- * clients, a write displaces the least recently used connection that has never written.
+ * clients, a write displaces the least recently used connection that has never written. If there is
+ * none, its connection serves only that write.
  *
  * <p>Thread ownership: the HTTP thread only.
  */
 final class ConnectionSlots {
+  /** What a connection may serve. */
+  enum Admission {
+    PERSISTENT,
+    SINGLE_REQUEST,
+    REFUSED
+  }
+
   /** The request line and headers that every connection may buffer before it is authorized. */
   static final int MAX_SMALL_HEAD_BYTES = 80 * 1024;
 
@@ -26,12 +34,21 @@ final class ConnectionSlots {
   /** The clients that have never written, least recently used first. */
   private final Set<Channel> readers = new LinkedHashSet<>();
 
+  /**
+   * They stay in {@link #unclassified}, so they need no further file descriptors. They take at most
+   * half of it, so that they do not evict each other.
+   */
+  private final Set<Channel> excessWriters = new HashSet<>();
+
+  private final int maxExcessWriterCount;
   private final EvictingChannelSet unclassified;
   private final EvictingChannelSet operators;
 
   ConnectionSlots(int maxClientCount, int reserveCount) {
     this.maxClientCount = maxClientCount;
-    unclassified = new EvictingChannelSet(Math.max(maxClientCount, reserveCount));
+    int maxUnclassifiedCount = Math.max(maxClientCount, reserveCount);
+    maxExcessWriterCount = maxUnclassifiedCount / 2;
+    unclassified = new EvictingChannelSet(maxUnclassifiedCount);
     operators = new EvictingChannelSet(reserveCount);
   }
 
@@ -48,10 +65,10 @@ final class ConnectionSlots {
     largeHeads.removeChannel(channel);
   }
 
-  /** Returns false if {@code channel} may not serve a request with this {@code access}. */
-  boolean tryClassify(Channel channel, Access access, boolean isWrite) {
+  /** Decides whether {@code channel} may serve a request with this {@code access}. */
+  Admission tryClassify(Channel channel, Access access, boolean isWrite) {
     if (access == Access.PUBLIC) {
-      return true;
+      return Admission.PERSISTENT;
     }
     if (clients.contains(channel)) {
       if (readers.remove(channel) && !isWrite) {
@@ -66,11 +83,15 @@ final class ConnectionSlots {
         readers.add(channel);
       }
       channel.closeFuture().addListener(closed -> removeClient(channel));
+    } else if (isWrite && excessWriters.size() < maxExcessWriterCount) {
+      excessWriters.add(channel);
+      channel.closeFuture().addListener(closed -> excessWriters.remove(channel));
+      return Admission.SINGLE_REQUEST;
     } else {
-      return false;
+      return Admission.REFUSED;
     }
     unclassified.removeChannel(channel);
-    return true;
+    return Admission.PERSISTENT;
   }
 
   private boolean evictReader() {

@@ -218,8 +218,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               && !(match.parameters().containsKey("writer")
                   && match.parameters().containsKey("context"));
       resources.guard().checkAccess(match.access(), request, context.channel().remoteAddress());
-      if (!resources.slots().tryClassify(context.channel(), match.access(), isWrite)) {
-        isKeepAlive = false;
+      ConnectionSlots.Admission admission =
+          resources.slots().tryClassify(context.channel(), match.access(), isWrite);
+      isKeepAlive &= admission == ConnectionSlots.Admission.PERSISTENT;
+      if (admission == ConnectionSlots.Admission.REFUSED) {
         throw HttpError.of(
             ErrorCode.OVERLOADED,
             HttpServer.MAX_CONNECTIONS.name()

@@ -23,11 +23,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs real HTTP connections without sockets or threads. */
 class HttpResourcesTest {
@@ -184,7 +184,6 @@ class HttpResourcesTest {
   }
 
   @Test
-  @ExpectedToFail("CL-63: a connection that has written is never displaced")
   void writeIsAdmittedBesideIdleConnectionsThatHaveWritten() {
     for (int index = 0; index < SLOT_COUNT; index++) {
       assertThat(sendRequest(openConnection(), formatPut("/data", 0))).contains(" 200 ");
@@ -192,7 +191,30 @@ class HttpResourcesTest {
 
     assertThat(sendRequest(openConnection(), formatPut("/data", 0)))
         .as("response to a write on a new connection")
-        .contains(" 200 ");
+        .contains(" 200 ", "connection: close");
+    assertThat(channels).filteredOn(it -> !it.isOpen()).containsExactly(channels.get(SLOT_COUNT));
+  }
+
+  @Test
+  void writesWithoutASlotAreBoundedAndSurviveFurtherWrites() {
+    for (int index = 0; index < SLOT_COUNT; index++) {
+      sendRequest(openConnection(), formatPut("/data", 0));
+    }
+    String head = "PUT /data HTTP/1.1\r\nContent-Length: 1\r\n\r\n";
+    List<EmbeddedChannel> excessWriters =
+        Stream.generate(this::openConnection).limit(SLOT_COUNT / 2).toList();
+    excessWriters.forEach(channel -> sendRequest(channel, head));
+
+    for (int index = 0; index < SLOT_COUNT; index++) {
+      assertThat(sendRequest(openConnection(), head + "v")).contains(" 429 ");
+    }
+
+    for (EmbeddedChannel channel : excessWriters) {
+      assertThat(sendRequest(channel, "v" + head + "v"))
+          .containsOnlyOnce("HTTP/1.1")
+          .contains(" 200 ");
+    }
+    assertThat(sendRequest(openConnection(), head + "v")).contains(" 200 ");
   }
 
   /** The write is already decoded, and waits for the reply of the read. */
