@@ -265,14 +265,26 @@ final class LagTracker {
     lag = lag.dropIfPassed(horizonMs);
   }
 
-  /** Writes of two timelines get the current one, whose clock is ahead of neither. */
   private void addUnconfirmed(Unconfirmed other) {
     if (unconfirmed != null) {
-      boolean isOneTimeline = unconfirmed.timelineId() == other.timelineId();
       unconfirmed =
           unconfirmed.hasWrites()
-              ? unconfirmed.mergeWrites(other, isOneTimeline ? other.timelineId() : timelineId)
+              ? unconfirmed.mergeWrites(other, selectTimelineId(unconfirmed, other))
               : other;
     }
+  }
+
+  /**
+   * Returns a timeline whose clock is ahead of neither. The current one always qualifies, but a
+   * node that has kept running cannot know it, and would count this node's outage as a lag.
+   */
+  private long selectTimelineId(Unconfirmed own, Unconfirmed other) {
+    if (own.timelineId() == timelineId || other.timelineId() == timelineId) {
+      return timelineId;
+    }
+    if (own.getMaxLeadMs(other.timelineId()) == 0) {
+      return own.timelineId();
+    }
+    return other.getMaxLeadMs(own.timelineId()) == 0 ? other.timelineId() : timelineId;
   }
 }

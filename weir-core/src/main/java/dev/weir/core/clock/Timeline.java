@@ -70,6 +70,17 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
       return origin == null ? timelineId : origin.timelineId;
     }
 
+    /** As {@link Timeline#getMaxLeadMs}. The limit also holds for {@link #timelineId}. */
+    long getMaxLeadMs(long id) {
+      if (!hasWrites()) {
+        return Long.MAX_VALUE;
+      }
+      if (timelineId == id || getOldestTimelineId() == id) {
+        return 0;
+      }
+      return otherTimelineIds.contains(id) ? earlierLagMs : Long.MAX_VALUE;
+    }
+
     /**
      * Attributes the writes of both to {@code newId}, and keeps the oldest timeline as the origin.
      */
@@ -141,15 +152,7 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
    * has stopped. The result is {@link Long#MAX_VALUE} unless that stamped unconfirmed writes.
    */
   long getMaxLeadMs(long timelineId) {
-    if (unconfirmed == null || !unconfirmed.hasWrites()) {
-      return Long.MAX_VALUE;
-    }
-    if (unconfirmed.timelineId == timelineId || unconfirmed.getOldestTimelineId() == timelineId) {
-      return 0;
-    }
-    return unconfirmed.otherTimelineIds.contains(timelineId)
-        ? unconfirmed.earlierLagMs
-        : Long.MAX_VALUE;
+    return unconfirmed == null ? Long.MAX_VALUE : unconfirmed.getMaxLeadMs(timelineId);
   }
 
   /** Returns {@link Unconfirmed#otherTimelineIds}, which no codec of this record writes. */

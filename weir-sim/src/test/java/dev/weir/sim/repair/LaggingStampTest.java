@@ -512,6 +512,65 @@ class LaggingStampTest extends SingleKeyScenario {
   /** The second replica jumps by the true lag, and the first by its own outage too. */
   @Test
   void nodeThatReturnsAfterItsPeersJumpRevivesNoExpiredValue() {
+    expireValueAfterTheJumpOfItsSecondReplica();
+
+    first.start();
+
+    assertValueStaysHidden(third);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-86: one lag applies to the writes of all timelines except the oldest",
+      withExceptions = AssertionError.class)
+  void pairThatWritesBeforeItRejoinsAfterItsPeersJumpRevivesNoExpiredValue() {
+    expireValueAfterTheJumpOfItsSecondReplica();
+
+    returnInIsolationAndRejoin(List.of(first, fallbacks.get(0)), /* takesWrite= */ true);
+
+    assertPairsValueLastsForItsTtl(third);
+  }
+
+  /** The third replica has only the writes of the earlier timeline. */
+  @Test
+  void pairWithWritesOfTwoTimelinesRevivesNoExpiredValue() {
+    expireValueOfTheSecondTimeline();
+
+    returnInIsolationAndRejoin(List.of(second, third), /* takesWrite= */ false);
+
+    assertValueStaysHidden(first);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-86: one lag applies to the writes of all timelines except the oldest",
+      withExceptions = AssertionError.class)
+  void pairThatWritesInAThirdTimelineRevivesNoExpiredValue() {
+    expireValueOfTheSecondTimeline();
+
+    returnInIsolationAndRejoin(List.of(second, third), /* takesWrite= */ true);
+
+    assertPairsValueLastsForItsTtl(first);
+  }
+
+  /** Only the first replica has run since the write. */
+  private void expireValueOfTheSecondTimeline() {
+    rebootAllHostsExceptOneFallback();
+    writeKey(first, "other", 1, "other:1", null, 1).getResult();
+    fixture.runSeconds(1);
+    fallbacks.get(1).cutPower();
+    replicas.forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(5);
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    putSequence(first, 1, /* ttlSeconds= */ 15).getResult();
+    fixture.runSeconds(1);
+    second.cutPower();
+    fixture.runSeconds(40);
+    assertThat(readStaleValues(first)).isEmpty();
+  }
+
+  private void expireValueAfterTheJumpOfItsSecondReplica() {
     cluster.getHosts().stream().filter(host -> host != third).forEach(SimulatedHost::cutPower);
     fixture.runSeconds(12);
     third.cutPower();
@@ -525,13 +584,31 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(getStamps(third).getLag().lagMs()).isPositive();
     assertThat(readStaleValues(third)).containsExactly("writer:1");
     fixture.runSeconds(27);
+  }
 
-    first.start();
+  private void returnInIsolationAndRejoin(List<SimulatedHost> hosts, boolean takesWrite) {
+    separateHosts(hosts);
+    hosts.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    if (takesWrite) {
+      writeKey(hosts.get(0), "pair", 1, "pair:1", null, /* ttlSeconds= */ 15).getResult();
+    }
+    healFaults();
+  }
 
+  private void assertValueStaysHidden(SimulatedHost reader) {
     for (int seconds = 0; seconds < 8; seconds++) {
       fixture.runSeconds(1);
-      assertThat(readStaleValues(third)).isEmpty();
+      assertThat(readStaleValues(reader)).doesNotContain("writer:1");
     }
+  }
+
+  private void assertPairsValueLastsForItsTtl(SimulatedHost reader) {
+    assertValueStaysHidden(reader);
+    fixture.runSeconds(5);
+    assertThat(readStaleValues(reader)).containsExactly("pair:1");
+    fixture.runSeconds(6);
+    assertThat(readStaleValues(reader)).isEmpty();
   }
 
   private void checkOldDiskOfAMiddleTimeline(int rebootCount) {
@@ -563,10 +640,7 @@ class LaggingStampTest extends SingleKeyScenario {
     first.replaceDisk(oldImage);
     first.start();
 
-    for (int seconds = 0; seconds < 8; seconds++) {
-      fixture.runSeconds(1);
-      assertThat(readStaleValues(third)).doesNotContain("writer:1");
-    }
+    assertValueStaysHidden(third);
   }
 
   @Test

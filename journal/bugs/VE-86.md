@@ -1,0 +1,3 @@
+# VE-86: A returning pair that takes a write makes reads show expired values again
+
+Status: open
