@@ -52,12 +52,9 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - `weir status` shows a restored node that reaches only the leader as `joining`.
 - Read errors for 4 s on 2% of a node's reads made it absent for over 15 s, so it was restored. The default timeout would hide that.
 - During additions and removals, an HTTP write to a leaving node got `UNAVAILABLE` for too few copies, and a lower sequence through the proxy got an unknown outcome. Neither was traced.
-- By reading, [VE-76](bugs/VE-76.md) needs the ended marker on the replica that has the restart. A replica that missed that sequence would let a read omit the restart.
 - [ME-66](bugs/ME-66.md) was not tried with a changed host identity, or with three hosts that become two and then three.
 - Under random reboots of 4 nodes, 31 values were shown up to 35 s after their TTL. Their lags fit [VE-83](bugs/VE-83.md), but the log does not decide each value.
-- By reading, after [VE-80](bugs/VE-80.md), two nodes that return together and take a write first may give their old writes the whole jump as a lag. A reboot may also add a middle timeline's lag twice.
-- By reading, `LateMarkers.moveRetry` drops a retry's context ([VE-79](bugs/VE-79.md)).
-- By reading, `IntactPeriod` starts at 0 after an upgrade, also on a node that lost its disk under 0.4.0 ([VE-77](bugs/VE-77.md)).
+- By reading, after [VE-80](bugs/VE-80.md), a reboot may add a middle timeline's lag twice.
 - [BK-74](bugs/BK-74.md) was not tried on real processes with a forward clock step during a backup, a resumed increment or a link.
 - One tester only read the fixes for the rollbacks of [BK-36](bugs/BK-36.md) and [BK-69](bugs/BK-69.md), and for [BK-71](bugs/BK-71.md). A probe that misses one replica of a page just before a rollback of all disks may not expire.
 - By reading, `HistoryCheck.checkFormerHolder` drops the record of a sole holder that loses its disk and its partition before the cursor's next page.

@@ -12,6 +12,7 @@ Status: partly fixed
 Its marker keeps the copy's stamp, because a successor that was stamped before the retry must still replace it.
 
 A refusal of only the longer retries was rejected by reasoning: reads would show a write that got `SUPERSEDED`.
+The moved retry has no context, which a tester's lead questioned. A dot's digest includes the context, so the first attempt has applied the same one (`LateMarkerTest.retryOfAPreservedValueKeepsItsContextApplied`).
 
 ## What remains
 

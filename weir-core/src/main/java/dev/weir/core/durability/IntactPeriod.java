@@ -1,5 +1,6 @@
 package dev.weir.core.durability;
 
+import dev.weir.core.clock.ClusterClock;
 import dev.weir.core.clock.StampClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.repair.sync.BlobWriter;
@@ -20,7 +21,12 @@ public final class IntactPeriod {
   private final StampClock stamps;
   private final DiskCheck diskCheck;
   private final BlobWriter<Saved> blob;
+  private final ClusterClock wallClock;
   private long startMs;
+
+  /** The wall time of the last loss under a release without the blob, or 0. */
+  private long unsavedLossWallMs;
+
   private long processStartMs = UNKNOWN_MS;
 
   IntactPeriod(NodeContext context, DiskCheck diskCheck) {
@@ -28,10 +34,17 @@ public final class IntactPeriod {
     this.diskCheck = diskCheck;
     this.blob = new BlobWriter<>(context, "intact-period", Saved.class, () -> new Saved(startMs));
     Saved saved = blob.readBlob();
-    startMs = saved == null ? 0 : saved.startMs();
+    this.wallClock = context.clock();
+    if (saved == null) {
+      unsavedLossWallMs = diskCheck.getPositions().getLastLossWallMs();
+      startMs = unsavedLossWallMs == 0 ? 0 : UNKNOWN_MS;
+    } else {
+      startMs = saved.startMs();
+    }
   }
 
   void recordLoss() {
+    unsavedLossWallMs = 0;
     startMs = UNKNOWN_MS;
     blob.requestWrite();
   }
@@ -41,7 +54,9 @@ public final class IntactPeriod {
     if (stamps.hasHeardFromPeer()) {
       processStartMs = Math.min(processStartMs, stamps.getMillis());
       if (startMs == UNKNOWN_MS) {
-        startMs = stamps.getMillis();
+        // An outage since then makes the result too low, which can only keep an extra value.
+        long ageMs = unsavedLossWallMs == 0 ? 0 : wallClock.getMillis() - unsavedLossWallMs;
+        startMs = stamps.getMillis() - Math.max(0, ageMs);
         blob.requestWrite();
       }
     }

@@ -45,6 +45,11 @@ public record RecoveredPositions(
     return new RecoveredPositions(updated, lostPositions);
   }
 
+  /** Returns the wall time of the start after the last recorded loss, or 0 if that is unknown. */
+  long getLastLossWallMs() {
+    return lostPositions.stream().mapToLong(LostPosition::startIncarnation).max().orElse(0);
+  }
+
   RecoveredPositions withLostPositions(List<LogPosition> positions) {
     return new RecoveredPositions(
         starts,

@@ -438,6 +438,103 @@ class EndedSequenceTest extends SingleKeyScenario {
     assertThat(cluster.readValues(first, KEY)).isEmpty();
   }
 
+  @Test
+  void restartThatAReadHasShownSurvivesOnAReplicaThatHadMissedTheEndedSequence() {
+    storeRestartWithoutEndedSequenceOnSecondReplica();
+    cluster.getNetwork().heal();
+    cluster.isolateHost(third);
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
+    fixture.runSeconds(3);
+    assertThat(getState(second).vector().countMarkers()).isEqualTo(1);
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
+    fixture.runSeconds(1);
+
+    healWithFetchesFrom(second, third);
+
+    assertReplicasHold("writer:4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-88: a replica asks the other holders only if it has the ended sequence",
+      withExceptions = AssertionError.class)
+  void restartSurvivesRepairOfAReplicaThatMissedTheEndedSequence() {
+    storeRestartWithoutEndedSequenceOnSecondReplica();
+
+    healWithFetchesFrom(second, third);
+
+    assertReplicasHold("writer:4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-88: a read asks the third replica only if a copy has the ended sequence",
+      withExceptions = AssertionError.class)
+  void restartSurvivesReadOfAReplicaThatMissedTheEndedSequence() {
+    storeRestartWithoutEndedSequenceOnSecondReplica();
+    cluster.getNetwork().heal();
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
+    fixture.runSeconds(3);
+    assertThat(getState(second).vector().countMarkers()).isEqualTo(1);
+
+    assertThat(readValues(ReadPath.DIRECT, List.of(second, third))).containsExactly("writer:4");
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:4");
+  }
+
+  private void storeRestartWithoutEndedSequenceOnSecondReplica() {
+    cluster.isolateHost(second);
+    cluster.isolateHost(third);
+    fixture.storeState(KEY, createHigherSequence(), third);
+    storeAfterEndedSequence(first);
+    long stampMs = getState(first).versions().get(0).timestampMs();
+    fixture.storeState(KEY, createWrite("writer", 4, stampMs), second);
+    fixture.runSeconds(0.1);
+    assertThat(getState(second).vector().countMarkers()).isEqualTo(1);
+  }
+
+  @Test
+  void hintedDeleteRemovesTheRetryAfterALossOfOneOfItsDisksBeforeTheUpgrade() {
+    separateFallbacks();
+    writeKey(fallback, "writer", 5, null, null, 0).getResult();
+    storeAfterEndedSequence(first, second, third);
+    cluster.getNetwork().heal();
+    cluster.isolateHost(fallback);
+    injectFault(otherFallback, Fault.EMPTY_DISK, new DiskImage());
+    restartWithoutIntactPeriod(otherFallback);
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
+  void restartSurvivesAnUnacknowledgedHintBetweenALossAndTheUpgrade() {
+    injectFault(otherFallback, Fault.EMPTY_DISK, new DiskImage());
+    // Release 0.4.0 keeps no delivery records.
+    cluster.isolateHost(otherFallback);
+    storeUnacknowledgedHint();
+    storeAfterEndedSequence(first, second, third);
+    restartWithoutIntactPeriod(otherFallback);
+    cluster.getNetwork().heal();
+    cluster.isolateHost(fallback);
+    fixture.runSeconds(10);
+
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:4");
+  }
+
+  /** Release 0.4.0 does not save that blob. */
+  private void restartWithoutIntactPeriod(SimulatedHost host) {
+    host.crash();
+    host.replaceDisk(host.getDisk().getImage().withoutBlob("intact-period"));
+    host.start();
+    fixture.runSeconds(10);
+  }
+
   /** The other writer's value makes a read repair the key. */
   private void showRestartAndHealWithoutRepair() {
     showRestartWithoutThirdReplica();

@@ -290,6 +290,32 @@ class LateMarkerTest extends SingleKeyScenario {
     assertReplicasHold("writer:51");
   }
 
+  /** A dot's digest includes the context, so the first attempt has applied that of the retry. */
+  @Test
+  void retryOfAPreservedValueKeepsItsContextApplied() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    writeKey(second, "other", 1, "other:1", null, 0).getResult();
+    byte[] context = readContext(second);
+    cluster.isolateHost(third);
+    writeKey(second, "writer", 1, "writer:1", context, 0).getResult();
+    restored.replaceDisk(oldImage);
+    restored.start();
+    fixture.waitUntil(
+        () -> getState(first).vector().hasOrigins() && getState(second).vector().hasOrigins(),
+        TIMEOUT);
+    writeKey(second, "later", 1, "later:1", null, 0).getResult();
+    assertThat(writeKey(second, "writer", 1, "writer:1", readContext(second), 0).getErrorCode())
+        .as("another context makes another write")
+        .isEqualTo(ErrorCode.SUPERSEDED);
+
+    assertThat(writeKey(second, "writer", 1, "writer:1", context, 0).getResult())
+        .isEqualTo(WriteOutcome.OK);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1", "writer:50", "later:1");
+  }
+
   /** The first attempt expires after 30 s, and its period ends 5 s later. */
   @ParameterizedTest
   @CsvSource({"10, 3600, true", "10, 0, true", "31, 3600, true", "10, 30, false"})
