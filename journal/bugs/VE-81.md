@@ -27,5 +27,5 @@ By reading, a rollback is also missed if the new process has a lower incarnation
 **Tests.** The three cases of `EndedSequenceTest.hintedDeleteRemovesTheRetryAfterARollbackThatOnlyItsOtherHolderCanDetect` failed without the fix. `…ThatNoPeerCanDetect` is expected to fail.
 The script is `late_detected_rollback_revives_deleted_value.py`.
 
-**Cost.** One more request for each batch with such a conflict. The batch fails, and is repeated, if the source does not answer in 1 s.
+**Cost.** One more request for each batch with such a conflict. The batch fails, and is repeated, if the source does not answer ([VE-85](VE-85.md)).
 While a holder has not heard from all its peers, its reports and records list up to 64 starts.

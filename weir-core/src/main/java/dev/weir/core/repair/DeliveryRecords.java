@@ -15,8 +15,8 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.LogPosition;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,6 +42,14 @@ final class DeliveryRecords {
   record Period(NodeId holder, long startMs, long endMs, List<Start> uncheckedStarts) {
     boolean containsStamp(long stampMs) {
       return startMs <= stampMs && stampMs < endMs;
+    }
+
+    /** Returns whether this period is evidence wherever {@code other} is, and has its start. */
+    boolean includesPeriod(Period other) {
+      return holder.equals(other.holder)
+          && startMs == other.startMs
+          && endMs >= other.endMs
+          && other.uncheckedStarts.containsAll(uncheckedStarts);
     }
 
     /** Returns whether the holder had lost {@code reported}, and had not detected it. */
@@ -119,11 +127,7 @@ final class DeliveryRecords {
   private final IntactPeriod intactPeriod;
   private final SyncCheck syncCheck;
   private final BlobWriter<Saved> blob;
-  private final Map<Period, BitSet> partitionsByPeriod =
-      new TreeMap<>(
-          Comparator.comparing(Period::holder)
-              .thenComparingLong(Period::startMs)
-              .thenComparingLong(Period::endMs));
+  private final Map<Period, BitSet> partitionsByPeriod = new LinkedHashMap<>();
 
   /** By holder: the report that waits for the syncs from it. */
   private final Map<NodeId, ReceivedReport> lastReports = new HashMap<>();
@@ -292,19 +296,20 @@ final class DeliveryRecords {
     addPeriod(period, partitions);
   }
 
-  /** Of the periods of one holder with one start, a partition keeps the longest. */
+  /**
+   * A partition keeps the periods that no other includes. A longer period with a further unchecked
+   * start does not replace a shorter one, because that start may prove to be a rollback.
+   */
   private void addPeriod(Period added, BitSet partitions) {
     if (added.startMs() >= added.endMs()) {
       return;
     }
     partitionsByPeriod.forEach(
         (period, recorded) -> {
-          if (period.holder().equals(added.holder()) && period.startMs() == added.startMs()) {
-            if (period.endMs() < added.endMs()) {
-              recorded.andNot(partitions);
-            } else {
-              partitions.andNot(recorded);
-            }
+          if (period.includesPeriod(added)) {
+            partitions.andNot(recorded);
+          } else if (added.includesPeriod(period)) {
+            recorded.andNot(partitions);
           }
         });
     if (!partitions.isEmpty()) {

@@ -11,6 +11,7 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.SequenceReply;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -59,6 +61,9 @@ final class HolderCheck implements SourceClassifier {
    */
   private final CompletableFuture<Map<NodeId, Knowledge>> knowledge;
 
+  /** Includes the source's round trip, since a slow link of this node delays every answer. */
+  private long holderTimeoutMs = TIMEOUT_MS;
+
   HolderCheck(RepairContext context, int partitionIndex, NodeId sourceId) {
     rpc = context.node().rpc();
     NodeId selfId = context.node().selfId();
@@ -74,16 +79,26 @@ final class HolderCheck implements SourceClassifier {
         it -> view.isBanned(it) || !(it.equals(selfId) || context.isPeerUsable().test(it)));
     knowledge =
         hasRecords
-            ? callHolders(responsiveHolders, DeliveryRecords.GET_KNOWLEDGE, partitionIndex)
-                .thenCombine(
-                    rpc.call(sourceId, DeliveryRecords.GET_KNOWLEDGE, partitionIndex, TIMEOUT_MS),
-                    (ofHolders, ofSource) -> {
-                      Map<NodeId, Knowledge> all = new TreeMap<>(ofHolders);
-                      all.put(sourceId, ofSource);
-                      return all;
-                    })
+            ? fetchKnowledge(context.loop(), partitionIndex, sourceId)
             : CompletableFuture.completedFuture(
                 holders.stream().collect(Collectors.toMap(it -> it, Knowledge::assumeIntact)));
+  }
+
+  private CompletableFuture<Map<NodeId, Knowledge>> fetchKnowledge(
+      EventLoop loop, int partitionIndex, NodeId sourceId) {
+    long startNanos = loop.getNanos();
+    return rpc.call(sourceId, DeliveryRecords.GET_KNOWLEDGE, partitionIndex, SOURCE_TIMEOUT_MS)
+        .thenCompose(
+            ofSource -> {
+              holderTimeoutMs += TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos);
+              return callHolders(responsiveHolders, DeliveryRecords.GET_KNOWLEDGE, partitionIndex)
+                  .thenApply(
+                      ofHolders -> {
+                        Map<NodeId, Knowledge> all = new TreeMap<>(ofHolders);
+                        all.put(sourceId, ofSource);
+                        return all;
+                      });
+            });
   }
 
   @Override
@@ -106,7 +121,7 @@ final class HolderCheck implements SourceClassifier {
   private <Q, R> CompletableFuture<Map<NodeId, R>> callHolders(
       List<NodeId> nodes, RpcMethod<Q, R> method, Q request) {
     List<NodeId> called = nodes.stream().filter(responsiveHolders::contains).toList();
-    return rpc.callAll(called, method, request, TIMEOUT_MS)
+    return rpc.callAll(called, method, request, holderTimeoutMs)
         .thenApply(
             replies -> {
               responsiveHolders.removeIf(it -> called.contains(it) && !replies.containsKey(it));

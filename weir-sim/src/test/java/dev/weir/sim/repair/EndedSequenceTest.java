@@ -45,6 +45,8 @@ class EndedSequenceTest extends SingleKeyScenario {
     REMOVED
   }
 
+  private static final int DELIVERY_RECORDS_MESSAGE_ID = 66;
+
   private final SimulatedHost fallback = fallbacks.get(0);
   private final SimulatedHost otherFallback = fallbacks.get(1);
 
@@ -246,6 +248,52 @@ class EndedSequenceTest extends SingleKeyScenario {
       restartHost(otherFallback);
     }
     storeAfterEndedSequence(first, second, third);
+  }
+
+  /** The holder's reports after the rollback are no evidence, but those before it still are. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartSurvivesAnUnacknowledgedHintAfterARollbackThatOnlyItsSourceCanDetect(
+      boolean hasRollback) {
+    storeUnacknowledgedHint();
+    storeAfterEndedSequence(first, second, third);
+    cluster.getNetwork().heal();
+    separateFallbacks();
+    fixture.runSeconds(4);
+    DiskImage oldImage = otherFallback.getDisk().getImage().copy();
+    fixture.storeState("{" + KEY + "}other", createHigherSequence(), otherFallback);
+    fixture.runSeconds(2);
+    otherFallback.cutPower();
+    if (hasRollback) {
+      otherFallback.replaceDisk(oldImage);
+    }
+    cluster.getNetwork().heal();
+    cluster.isolateHost(fallback);
+    otherFallback.start();
+    fixture.runSeconds(20);
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
+  }
+
+  /** A congested link delays each frame of the check and of the fetch by 1.5 s. */
+  @Test
+  void hintWithAConflictIsDeliveredOverASlowLink() {
+    storeUnacknowledgedHint();
+    storeAfterEndedSequence(first, second, third);
+
+    cluster.getNetwork().heal();
+    for (SimulatedHost replica : replicas) {
+      for (int messageId : List.of(RepairFixture.FETCH_MESSAGE_ID, DELIVERY_RECORDS_MESSAGE_ID)) {
+        cluster.getNetwork().delayFrames(replica.getId(), messageId, 1_500);
+      }
+    }
+    fixture.runSeconds(60);
+
+    assertThat(fallback.getNode().getHandoff().getStatus().hintCount()).isZero();
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
   }
 
   /** That holder keeps hints for the isolated node, and its last report precedes the restart. */

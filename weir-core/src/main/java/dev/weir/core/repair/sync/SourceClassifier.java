@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds out from the other holders whether the markers of one batch were never acknowledged. */
 public interface SourceClassifier {
+  /** A source that can serve a batch must not fail it by a shorter timeout. */
+  long SOURCE_TIMEOUT_MS = SyncProtocol.TIMEOUT_MS;
+
   /** Creates the classifier of one batch. */
   interface Factory {
     SourceClassifier createClassifier(RepairContext context, int partitionIndex, NodeId sourceId);
