@@ -217,7 +217,10 @@ public final class ChangeCoordinator {
               checked ->
                   query.isConfirmation()
                       ? history.confirmExport(cursor)
-                      : readNextPage(dependencies, page, cursor));
+                      : history
+                          .resolveFormerHolders(cursor)
+                          .thenCompose(
+                              it -> readNextPage(dependencies, page.withCursor(it, 0), it)));
     }
 
     private CompletableFuture<ChangeResult> readNextPage(

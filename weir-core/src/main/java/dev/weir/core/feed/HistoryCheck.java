@@ -95,7 +95,7 @@ final class HistoryCheck {
       boolean lacksSoleCopy = soleCopyStampMs != 0 && lacksPosition(listing);
       // A process that does not count may be an older clone of the node.
       if (lacksSoleCopy && Objects.requireNonNull(listing).status().countsForQuorums()) {
-        throw createExpiryError("node " + node + " has lost the only copy of a delivered write");
+        throw createSoleCopyError(node);
       }
       History history = lacksSoleCopy ? null : findFinalHistory(listing);
       if (history == null) {
@@ -126,6 +126,14 @@ final class HistoryCheck {
             (nodeHash, witness) -> {
               if (witness.soleCopyStampMs() != 0 && !witnesses.containsKey(nodeHash)) {
                 checkFormerHolder(nodeHash);
+                witnesses.put(
+                    nodeHash,
+                    new Witness(
+                        witness.position(),
+                        witness.soleCopyStampMs(),
+                        /* isPeerLost= */ false,
+                        witness.isReplica(),
+                        PositionStatus.PRESENT));
               }
             });
     histories.forEach(
@@ -147,20 +155,7 @@ final class HistoryCheck {
             .allMatch(it -> listWitnessedReplicas(cursor, it).size() >= Placement.QUORUM_SIZE)) {
       return CompletableFuture.completedFuture(null);
     }
-    ClusterView view = dependencies.view();
-    // An answer is final once the node counts for its own partitions.
-    var allSlots = new ScanFilter(0, Slots.SLOT_COUNT - 1, filter.glob(), false);
-    Map<NodeId, ListRequest> requests = new LinkedHashMap<>();
-    for (Member member : view.getMembers()) {
-      NodeId node = member.id();
-      Witness witness = cursor.witnesses().get(ChangeCursor.hashNode(node));
-      if (witness != null
-          && witness.isReplica()
-          && !rule.getOwners().contains(node)
-          && !hasLeft(node)) {
-        requests.put(node, createHistoryRequest(allSlots, cursor, node));
-      }
-    }
+    Map<NodeId, ListRequest> requests = createFormerOwnerRequests(cursor, Witness::isReplica);
     // Two of them had each delivered write, so one may be silent.
     Predicate<Map<NodeId, Listing>> isSufficient =
         replies -> listFinalHistories(replies).size() >= requests.size() - 1;
@@ -182,6 +177,64 @@ final class HistoryCheck {
                         .formatted(requests.keySet()));
               }
             });
+  }
+
+  /**
+   * Asks the former owners that had a sole copy, and returns {@code cursor} without the records of
+   * those that still have their positions. A silent one keeps its record for a later page.
+   */
+  CompletableFuture<ChangeCursor> resolveFormerHolders(ChangeCursor cursor) {
+    if (cursor.witnesses().values().stream().allMatch(it -> it.soleCopyStampMs() == 0)) {
+      return CompletableFuture.completedFuture(cursor);
+    }
+    Map<NodeId, ListRequest> requests =
+        createFormerOwnerRequests(cursor, it -> it.soleCopyStampMs() != 0);
+    // A cooled node is asked too, but delays a page only by the minimum grace period.
+    Set<NodeId> usableNodes =
+        requests.keySet().stream()
+            .filter(dependencies.scope().isUsable())
+            .collect(Collectors.toSet());
+    return new NodeCalls<>(
+            dependencies.scope().includeNodes(node -> true),
+            ChangeProtocol.LIST,
+            requests,
+            replies -> true,
+            usableNodes)
+        .collectReplies()
+        .thenApply(
+            replies -> {
+              var witnesses = new TreeMap<>(cursor.witnesses());
+              replies.forEach(
+                  (node, listing) -> {
+                    if (!lacksPosition(listing)) {
+                      witnesses.computeIfPresent(
+                          ChangeCursor.hashNode(node),
+                          (hash, it) -> it.resolveSoleCopy(Long.MAX_VALUE));
+                    } else if (listing.status().countsForQuorums()) {
+                      throw createSoleCopyError(node);
+                    }
+                  });
+              return cursor.withWitnesses(witnesses);
+            });
+  }
+
+  /** Selects among the members that own none of the slots and have not left. */
+  private Map<NodeId, ListRequest> createFormerOwnerRequests(
+      ChangeCursor cursor, Predicate<Witness> isSelected) {
+    // An answer is final once the node counts for its own partitions.
+    var allSlots = new ScanFilter(0, Slots.SLOT_COUNT - 1, filter.glob(), false);
+    Map<NodeId, ListRequest> requests = new LinkedHashMap<>();
+    for (Member member : dependencies.view().getMembers()) {
+      NodeId node = member.id();
+      Witness witness = cursor.witnesses().get(ChangeCursor.hashNode(node));
+      if (witness != null
+          && isSelected.test(witness)
+          && !rule.getOwners().contains(node)
+          && !hasLeft(node)) {
+        requests.put(node, createHistoryRequest(allSlots, cursor, node));
+      }
+    }
+    return requests;
   }
 
   private static List<History> listFinalHistories(Map<NodeId, Listing> listings) {
@@ -240,7 +293,7 @@ final class HistoryCheck {
                 .formatted(context.selfId()));
   }
 
-  /** A transfer has copied the writes of a former owner, unless that was absent or removed. */
+  /** A former owner that is absent or removed cannot answer {@link #resolveFormerHolders}. */
   private void checkFormerHolder(long nodeHash) {
     ClusterView view = dependencies.view();
     if (view.getMembers().stream()
@@ -470,6 +523,10 @@ final class HistoryCheck {
               }
               return replies;
             });
+  }
+
+  private static RangeException createSoleCopyError(NodeId node) {
+    return createExpiryError("node " + node + " has lost the only copy of a delivered write");
   }
 
   private static RangeException createRollbackError(NodeId node) {

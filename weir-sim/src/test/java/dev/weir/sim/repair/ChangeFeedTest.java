@@ -583,6 +583,56 @@ class ChangeFeedTest {
     return cluster.startClone(fixture.first, image);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void formerReplicaWithASoleCopyExpiresACursorOnlyIfItHasLostItsDisk(
+      boolean losesDisk, boolean isDownAtFirstPage) {
+    startCluster(RepairFixture.configureThreeNodes().partitionCount(8));
+    fillTwoDisks();
+    fixture.storeKeys("k", 16, fixture.first);
+    Map<String, ChangeCursor> cursors = new TreeMap<>();
+    startsWithScan = true;
+    for (int index = 0; index < 16; index++) {
+      selectSlotOf("k" + index);
+      cursor = null;
+      assertThat(readEntries()).containsOnly("k" + index + "=[writer:1]");
+      cursors.put("k" + index, cursor);
+    }
+    fixture.first.crash();
+    fixture.second.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    fixture.third.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    replaceDisk(fixture.first, losesDisk ? new DiskImage() : fixture.first.getDisk().getImage());
+    List<NodeId> added = List.of(cluster.addHost().getId());
+    fixture.runSeconds(3);
+    cluster.callNode(coordinator, node -> node.getOperations().addNodes(added, false));
+    fixture.runSeconds(60);
+    cluster.waitUntilConverged();
+    String key =
+        cursors.keySet().stream()
+            .filter(it -> !cluster.getReplicas(it).contains(fixture.first))
+            .findFirst()
+            .orElseThrow();
+    selectSlotOf(key);
+    cursor = cursors.get(key);
+    coordinator = fixture.second;
+    if (isDownAtFirstPage) {
+      fixture.first.crash();
+      readEntries();
+      assertThat(cursor.isCaughtUp()).isTrue();
+      fixture.first.start();
+      cluster.waitUntilConverged();
+    }
+
+    assertThat(cluster.readValues(coordinator, key).isEmpty()).isEqualTo(losesDisk);
+    if (losesDisk) {
+      assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+    } else {
+      readEntries();
+      assertThat(cursor.witnesses())
+          .doesNotContainKey(ChangeCursor.hashNode(fixture.first.getId()));
+    }
+  }
+
   @Test
   void resumesAfterTheLossOfASoleCopyThatWasRepaired() {
     startCluster(RepairFixture.configureThreeNodes());
