@@ -119,7 +119,7 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
           previous == null
               ? "the cluster may have lost data or been rolled back during the backup; check `weir status`, then take a full backup in a new --dir"
               : e.getMessage()
-                  + "; take a full backup in a new --dir. Unless the cluster lost data or was rolled back, raise changes.retention_ms for later ones",
+                  + "; take a full backup in a new --dir. Unless the cluster lost a write or was rolled back, raise changes.retention_ms for later ones",
           e);
     } catch (CommandException e) {
       throw new CommandException(

@@ -6,7 +6,11 @@ import dev.weir.cli.api.CommandException;
 final class CursorExpiredException extends CommandException {
   private static final long serialVersionUID = 1L;
 
-  CursorExpiredException(Throwable cause) {
-    super("the cluster no longer retains all changes since the last copy", cause);
+  /** The text after a semicolon in {@code refusal} is advice for a consumer, and is omitted. */
+  CursorExpiredException(Throwable refusal) {
+    super(
+        "the cluster cannot list the changes since the last copy: "
+            + String.valueOf(refusal.getMessage()).split(";", 2)[0],
+        refusal);
   }
 }

@@ -121,6 +121,32 @@ class ChainRestoreTest {
     assertOnlySuccessorIsRestored();
   }
 
+  /** The sibling's stamp is 3 s below the marker's, and its write time precedes the outage. */
+  @Test
+  void siblingFromBeforeOutageDatesNoMarkerOfResumedBackup() throws IOException {
+    var siblingDot = new Dot(new Actor(true, new byte[2]), 7, 0);
+    Version sibling =
+        Version.ofValue(siblingDot, START_MS + 1_000, Version.NEVER_EXPIRES, new byte[1])
+            .withStamp(START_MS + 1_000, START_MS);
+    KeyState deleted =
+        createWrite(KEY, 2, START_MS + 4_000, -HOUR_MS).state().retainVersions(it -> false);
+    try (var node = new FakeNode("a1")) {
+      interruptBackup(node, BackupKind.FULL);
+      node.entries =
+          List.of(new KeyEntry(KEY, deleted.merge(KeyState.ofWrite(sibling, VersionVector.EMPTY))));
+      node.clocks = createClocks(START_MS + HOUR_MS + 600_000, -HOUR_MS);
+      runBackup(node, "resumed", BackupKind.FULL);
+    }
+    writeBackup(
+        "other",
+        START_MS + HOUR_MS + 3_000,
+        -HOUR_MS,
+        BackupManifest.Previous.NONE,
+        createWrite(KEY, 1, START_MS + 2_000, -HOUR_MS));
+
+    assertThat(restoreSequences("resumed", "other")).containsExactly(7L);
+  }
+
   @Test
   void damagedStartFileFailsRestoreAndIsWrittenAgainOnResume() throws IOException {
     Path shardDirectory = BackupManifest.getDirectory(directory.resolve("resumed"), ALL_SLOTS);

@@ -219,6 +219,18 @@ class CompletenessTest {
   }
 
   @Test
+  void refusedIncrementNamesTheCause() {
+    writeFullBackup();
+    source.lossCount = 1;
+    var writer = new BackupWriter(new PageClient(source.createClient()), pass);
+
+    assertThatThrownBy(
+            () -> writer.writeBackup(directory.resolve("increment"), ALL_SLOTS, false, directory))
+        .hasMessageContaining("node n2 has lost a write; take a full backup")
+        .hasMessageNotContaining("START");
+  }
+
+  @Test
   void waitFailsWhenStandbyIsAnotherCluster() {
     startLink(target.createSeeds());
 

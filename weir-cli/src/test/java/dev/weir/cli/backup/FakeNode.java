@@ -177,7 +177,7 @@ final class FakeNode implements AutoCloseable {
               .withRestart(query.contains("start") && !query.contains(start))
               .toBytes());
     } else {
-      sendJson(exchange, 410, "{'message': 'expired'}");
+      sendJson(exchange, 410, "{'message': 'node n2 has lost a write; read again from START'}");
     }
   }
 
