@@ -153,3 +153,13 @@ The independent testers of each group of fixes (models) reviewed these by readin
 | `restore_misorders_backups_around_clock_step.py` | Its expected failure masked the order that must pass, which is a case of its own now. `RestartedWriterTest` has its rollbacks of 200 and 900 s back. |
 | `CopyMergerTest`, `EndedSequenceTest`, `LaggingStampTest`, `FrameFuzzTest`, `BackupFaultTest`, the cases of CL-73 and ST-49 | Stricter |
 | `HostIdentityTest`, `ProxyTest`, `StoreFixture`, `FaultyDisk`, `CompletenessTest` | As strict |
+
+## Commits 0cbeeee7 and 468a4306
+
+A fixer of backups (a model), who wrote neither, reviewed these by reading.
+
+| Check | Verdict |
+|---|---|
+| `FeedConsumer` | Stricter. It only adds a condition to the recording of an excuse, and only for a clone. The previous cursor is passed before it is replaced. |
+| `restore_misorders_backups_around_clock_step.py` | Stricter. Each order has a case with and without `--link`, and the comparison is unchanged. The two cases in order must now pass. |
+| `RestartedWriterTest.restartAfterBackwardStepAndRollback…` | Stricter. It keeps the earlier rollback and its assertion, and adds two lengths. |

@@ -57,7 +57,4 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - By reading, after [VE-80](bugs/VE-80.md), a reboot may add a middle timeline's lag twice.
 - [BK-74](bugs/BK-74.md) was not tried on real processes with a forward clock step during a backup, a resumed increment or a link.
 - One tester only read the fixes for the rollbacks of [BK-36](bugs/BK-36.md) and [BK-69](bugs/BK-69.md), and for [BK-71](bugs/BK-71.md). A probe that misses one replica of a page just before a rollback of all disks may not expire.
-- By reading, `HistoryCheck.checkFormerHolder` drops the record of a sole holder that loses its disk and its partition before the cursor's next page.
-- After the loss of a sole copy, an increment fails with "no longer retains all changes", which does not name the cause.
-- By reading, `computeCopyTimeMs` lets a sibling from up to 4 s before a marker date it, so a reboot between them may bring [BK-74](bugs/BK-74.md) back. A marker also loses its copy time if an expired successor was collected, or if another cluster's write replaced its version.
-- By reading, `DeliveryRecords.addPeriod` can replace a true record from before a rollback by a longer, unchecked one. `HolderCheck` fails every batch with a conflict if the source's round trip exceeds 1 s.
+- By reading, a marker that was written during its backup ([BK-57](bugs/BK-57.md)) also has no copy time if an expired successor was collected, or if another cluster's write replaced its version.

@@ -88,3 +88,12 @@ It cannot fix the missed step, whose inputs equal those of a rollback, and it do
 
 - A standby's export has no copy times, so the higher sequence that it returns is undated: `restartAfterRollbackSurvivesLaterRestoreFromTheStandby`.
 - A marker that was written during its backup has no copy time if its tombstone was collected ([BK-74](BK-74.md)): `restartAfterRollbackSurvivesDeleteThatWasCollectedDuringBackup`.
+
+## Evidence from outside the states
+
+| Attempt at the backups around a backward step | Result |
+|---|---|
+| A backup that starts in the target's future spares no restart. | Not kept. It passed `backupUnderFastClocksRevivesNoReplacedSequence` if the restore came within the step's length. But a source with fast clocks then lost its restart after a rollback: `restartAfterRollbackOfSourceWithFastClocksReachesTheStandby`. |
+| A restart is spared only if all of its source's processes started after the marker's copy, on paper | A return to memory snapshots starts no process, and would lose the restart. A node that booted with the fast clock would still return the value. |
+
+Both replace a sibling by a lost write. The record of observed stamps and offsets above was not built.

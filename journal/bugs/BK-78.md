@@ -1,6 +1,6 @@
 # BK-78: After a loss, a sequence with a short TTL erases a restored marker, and the replaced value returns
 
-Status: open
+Status: fixed, except as the [known issues](../../README.md#known-issues) state
 
 **Found by.** The independent tester of backups and links (a model), on real processes. Release 0.4.0 has it too, and the control passes.
 
@@ -21,6 +21,18 @@ Merging the copies first leaves only sequence 11. Merging the last two first als
 
 By reading, a replica of 0.4.0 would also prune the marker that its peers keep, so their hashes would differ until the end of an upgrade. No simulator seeds, storage tests or mixed clusters were run.
 
-**Not tried.** `Marker.merge` could take the maximum of each bound, or the pruning marker could inherit the higher bound. Either changes the merge, and needs a gate on the peer protocol.
+Taking the maximum of each bound in `Marker.merge`, or letting the pruning marker inherit the higher bound, would change the merge too.
 
-**Tests.** `RestartedWriterTest.repeatedRestoreRevivesNoSequenceThatAnExpiredValueReplacedAfterRollback` and `short_ttl_erases_restored_marker.py` are expected to fail.
+**Fix.** The merge is unchanged. Invariant: an import prunes no marker by a copied successor with a lower bound.
+`CoverExtensions.retainLongerMarkers` gives the lower marker its successor's cover bound, whichever of the two is imported. The successor already covers all that it then covers, and one export of both gives the same state, which 0.4.0 also keeps.
+
+**What remains.**
+
+- The successor is a write of the target's own clients, and the backup is the target's own. That marker's cover bound is in the future. By reasoning, an export would keep the raised bound, and after a second loss remove restarts for a whole TTL, so this case is left out.
+- By reading, the first part of a key above 2 MiB carries only its own markers, and still prunes the lower one.
+- By reading, repair prunes it if no replica had one of the markers when it imported the other.
+
+**Cost.** Such a key keeps both markers, as it would without the loss. No format changes.
+
+**Tests.** In `RestartedWriterTest`, all six cases of `repeatedRestoreRevivesNoSequenceThatAnExpiredValueReplacedAfterRollback` and `replicasRememberEachReplacedSequenceWithoutTtl` failed before. `markerThatIsRetainedAfterRollbackCoversNoLaterRestart` guards restarts and opposite links.
+`short_ttl_erases_restored_marker.py` passes. `repeatedRestoreRevivesNoSequenceThatAClientOfTheTargetReplacedAfterRollback` is expected to fail.

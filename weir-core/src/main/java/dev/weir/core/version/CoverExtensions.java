@@ -1,7 +1,9 @@
 package dev.weir.core.version;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Adjusts the {@link CoverBounds cover bounds} of restored markers by wall time. A source that
@@ -29,6 +31,12 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
                     && writer.markers.stream().anyMatch(Marker::hasLimitedCoverBound)
                     && current.vector().findCoverage(writer.actor()) instanceof WriterCoverage known
                 ? adjustWriter(writer, known, state)
+                : coverage);
+    coverages.replaceAll(
+        coverage ->
+            coverage instanceof WriterCoverage writer
+                    && current.vector().findCoverage(writer.actor()) instanceof WriterCoverage known
+                ? retainLongerMarkers(writer, known, state.vector().floors)
                 : coverage);
     var vector = new VersionVector(coverages, state.vector().floors);
     return new KeyState(vector, state.versions()).retainVersions(vector::hasEntry);
@@ -122,6 +130,35 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
         CoverBounds.limitMarkers(writer, Math.max(minLimitMs, limitMs)).markers.stream()
             .map(it -> coverMovedVersions(it, writer, known, state))
             .toList());
+  }
+
+  /**
+   * A source that has lost a marker exports its successor without it. The merge would then prune
+   * that marker by its lower cover bound, although its bound is higher. This gives it the
+   * successor's cover bound, as one export of both does, so it covers no further version.
+   */
+  private static WriterCoverage retainLongerMarkers(
+      WriterCoverage writer, WriterCoverage known, Floors floors) {
+    List<Marker> merged = ((WriterCoverage) writer.merge(known)).markers;
+    WriterCoverage result = writer;
+    for (Marker marker : Stream.concat(known.markers.stream(), writer.markers.stream()).toList()) {
+      Marker successor =
+          merged.stream()
+              .filter(it -> it.dot().comparePosition(marker.dot()) > 0)
+              .max(Comparator.comparingLong(Marker::coverBoundMs))
+              .orElse(null);
+      // The cover bound of a client's marker is in the future, and an export would keep it.
+      if (successor != null
+          && (successor.hasLimitedCoverBound() || writer.actor().origin().isForeign())
+          && marker.coverBoundMs() < successor.coverBoundMs()
+          && marker.boundMs() > successor.boundMs()
+          && marker.timestampMs() >= floors.getLimitMs(writer.actor())) {
+        Marker raised =
+            marker.raiseCoverBound(successor.coverBoundMs()).withCopyTime(successor.copiedAtMs());
+        result = (WriterCoverage) result.merge(WriterCoverage.of(raised));
+      }
+    }
+    return result;
   }
 
   /**

@@ -533,6 +533,25 @@ class RestartedWriterTest {
   }
 
   @Test
+  @ExpectedToFail("BK-80: the command of 0.4.0 records no start for a file")
+  void backupThatWasResumedAfterOutageRevivesNoSequenceBesideRecentSibling() {
+    BackupSource start = primary.createBackup().source;
+    wallMs += 1_000;
+    writeOtherSibling();
+    primary.advanceOutage();
+    wallMs -= WRITE_INTERVAL_MS - 1_000;
+    primary.writeSequence(1, NO_TTL);
+    Backup other = primary.createBackup();
+    wallMs -= 2 * WRITE_INTERVAL_MS - 1_000;
+    writeAndCollectDelete(2);
+
+    standby.restoreBackup(new Backup(start, primary.createBackup().state));
+    standby.restoreBackup(other);
+
+    assertThat(standby.readSequences()).containsExactly(7L);
+  }
+
+  @Test
   void restartAfterRollbackSurvivesSequenceThatWasWrittenUnderFastClocks() {
     wallMs += 6 * TTL_MS;
     primary.offsetMs -= 6 * TTL_MS;
@@ -581,21 +600,91 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(1L, 7L);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, 0",
+    "1, true, 0",
+    "2, false, 0",
+    "2, true, 0",
+    "2, false, 1200000",
+    "2, true, 1200000"
+  })
+  void repeatedRestoreRevivesNoSequenceThatAnExpiredValueReplacedAfterRollback(
+      long targetId, boolean isNewestFirst, long backupDelayMs) {
+    Backup earlier = loseSequenceAndWriteExpiringSuccessor();
+    wallMs += backupDelayMs;
+    Backup later = primary.createBackup();
+    var target = new Cluster(targetId);
+    target.restoreBackup(isNewestFirst ? later : earlier);
+    target.restoreBackup(isNewestFirst ? earlier : later);
+
+    assertRepeatedRestoreRevivesNoSequence(target, earlier);
+  }
+
   @Test
-  @ExpectedToFail("BK-78: a marker with a higher cover bound prunes one with a higher bound")
-  void repeatedRestoreRevivesNoSequenceThatAnExpiredValueReplacedAfterRollback() {
+  @ExpectedToFail("BK-78: the cover bound of a client's marker is no stamp of a copy")
+  void repeatedRestoreRevivesNoSequenceThatAClientOfTheTargetReplacedAfterRollback() {
+    Backup earlier = loseSequenceAndWriteExpiringSuccessor();
+    primary.restoreBackup(earlier);
+
+    assertRepeatedRestoreRevivesNoSequence(primary, earlier);
+  }
+
+  @Test
+  void markerThatIsRetainedAfterRollbackCoversNoLaterRestart() {
+    standby.restoreBackup(loseSequenceAndWriteExpiringSuccessor());
+    for (long sequence = 12; sequence < 20; sequence++) {
+      primary.writeSequence(sequence, TTL_MS);
+      assertConvergence(List.of(sequence));
+    }
+    primary.state = KeyState.EMPTY;
+    primary.writeSequence(1, NO_TTL);
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(1L, 19L);
+  }
+
+  /** The source loses the key before each write. Two of three replicas get each backup. */
+  @Test
+  void replicasRememberEachReplacedSequenceWithoutTtl() {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new Random(seed);
+      List<Backup> backups = new ArrayList<>();
+      for (long sequence = 1; sequence <= 6; sequence++) {
+        primary.state = KeyState.EMPTY;
+        primary.writeSequence(sequence, sequence < 6 && random.nextBoolean() ? NO_TTL : TTL_MS);
+        backups.add(primary.createBackup());
+      }
+      Collections.shuffle(backups, random);
+      var replicas = List.of(new Cluster(2), new Cluster(2), new Cluster(2));
+      for (Backup backup : backups) {
+        int index = random.nextInt(3);
+        replicas.get(index).restoreBackup(backup);
+        replicas.get((index + 1) % 3).restoreBackup(backup);
+        replicas.get((index + 2) % 3).mergeRepair(replicas.get(index).state);
+      }
+      replicas.forEach(it -> replicas.get(0).mergeRepair(it.state));
+
+      assertRepeatedRestoreRevivesNoSequence(replicas.get(0), backups.get(0));
+    }
+  }
+
+  private Backup loseSequenceAndWriteExpiringSuccessor() {
     primary.writeSequence(5, NO_TTL);
     Backup earlier = primary.createBackup();
-    standby.restoreBackup(earlier);
     primary.state = KeyState.EMPTY;
     primary.writeSequence(11, TTL_MS);
-    standby.restoreBackup(primary.createBackup());
+    return earlier;
+  }
+
+  private void assertRepeatedRestoreRevivesNoSequence(Cluster target, Backup earlier) {
     wallMs += 3 * TTL_MS;
-    standby.mergeRepair(KeyState.EMPTY);
+    target.mergeRepair(KeyState.EMPTY);
 
-    standby.restoreBackup(earlier);
+    target.restoreBackup(earlier);
 
-    assertThat(standby.readSequences()).isEmpty();
+    assertThat(target.readSequences()).isEmpty();
   }
 
   /** Collection keeps this version of the key, and not a later tombstone. */
@@ -719,6 +808,23 @@ class RestartedWriterTest {
     standby.restoreBackup(earlier);
 
     assertThat(standby.readSequences()).containsExactly(2L);
+  }
+
+  /** A backup that starts in the target's future is no evidence against a rollback. */
+  @Test
+  void restartAfterRollbackOfSourceWithFastClocksReachesTheStandby() {
+    primary.writeSequence(100, NO_TTL);
+    Backup earlier = primary.createBackup();
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= TTL_MS;
+    primary.writeSequence(1, NO_TTL);
+    Backup later = primary.createBackup();
+    wallMs -= 6 * TTL_MS;
+
+    standby.restoreBackup(earlier);
+    standby.restoreBackup(later);
+
+    assertThat(standby.readSequences()).containsExactly(1L, 100L);
   }
 
   /** The standby copies sequence 100 after 300 s, and the primary then returns to a snapshot. */
