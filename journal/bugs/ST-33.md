@@ -97,7 +97,10 @@ All 4 cases of `SkippedHintTest`, `SkippedWriteTest.lastCopyOfAHintedWriteReturn
 `lastCopyOfAHintedWriteReturnsWhileALossIsUnacknowledged` had required that the write's partition has no loss record, and now requires one. `skippedWritesStopAllWatermarksUntilTheyAreMerged` covers the hold without it.
 
 The cost: such a `DATA_LOSS` names more partitions, and is raised even if the two nodes shared no write. Until the merge or the acknowledgement, `COPIES_MISSING` stays, no node that is related to this one is fenced, and a node that has rebooted cannot finish a removal.
-A partner of release 0.4.0 does not report its lost disk, so during an upgrade only a shared partition raises `DATA_LOSS`.
+The node also keeps another unreadable block for as long, unless its copies are proven as in [ST-46](ST-46.md).
+
+A partner of an earlier release sends no such list, and `skipped_hints_without_shared_partition.py --old-partner` lost all 200 keys with the first fix (1 run). During an upgrade, the node now also sends the two queries of the data loss check.
+They cannot tell a lost disk from a reboot with a failing one, so that raises `DATA_LOSS` too. The script passed with and without that option (1 run each).
 
 **Tests.** `RunFaultTest.unreadableFileDropsNothingWhileItMayHoldLastCopies`, `CorruptionTest.keepsValueInBadSectorUntilTheTimeout` and `replayWaitsForBlockThatBecomesReadableAgain` failed with the former rule.
 `RunFaultTest.badSectorIsDroppedWithoutReadsOnceOtherNodesHoldItsData` covers the repair, and `unreadable_file_is_refilled_from_peers.py` does so on real processes. The script that showed the bug is `transient_errors_of_one_file_drop_history.py`.

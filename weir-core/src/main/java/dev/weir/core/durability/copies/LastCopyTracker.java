@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -684,19 +685,48 @@ public final class LastCopyTracker implements DataLossCheck {
                 LIST_UNREPLICATED,
                 new LossQuery(lossId, selfId, listLastCopyHolders()))
             : callMembers(view, nodes, LIST_ALL_UNREPLICATED, lossId);
-    return query.thenCompose(
-        result ->
-            checkPartnerLosses(view, result.responses()).thenApply(unused -> result.responses()));
+    return query.thenCompose(result -> checkPartnerLosses(view, result.responses()));
   }
 
-  /** A confirmation ends the check of that partner, so it must not outlast the loss record. */
-  private CompletableFuture<Void> checkPartnerLosses(
+  /**
+   * Returns the {@code responses} of the nodes that it has checked. A confirmation ends the check
+   * of that partner, so it must not outlast the loss record.
+   */
+  private CompletableFuture<Map<NodeId, Unreplicated>> checkPartnerLosses(
       ClusterView view, Map<NodeId, Unreplicated> responses) {
     if (!context.store().hasSkippedWrites()) {
-      return completedFuture(null);
+      return completedFuture(responses);
     }
     responses.forEach((node, it) -> checkPartnerLoss(view, node, it.lastCopyHolders()));
-    return repair.getCatchUp().getLossRecords().awaitDurability();
+    Map<NodeId, Unreplicated> checked = new TreeMap<>(responses);
+    CompletableFuture<Void> check =
+        context.protocol7Features().isOpen()
+            ? completedFuture(null)
+            : checkEarlierReleases(view, checked.keySet());
+    return check
+        .thenCompose(unused -> repair.getCatchUp().getLossRecords().awaitDurability())
+        .thenApply(unused -> checked);
+  }
+
+  /** They send no {@code lastCopyHolders}. Removes from {@code nodes} those that do not answer. */
+  private CompletableFuture<Void> checkEarlierReleases(ClusterView view, Set<NodeId> nodes) {
+    NodeId selfId = context.selfId();
+    List<NodeId> partners = nodes.stream().filter(this::isUnconfirmed).toList();
+    return fanOut
+        .callNodes(partners, GET_RISKS, selfId, QUERY_TIMEOUT_MS)
+        .thenAcceptBoth(
+            fanOut.callNodes(partners, GET_POSITIONS, selfId, QUERY_TIMEOUT_MS),
+            (riskResult, positionResult) -> {
+              for (NodeId partner : partners) {
+                Risks risks = riskResult.responses().get(partner);
+                Positions positions = positionResult.responses().get(partner);
+                if (risks == null || positions == null) {
+                  nodes.remove(partner);
+                } else if (risks.unconfirmed() && positions.hasRecentDiskLoss()) {
+                  recordLostPartner(view, partner);
+                }
+              }
+            });
   }
 
   private void recordCommittedEpoch(Loss tracked, long epoch) {
