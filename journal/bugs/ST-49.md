@@ -1,6 +1,6 @@
 # ST-49: A skipped write returns after its partition has moved
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the independent tester of the merge of skipped writes (a model). It is a regression from the last fix of [ST-33](ST-33.md).
 
@@ -26,4 +26,20 @@ The remaining writes take the path of fetched ones, with its check for late mark
 They replace `CorruptionTest.ignoresSkippedWriteBelowTheWatermark`. `CorruptionTest.blockThatNeverRecoversMakesNoLaterStartReportALoss` failed before the fix. `skipped_write_returns_after_partition_move.py` passed (1 run).
 
 **Cost.** A recovered write appears shortly after the start, and not while no replica of its partition is caught up. A skipped hint is now omitted once the watermark has passed it, even if it is a last copy whose loss is undetected ([ST-33](ST-33.md)). 0.4.0 dropped it at once.
-A watermark that passes both the write and its successor's period between the query and the hint's delivery would still revive it. That needs the end of a long stall within those seconds, and was not tested.
+
+**A stall that ends after the query.** The fix left a race, which its author (a model) had recorded without a test. A node that is no replica stored the write as a hint, although it had long reported that time as delivered.
+If the complete times had stalled and then jumped before the hint arrived, the replicas forgot the successor, and the hint revived the write. The window was not limited to seconds: it lasted as long as the node could not deliver.
+
+Invariant: a caught-up replica checks the write against its own complete time and stores it, and its watermark does not rise between the two. The node sends it the page with `repair.merge_skipped`, a message of protocol 7.
+The replica then backfills the partition, since another replica may already be complete to the write's time.
+
+| Option that was not built | Why not |
+|---|---|
+| Hold the node's delivered floor from its start until the merge | The tree can still have its earlier report, and a running sync has its target already. |
+| Look the keys up, and drop the replaced writes | The successor can be on nodes that do not answer. |
+| During an upgrade, delay the merge until it has finished | The recovery after a `DATA_LOSS` would wait for the upgrade, whose `can-stop` waits for that recovery. |
+
+`SkippedWriteTest.replacedWriteDoesNotReturnIfAStallEndsAfterTheQuery` returned the replaced value before. `lastCopyReachesAllReplicasWithoutTheExchange` fails without the backfill. No test delays the replica between its check and its write.
+The cost is one backfill, which offers the metadata of the whole partition, for each partition with a merged write.
+
+**What remains.** An earlier release cannot take the page, so the write is still a hint until the upgrade has finished. `SkippedWriteUpgradeTest.replacedWriteDoesNotReturnIfAStallEndsAfterTheQuery` is the expected failure.

@@ -87,7 +87,7 @@ public final class Repair {
     exchange.start();
     catchUpMeter.start();
     new Backfill(context, sync).start();
-    context.store().offerSkippedWrites(new SkippedWriteMerger(context, sync, catchUp::isCaughtUp));
+    new SkippedWriteMerger(context, sync, catchUp::isCaughtUp).start();
   }
 
   /** A replica owes reads every acknowledged write, also after a pause that kept it caught up. */

@@ -13,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A cluster in which a store offers a write that an earlier start could not read. */
 abstract class SkippedWriteScenario extends SingleKeyScenario {
+  static final int DESCRIBE_MESSAGE_ID = RepairFixture.DESCRIBE_MESSAGE_ID;
+  static final int HINT_OFFER_MESSAGE_ID = RepairFixture.HINT_OFFER_MESSAGE_ID;
+
   SkippedWriteScenario(SimulatedCluster.Builder builder) {
     super(builder);
   }
@@ -37,6 +40,37 @@ abstract class SkippedWriteScenario extends SingleKeyScenario {
     separateHosts(List.of(first, otherHolder));
     putSequence(first, 1, 0).getResult();
     return getState(first);
+  }
+
+  KeyState writeAndLoseValue() {
+    KeyState state = writeValue(second);
+    List<SimulatedHost> holders = List.of(first, second);
+    holders.forEach(holder -> holder.replaceDisk(new DiskImage()));
+    startHosts(holders);
+    fixture.runSeconds(60);
+    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+    return state;
+  }
+
+  /** Failing syncs stall the complete times, although all members report the write delivered. */
+  void mergeReplacedWriteDuringStall() {
+    KeyState skipped = writeAndLoseValue();
+    dropMessages(DESCRIBE_MESSAGE_ID);
+    cluster.callNode(third, node -> node.getAdmin().acknowledgeDataLoss());
+    putSequence(first, 2, 1).getResult();
+    fixture.runSeconds(40);
+    assertThat(getState(first).isEmpty()).isFalse();
+
+    dropMessages(DESCRIBE_MESSAGE_ID, HINT_OFFER_MESSAGE_ID);
+    CompletableFuture<Integer> merge = offerWrite(fallbacks.get(0), skipped);
+    fixture.waitUntil(merge::isDone, TIMEOUT);
+    assertThat(merge).isCompletedWithValue(0);
+    dropMessages(HINT_OFFER_MESSAGE_ID);
+    fixture.runSeconds(30);
+    cluster.getNetwork().heal();
+
+    fixture.runSeconds(20);
   }
 
   void startHosts(List<SimulatedHost> hosts) {

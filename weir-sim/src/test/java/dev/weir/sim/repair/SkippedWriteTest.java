@@ -8,6 +8,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store offers a write that an earlier start could not read. */
 class SkippedWriteTest extends SkippedWriteScenario {
-  private static final int DESCRIBE_MESSAGE_ID = 50;
-  private static final int HINT_OFFER_MESSAGE_ID = 80;
   private static final long ABSENCE_TIMEOUT_MS = 150_000;
 
   enum Holder {
@@ -45,6 +44,35 @@ class SkippedWriteTest extends SkippedWriteScenario {
     fixture.waitUntil(merge::isDone, TIMEOUT);
     assertThat(merge).isCompletedWithValue(1);
     assertReplicasHold();
+  }
+
+  @Test
+  void replacedWriteDoesNotReturnIfAStallEndsAfterTheQuery() {
+    mergeReplacedWriteDuringStall();
+
+    assertReplicasHold();
+  }
+
+  @Test
+  void lastCopyReachesAllReplicasWithoutTheExchange() {
+    KeyState skipped = writeAndLoseValue();
+    fixture.disableExchange();
+
+    CompletableFuture<Integer> merge = offerWrite(fallbacks.get(0), skipped);
+
+    fixture.waitUntil(() -> replicas.stream().noneMatch(it -> getState(it).isEmpty()), TIMEOUT);
+    assertThat(merge).isCompletedWithValue(0);
+  }
+
+  @Test
+  void mergeAvoidsAReplicaWithAFullDisk() {
+    KeyState skipped = writeAndLoseValue();
+    List.of(first, second).forEach(it -> it.getDisk().setSpace(SimulatedDisk.Space.EXHAUSTED));
+
+    CompletableFuture<Integer> merge = offerWrite(fallbacks.get(0), skipped);
+
+    fixture.waitUntil(merge::isDone, TIMEOUT);
+    assertThat(cluster.getDurableValues(third, KEY)).containsExactly("writer:1");
   }
 
   @Test
@@ -248,17 +276,6 @@ class SkippedWriteTest extends SkippedWriteScenario {
     putSequence(first, 2, 1).getResult();
     fixture.runSeconds(1);
     waitUntilCollected(replicas);
-    return state;
-  }
-
-  private KeyState writeAndLoseValue() {
-    KeyState state = writeValue(second);
-    List<SimulatedHost> holders = List.of(first, second);
-    holders.forEach(holder -> holder.replaceDisk(new DiskImage()));
-    startHosts(holders);
-    fixture.runSeconds(60);
-    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
-    assertThat(cluster.readValues(third, KEY)).isEmpty();
     return state;
   }
 

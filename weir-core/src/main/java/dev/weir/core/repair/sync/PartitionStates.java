@@ -21,7 +21,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,9 @@ public final class PartitionStates {
 
   /** By partition: the peers that were once not ahead of this generation, or caused a backfill. */
   private final Map<Integer, Set<NodeId>> matchedPeers = new HashMap<>();
+
+  /** By partition: the number of running actions of {@link #runAtFixedWatermark}. */
+  private final Map<Integer, Integer> watermarkHoldCounts = new HashMap<>();
 
   private final Map<Integer, Long> generations = new HashMap<>();
   private final Map<Integer, TreeIdentity> treeIdentities = new HashMap<>();
@@ -165,9 +170,21 @@ public final class PartitionStates {
   /** Does nothing unless this copy is complete to {@code watermarkMs}. */
   public void raiseWatermark(int partitionIndex, long watermarkMs) {
     if (watermarkMs > store.getWatermarkMs(partitionIndex)
+        && !watermarkHoldCounts.containsKey(partitionIndex)
         && watermarkMs <= getCompleteTimeMs(partitionIndex)) {
       Futures.detachFuture(context.loop(), store.setWatermarkMs(partitionIndex, watermarkMs));
     }
+  }
+
+  /** Makes {@link #raiseWatermark} do nothing for the partition until {@code action} ends. */
+  CompletableFuture<Void> runAtFixedWatermark(
+      int partitionIndex, Supplier<CompletableFuture<Void>> action) {
+    watermarkHoldCounts.merge(partitionIndex, 1, Integer::sum);
+    return Futures.startAction(action)
+        .whenComplete(
+            (unused, failure) ->
+                watermarkHoldCounts.computeIfPresent(
+                    partitionIndex, (index, count) -> count == 1 ? null : count - 1));
   }
 
   /** A peer that is not ahead of this copy must sync from it before it can be. */

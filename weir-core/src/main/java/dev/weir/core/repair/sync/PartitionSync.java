@@ -186,12 +186,12 @@ public final class PartitionSync {
         .lookUpKeys(partitionIndex, WorkClass.HANDOFF, keys);
   }
 
-  /** Durably merges {@code deltas}, which have their values, as if this node had fetched them. */
-  CompletableFuture<Void> applyOwnEntries(int partitionIndex, List<KeyEntry> deltas) {
+  /** Durably merges {@code deltas}, which have their values, as if fetched from {@code holder}. */
+  CompletableFuture<Void> applyEntries(NodeId holder, int partitionIndex, List<KeyEntry> deltas) {
     Puller puller = getPuller(WorkClass.HANDOFF);
-    SourceClient self = puller.getSource(context.node().selfId());
     return puller.fetcher.applyEntries(
-        new EntryFetcher.Target(self, partitionIndex, WorkClass.HANDOFF), deltas);
+        new EntryFetcher.Target(puller.getSource(holder), partitionIndex, WorkClass.HANDOFF),
+        deltas);
   }
 
   /**

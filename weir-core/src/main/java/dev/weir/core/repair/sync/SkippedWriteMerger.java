@@ -1,8 +1,10 @@
 package dev.weir.core.repair.sync;
 
+import static dev.weir.core.repair.sync.SyncProtocol.MERGE_SKIPPED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.SyncProtocol.SkippedPage;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
@@ -25,13 +27,17 @@ import org.slf4j.LoggerFactory;
  * after a loss. No complete time passes a skipped write before the operator acknowledges a loss
  * that this node has recorded.
  *
+ * <p>A caught-up replica repeats the check and stores the write, with its watermark fixed between
+ * the two. A hint could arrive after the watermark has passed it, because this node has long
+ * reported its time as delivered. Only during an upgrade does this node store the write itself.
+ *
  * <p>Thread ownership: the event loop.
  */
 public final class SkippedWriteMerger implements SkippedWriteSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(SkippedWriteMerger.class);
   private static final long RETRY_DELAY_MS = 1_000;
 
-  private record CopyState(boolean isCaughtUp, long completeTimeMs) {}
+  private record CopyState(NodeId replica, boolean isCaughtUp, long completeTimeMs) {}
 
   private final RepairContext context;
   private final PartitionSync sync;
@@ -41,6 +47,11 @@ public final class SkippedWriteMerger implements SkippedWriteSink {
     this.context = context;
     this.sync = sync;
     this.isCaughtUp = isCaughtUp;
+  }
+
+  public void start() {
+    context.node().rpc().register(MERGE_SKIPPED, this::acceptPage);
+    context.store().offerSkippedWrites(this);
   }
 
   /** Retries until it succeeds. */
@@ -59,13 +70,15 @@ public final class SkippedWriteMerger implements SkippedWriteSink {
 
   private CompletableFuture<Boolean> tryMergePage(
       int partitionIndex, List<KeyEntry> page, AtomicInteger omittedCount) {
-    return Futures.startAction(() -> queryCompleteTimeMs(partitionIndex, page.get(0).key()))
+    return Futures.startAction(() -> queryCopies(partitionIndex, page.get(0).key()))
         .thenCompose(
-            completeMs -> {
-              List<KeyEntry> merged =
-                  page.stream().filter(delta -> getHorizonMs(delta) >= completeMs).toList();
-              return sync.applyOwnEntries(partitionIndex, merged)
-                  .thenRun(() -> omittedCount.addAndGet(page.size() - merged.size()));
+            copies -> {
+              NodeId replica = selectReplica(partitionIndex, copies);
+              long completeMs =
+                  copies.stream().mapToLong(CopyState::completeTimeMs).max().orElseThrow();
+              List<KeyEntry> deltas = selectDeltas(page, completeMs);
+              return sendPage(replica, new SkippedPage(partitionIndex, deltas))
+                  .thenAccept(count -> omittedCount.addAndGet(page.size() - deltas.size() + count));
             })
         .thenApply(unused -> true)
         .exceptionallyCompose(
@@ -84,20 +97,60 @@ public final class SkippedWriteMerger implements SkippedWriteSink {
         .orElse(0);
   }
 
-  private CompletableFuture<Long> queryCompleteTimeMs(int partitionIndex, Key key) {
+  /** The choice is random, so that a retry avoids a replica with a full disk. */
+  private NodeId selectReplica(int partitionIndex, List<CopyState> copies) {
+    List<NodeId> replicas =
+        copies.stream().filter(CopyState::isCaughtUp).map(CopyState::replica).toList();
+    if (replicas.isEmpty()) {
+      throw new OperationException(
+          "no caught-up replica of partitionIndex=" + partitionIndex + " has answered");
+    }
+    return replicas.get(context.loop().getRandom().nextInt(replicas.size()));
+  }
+
+  /** Returns the number of deltas that {@code replica} has omitted. */
+  private CompletableFuture<Integer> sendPage(NodeId replica, SkippedPage page) {
+    NodeId selfId = context.node().selfId();
+    if (page.deltas().isEmpty() || !context.node().protocol7Features().isOpen()) {
+      return sync.applyEntries(selfId, page.partitionIndex(), page.deltas()).thenApply(unused -> 0);
+    }
+    return replica.equals(selfId)
+        ? acceptPage(selfId, page)
+        : context.node().rpc().call(replica, MERGE_SKIPPED, page, SyncProtocol.TIMEOUT_MS);
+  }
+
+  /**
+   * Another replica may be complete to the deltas already, so only a backfill is sure to reach it.
+   */
+  private CompletableFuture<Integer> acceptPage(NodeId holder, SkippedPage page) {
+    int partitionIndex = page.partitionIndex();
+    if (!isCaughtUp.test(partitionIndex)) {
+      throw new OperationException(
+          "the copy of partitionIndex=" + partitionIndex + " is not caught up");
+    }
+    PartitionStates partitions = context.partitions();
+    List<KeyEntry> deltas =
+        selectDeltas(page.deltas(), partitions.getCompleteTimeMs(partitionIndex));
+    return partitions
+        .runAtFixedWatermark(
+            partitionIndex, () -> sync.applyEntries(holder, partitionIndex, deltas))
+        .thenApply(
+            unused -> {
+              partitions.requestBackfill(partitionIndex);
+              return page.deltas().size() - deltas.size();
+            });
+  }
+
+  private static List<KeyEntry> selectDeltas(List<KeyEntry> deltas, long completeMs) {
+    return deltas.stream().filter(delta -> getHorizonMs(delta) >= completeMs).toList();
+  }
+
+  private CompletableFuture<List<CopyState>> queryCopies(int partitionIndex, Key key) {
     return Futures.collectResults(
             context.getPlacement(partitionIndex).replicas().stream()
                 .map(replica -> queryCopy(partitionIndex, replica, key))
                 .toList())
-        .thenApply(
-            answers -> {
-              List<CopyState> copies = answers.stream().flatMap(Optional::stream).toList();
-              if (copies.stream().noneMatch(CopyState::isCaughtUp)) {
-                throw new OperationException(
-                    "no caught-up replica of partitionIndex=" + partitionIndex + " has answered");
-              }
-              return copies.stream().mapToLong(CopyState::completeTimeMs).max().orElseThrow();
-            });
+        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
   }
 
   private CompletableFuture<Optional<CopyState>> queryCopy(
@@ -106,6 +159,7 @@ public final class SkippedWriteMerger implements SkippedWriteSink {
       return completedFuture(
           Optional.of(
               new CopyState(
+                  replica,
                   isCaughtUp.test(partitionIndex),
                   context.partitions().getCompleteTimeMs(partitionIndex))));
     }
@@ -115,6 +169,7 @@ public final class SkippedWriteMerger implements SkippedWriteSink {
     return Futures.toOptional(
         context.loop(),
         sync.lookUpKeys(replica, partitionIndex, List.of(key))
-            .thenApply(it -> new CopyState(it.state().caughtUp(), it.state().completeTimeMs())));
+            .thenApply(
+                it -> new CopyState(replica, it.state().caughtUp(), it.state().completeTimeMs())));
   }
 }

@@ -107,6 +107,9 @@ final class SyncProtocol {
 
   record LookupResponse(SourceState state, List<KeyState> keyStates) {}
 
+  /** {@code deltas} have their values. */
+  record SkippedPage(int partitionIndex, List<KeyEntry> deltas) {}
+
   static final long MAX_RUN_PAGE_BYTES = 1 << 20;
 
   /** Added to a scan's dimension. Runs are pulled only once every member is upgraded. */
@@ -346,6 +349,22 @@ final class SyncProtocol {
                 response.ifPresent(page -> writeRunPage(page, output));
               },
               input -> input.readBoolean() ? Optional.of(readRunPage(input)) : Optional.empty()));
+
+  private static final Codec<List<KeyEntry>> DELTAS = Codec.listOf(KeyEntry.VALUES_CODEC);
+
+  /** Answers with the number of omitted deltas. From protocol version 7. */
+  static final RpcMethod<SkippedPage, Integer> MERGE_SKIPPED =
+      createMethod(
+          73,
+          "repair.merge_skipped",
+          FETCH_SAFETY,
+          Codec.of(
+              (page, output) -> {
+                Wire.writeVarLong(output, page.partitionIndex());
+                DELTAS.encode(page.deltas(), output);
+              },
+              input -> new SkippedPage(Wire.readVarInt(input), DELTAS.decode(input))),
+          Codec.of((count, output) -> Wire.writeVarLong(output, count), Wire::readVarInt));
 
   private SyncProtocol() {}
 

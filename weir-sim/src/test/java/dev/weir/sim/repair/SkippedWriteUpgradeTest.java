@@ -1,0 +1,25 @@
+package dev.weir.sim.repair;
+
+import dev.weir.sim.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The members speak the peer protocol of release 0.4.0. */
+class SkippedWriteUpgradeTest extends SkippedWriteScenario {
+  SkippedWriteUpgradeTest() {
+    super(SimulatedCluster.builder().nodeCount(5).partitionCount(8).previousRelease(6));
+  }
+
+  @Test
+  void lastCopyReturnsAsAHint() {
+    assertWriteReturns(fallbacks.get(0), writeAndLoseValue());
+  }
+
+  @Test
+  @ExpectedToFail("ST-49: release 0.4.0 cannot repeat the check, so the write travels as a hint")
+  void replacedWriteDoesNotReturnIfAStallEndsAfterTheQuery() {
+    mergeReplacedWriteDuringStall();
+
+    assertReplicasHold();
+  }
+}
