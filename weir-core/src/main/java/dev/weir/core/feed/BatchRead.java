@@ -125,7 +125,7 @@ final class BatchRead {
         new NodeCalls<>(scope, ChangeProtocol.READ, requests, this::hasAllQuorums, requiredNodes);
     return calls
         .collectReplies()
-        .thenApply(
+        .thenCompose(
             replies -> {
               failures = calls.describeFailures();
               missingNodes.addAll(requests.keySet());
@@ -136,10 +136,11 @@ final class BatchRead {
                           node,
                           Objects.requireNonNullElse(reply.durablePosition(), LogPosition.EMPTY)));
               Map<Key, Merged> merged = new HashMap<>(2 * partitionsByKey.size());
+              var tasks = new PageTasks();
               partitions
                   .values()
-                  .forEach(it -> mergeStates(it, selectReplies(it, replies), merged));
-              return merged;
+                  .forEach(it -> mergeStates(it, selectReplies(it, replies), tasks, merged));
+              return tasks.runSteps(scope).thenApply(unused -> merged);
             });
   }
 
@@ -217,11 +218,10 @@ final class BatchRead {
   }
 
   private void mergeStates(
-      Partition partition, List<SourceReply> replies, Map<Key, Merged> results) {
+      Partition partition, List<SourceReply> replies, PageTasks tasks, Map<Key, Merged> results) {
     for (int i = 0; i < partition.keys.size(); i++) {
       List<ReplicaCopy> copies = new ArrayList<>(replies.size());
       List<ReplicaCopy> counted = new ArrayList<>(replies.size());
-      long maxWatermarkMs = 0;
       for (SourceReply source : replies) {
         if (i < source.reply.states().size()) {
           long watermarkMs = source.ownerBit == 0 ? 0 : source.reply.watermarkMs();
@@ -230,17 +230,22 @@ final class BatchRead {
           if (source.ownerBit != 0) {
             counted.add(copy);
           }
-          maxWatermarkMs = Math.max(maxWatermarkMs, watermarkMs);
         }
       }
       if (hasQuorum(partition.placement, replies, i + 1)) {
-        List<ReplicaCopy> selected =
-            counted.size() == copies.size() ? copies : selectCopies(copies, counted);
-        if (CopyMerger.of(scope.context()).findUndecidedCopy(selected) == null) {
-          KeyState state = mergeCopies(selected, copies);
-          results.put(partition.keys.get(i), new Merged(state, maxWatermarkMs, copies, counted));
-        }
+        Key key = partition.keys.get(i);
+        tasks.addStep(copies, () -> mergeKey(key, copies, counted, results));
       }
+    }
+  }
+
+  private void mergeKey(
+      Key key, List<ReplicaCopy> copies, List<ReplicaCopy> counted, Map<Key, Merged> results) {
+    List<ReplicaCopy> selected =
+        counted.size() == copies.size() ? copies : selectCopies(copies, counted);
+    if (CopyMerger.of(scope.context()).findUndecidedCopy(selected) == null) {
+      KeyState state = mergeCopies(selected, copies);
+      results.put(key, new Merged(state, ReplicaCopy.getWatermarkMs(copies), copies, counted));
     }
   }
 

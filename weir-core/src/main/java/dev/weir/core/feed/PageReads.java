@@ -152,20 +152,22 @@ final class PageReads {
     var read = new BatchRead(dependencies.scope(), dependencies.view(), batch, requiredNodes);
     listings.forEach(read::addListing);
     return read.readKeys(needsAllValues, dependencies.isBackup())
-        .thenApply(
+        .thenCompose(
             states -> {
               missingNodes.addAll(read.getMissingNodes());
               durablePositions.putAll(read.getDurablePositions());
               ReadTime time = context.stamps().getReadTime();
+              var tasks = new PageTasks();
               List<Key> unloadedKeys = new ArrayList<>();
               for (int i = 0; i < batch.size(); i++) {
                 Key key = batch.get(i);
                 Merged merged = states.get(key);
                 if (merged != null) {
-                  addRead(createRead(key, merged, time), unloadedKeys);
+                  tasks.addStep(
+                      merged.copies(), () -> addRead(createRead(key, merged, time), unloadedKeys));
                 } else if (!needsAllValues && i < states.size()) {
                   // A reply is truncated in partition order, but a page needs a prefix of its keys.
-                  unloadedKeys.add(key);
+                  tasks.addStep(List.of(), () -> unloadedKeys.add(key));
                 } else {
                   failures.put(
                       key,
@@ -174,7 +176,7 @@ final class PageReads {
                               dependencies.view(), getPlacement(key), read.describeFailures()));
                 }
               }
-              return unloadedKeys;
+              return tasks.runSteps(dependencies.scope()).thenApply(unused -> unloadedKeys);
             });
   }
 

@@ -686,6 +686,44 @@ class ChangeFeedTest {
     assertThat(keys).hasSize(15);
   }
 
+  @Test
+  void writeDoesNotWaitForTheMergeOfAPageOfWideKeys() {
+    Response<ChangeResult> page = submitReadOfWideKeys(Duration.ofMillis(4));
+
+    assertThat(cluster.writeValue(coordinator, "vehicle", "v")).isEqualTo(WriteOutcome.OK);
+
+    assertThat(page.isDone()).isFalse();
+    assertThat(cluster.waitForResponse(page).getResult().entries()).hasSize(20);
+  }
+
+  @Test
+  void pageOfWideKeysFailsAtItsDeadlineIfBackgroundWorkStarves() {
+    Response<ChangeResult> page = submitReadOfWideKeys(Duration.ofMillis(100));
+
+    cluster.runUntil(page::isDone, Duration.ofSeconds(2));
+
+    assertThat(page.getErrorMessage()).startsWith("UNAVAILABLE").contains("too busy to merge");
+  }
+
+  /** Returns once the coordinator has the copies. It runs one background task in each pass. */
+  private Response<ChangeResult> submitReadOfWideKeys(Duration passDuration) {
+    startCluster(RepairFixture.configureThreeNodes());
+    KeyState state = createDeletes(0, 100);
+    for (int i = 0; i < 20; i++) {
+      fixture.storeState("k" + i, state, fixture.first, fixture.second, fixture.third);
+    }
+    fixture.runSeconds(0.1);
+    maxKeyCount = 1_000;
+    long taskNanos = passDuration.toNanos() / 2;
+    coordinator.getLoop().saturate(taskNanos, taskNanos, taskNanos);
+    Response<ChangeResult> page = submitRead(0);
+    cluster.runUntil(
+        () -> cluster.getNetwork().getFrameCount(READ_MESSAGE_ID + 128) >= 2,
+        Duration.ofSeconds(1));
+    cluster.runFor(passDuration);
+    return page;
+  }
+
   private KeyState createDeletes(int firstWriterIndex, int writerCount) {
     int half = writerCount / 2;
     if (half > 0) {
