@@ -114,6 +114,9 @@ public final class ChangesCommand implements Callable<Integer> {
               : readPage(client, query.after(page.cursor()).limit(remainingCount));
       byte[] lines =
           TerminalEscaper.ofStandardOutput().escapeLines(JsonLines.encodeEntries(page.entries()));
+      if (saved != null) {
+        lines = saved.startPage(lines);
+      }
       System.out.write(lines);
       if (System.out.checkError()) {
         return;

@@ -1,5 +1,6 @@
 package dev.weir.cli.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +14,7 @@ class CursorFileTest {
   @TempDir Path directory;
 
   @Test
-  void savesNoCursorIfTheSyncOfTheOutputFails() {
+  void savesNoCursorIfTheSyncOfTheOutputFails() throws IOException {
     Path file = directory.resolve("cursor");
     var cursors =
         new CursorFile(
@@ -25,6 +26,21 @@ class CursorFileTest {
 
     assertThatThrownBy(cursors::saveCursor).hasMessage("sync failed");
     assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void repeatsTheFirstLineOnlyAfterAnInterruptedWrite() throws IOException {
+    Path file = directory.resolve("cursor");
+    byte[] lines = "first\nsecond\n".getBytes(UTF_8);
+    assertThat(new CursorFile(file, () -> 0).startPage(lines)).isEqualTo(lines);
+
+    var restarted = new CursorFile(file, () -> 0);
+    restarted.addPage(restarted.startPage(new byte[0]).length, "empty");
+    byte[] written = restarted.startPage(lines);
+    restarted.addPage(written.length, "next");
+
+    assertThat(written).asString(UTF_8).isEqualTo("first\nfirst\nsecond\n");
+    assertThat(new CursorFile(file, () -> 0).startPage(lines)).isEqualTo(lines);
   }
 
   @Test
