@@ -41,3 +41,11 @@ Promise 2 decides for removal: promise 1 allows a higher sequence to replace a l
 
 **Cost.** Two round trips for each key with such a conflict, 16 at a time, and at most one timeout of 1 s per batch.
 A shown restart no longer survives the hint of a higher sequence that got `HINTED`, or one that arrives while such a holder is down.
+
+## Review of the documented limit
+
+A reviewer (a model) that did not write it compared `docs/data-model.md` with that of 0.4.0. **The limit narrows no promise**, and its row stays among the limits.
+0.4.0 let a higher sequence replace a lower one "also after the TTL and grace period if a member was unreachable in between", which includes every case of today's limit. The two histories above are a valid proof for a holder that is down, and for a write on two nodes.
+
+The rewrite had also dropped two promises without a proof, and both are restored. A lower sequence that arrives after the watermark has passed is as safe as any other write, and one that got `OK` is in every quorum read until it is replaced.
+[VE-78](VE-78.md) breaks the second, and is among the open bugs.

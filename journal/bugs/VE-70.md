@@ -21,3 +21,6 @@ A timeline's id does not show whether a clock descends from it, so no shorter fo
 
 **Tests.** `LaggingStampTest.oldDiskWithUnconfirmedWritesRevivesNoExpiredValue` failed without the first fix. It needs two reboots of the other nodes; with fewer, no lag is recorded.
 `oldDiskWithWritesOfAMiddleTimelineRevivesNoExpiredValue` failed without the second. `oldDiskOfAnUnlistedTimelineRevivesNoExpiredValue` is expected to fail.
+
+**Review of the documented limit.** A reviewer (a model) that did not write it compared `docs/time.md` with that of 0.4.0. **No promise was narrowed**: the row for a hypervisor's pause is unchanged, and another row of early hiding is gone.
+The case that this fix adds to that row needs a reboot of one of the pair before they rejoin, which the row of 0.4.0 already names.

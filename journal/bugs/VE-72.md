@@ -15,3 +15,5 @@ The delay applies to every value without any fault, so a TTL of 1 s would last 5
 **Not tried.** A delay only after a small jump of the clock. Message delays cause such jumps too, and a node that did not jump would have to learn of them.
 
 **Test.** `LaggingStampTest.valueLastsForItsTtlAfterAShortHiddenPause` is expected to fail.
+
+**Review of the documented limit.** A reviewer (a model) that did not write it compared `docs/time.md` with that of 0.4.0. **No promise was narrowed**: 0.4.0 has the same sentence on the 4 s, so the row stays among the limits.

@@ -1,6 +1,6 @@
 # VE-79: A longer retry of a preserved value got `OK` and was not stored
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the independent core tester (a model). It came with the fix of [VE-74](VE-74.md); 0.4.0 answers `SUPERSEDED`.
 
@@ -14,13 +14,15 @@ Its marker keeps the copy's stamp, because a successor that was stamped before t
 A refusal of only the longer retries was rejected by reasoning: reads would show a write that got `SUPERSEDED`.
 The moved retry has no context, which a tester's lead questioned. A dot's digest includes the context, so the first attempt has applied the same one (`LateMarkerTest.retryOfAPreservedValueKeepsItsContextApplied`).
 
-## What remains
+## A retry that arrives by handoff or repair
 
-A retry that only fallbacks store is not moved. The late marker replaces it, like any lower sequence that got `HINTED`, and the value expires with its first TTL. `LateMarkerTest.hintedRetryExtendsAPreservedValue` is expected to fail.
+The first fix did not move a retry that only fallbacks stored. The late marker replaced it, and the value expired with its first TTL.
 
-**Attempt, not kept.** `EntryFetcher.isMissing` and the repair path of `WriteRule` moved each version that expires after its preserved copy. That passed the test, also with a hint that waited 40 s.
-It failed on a key with three more values of 900 kB: `KeyTransfer` requests no value that the receiver covers. By reading, such a key then always counts as missing, which fails a verification.
-A complete fix must also move the retry in `PartRequest`, on the source. It changes every repair merge, and no tester had time for it.
+A first attempt moved it in `EntryFetcher.isMissing` and in the repair path of `WriteRule`. It failed on a key with three more values of 900 kB, because `KeyTransfer` requests no value that the receiver covers.
+`StateParts.isMissing` now counts such a retry as missing too, on the source and on the receiver. All three use `LateMarkers.addMovedRetries`, which moves only a version with a longer TTL than its preserved copy.
+
+`LateMarkerTest.hintedRetryExtendsAPreservedValueOnlyWithALongerTtl` replaces the expected failure, and includes its case. Its two large, longer cases failed without the change of `StateParts`.
+`hintedRetryRevivesNoPreservedValueThatWasDeleted` moves the retry on a replica that has missed a delete. This part was not run on real processes.
 
 **Tests.** The three longer cases of `LateMarkerTest.retryExtendsAPreservedValueOnlyWithALongerTtl` and `CopyMergerTest.successorThatPrecedesALongerRetryReplacesThePreservedValue` failed without the fix. The script is `longer_retry_of_preserved_value_is_lost.py`.
 

@@ -48,7 +48,8 @@ public final class WriteRule {
       KeyLimits limits,
       ReadTime readTime) {
     if (origin == Origin.REPAIR) {
-      return acceptDelta(current, delta, mergeUnchecked(current, delta));
+      KeyState repair = LateMarkers.addMovedRetries(current, delta);
+      return acceptDelta(current, repair, mergeUnchecked(current, repair));
     }
     Version version = delta.versions().get(0);
     if (!isBelowWatermark(delta, watermarkMs)

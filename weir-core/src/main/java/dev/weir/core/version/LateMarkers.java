@@ -277,9 +277,40 @@ public final class LateMarkers {
    * keeps the stamp of the copy's, so that the same successors replace it.
    */
   public static KeyState moveRetry(KeyState state, KeyState retry) {
-    Version version = retry.versions().get(0);
-    Marker marker = Objects.requireNonNull(state.vector().findMarker(moveDot(version.dot())));
-    return moveToBranch(retry, version, marker.timestampMs());
+    return moveRetry(state, retry, retry.versions().get(0));
+  }
+
+  private static KeyState moveRetry(KeyState state, KeyState other, Version retry) {
+    Marker marker = Objects.requireNonNull(state.vector().findMarker(moveDot(retry.dot())));
+    return moveToBranch(other, retry, marker.timestampMs());
+  }
+
+  /**
+   * Returns {@code other}, which repair merges into {@code state}, with each version that {@link
+   * #extendsPreservedCopy} also in the branch of that copy. The late marker covers the original.
+   *
+   * @return {@code other} if there are none
+   */
+  public static KeyState addMovedRetries(KeyState state, KeyState other) {
+    if (!state.vector().hasOrigins()) {
+      return other;
+    }
+    KeyState result = other;
+    for (int i = 0; i < other.versions().size(); i++) {
+      Version version = other.versions().get(i);
+      if (extendsPreservedCopy(state, version)) {
+        result = result.merge(moveRetry(state, other, version));
+      }
+    }
+    return result;
+  }
+
+  /** Returns whether {@code version} has a longer TTL than its preserved copy in {@code state}. */
+  static boolean extendsPreservedCopy(KeyState state, Version version) {
+    Version copy = state.findVersion(moveDot(version.dot()));
+    return copy != null
+        && version.getTtlMs() > copy.getTtlMs()
+        && hasPreservedCopy(state, version, version.timestampMs());
   }
 
   /** The store gives the loaded value a location of its own. */

@@ -70,7 +70,10 @@ public final class StateParts {
             new VersionVector(
                 coverage == null ? List.of() : List.of(coverage), known.vector().floors),
             copy == null ? List.of() : List.of(copy));
-    return relevant.merge(isolateVersion(state.vector(), version)) != relevant;
+    KeyState isolated = isolateVersion(state.vector(), version);
+    return relevant.merge(isolated) != relevant
+        || (LateMarkers.extendsPreservedCopy(known, version)
+            && known.lacksWritesOf(LateMarkers.addMovedRetries(known, isolated)));
   }
 
   /** Returns {@code state} without the versions that have bytes, and without their own entries. */

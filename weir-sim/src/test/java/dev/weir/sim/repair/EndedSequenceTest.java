@@ -493,7 +493,7 @@ class EndedSequenceTest extends SingleKeyScenario {
     cluster.isolateHost(third);
     dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
     fixture.runSeconds(3);
-    assertThat(getState(second).vector().countMarkers()).isEqualTo(1);
+    assertSecondReplicaHasOnlyTheRestart();
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:4");
     fixture.runSeconds(1);
 
@@ -523,12 +523,35 @@ class EndedSequenceTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
     fixture.runSeconds(3);
-    assertThat(getState(second).vector().countMarkers()).isEqualTo(1);
+    assertSecondReplicaHasOnlyTheRestart();
 
     assertThat(readValues(ReadPath.DIRECT, List.of(second, third))).containsExactly("writer:4");
     cluster.getNetwork().heal();
 
     assertReplicasHold("writer:4");
+  }
+
+  /** Without sequence 6, the two other replicas have the same states as after a restart. */
+  @Test
+  void readBeforeRepairShowsAnAcknowledgedSequenceAboveADelayedRetryWhileAReplicaIsDown() {
+    cluster.isolateHost(second);
+    assertThat(putSequence(first, 5, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    fixture.runSeconds(20);
+    fixture.storeState(KEY, createWrite("writer", 4, getStamps(first).getMillis()), second);
+    cluster.getNetwork().heal();
+    dropMessages(
+        RepairFixture.DESCRIBE_MESSAGE_ID,
+        RepairFixture.FETCH_MESSAGE_ID,
+        RepairFixture.SUMMARIZE_MESSAGE_ID);
+    first.crash();
+    fixture.runSeconds(3);
+
+    assertThat(cluster.readValues(second, KEY)).containsExactly("writer:5");
+  }
+
+  private void assertSecondReplicaHasOnlyTheRestart() {
+    assertThat(getState(second).vector().countMarkers()).isEqualTo(1);
+    assertThat(fixture.getValues(second, KEY)).containsExactly("writer:4");
   }
 
   private void storeRestartWithoutEndedSequenceOnSecondReplica() {
@@ -539,7 +562,7 @@ class EndedSequenceTest extends SingleKeyScenario {
     long stampMs = getState(first).versions().get(0).timestampMs();
     fixture.storeState(KEY, createWrite("writer", 4, stampMs), second);
     fixture.runSeconds(0.1);
-    assertThat(getState(second).vector().countMarkers()).isEqualTo(1);
+    assertSecondReplicaHasOnlyTheRestart();
   }
 
   @Test

@@ -342,11 +342,14 @@ class LateMarkerTest extends SingleKeyScenario {
     assertReplicasHold("writer:51");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "VE-79: the late marker covers a retry that arrives as a hint",
-      withExceptions = AssertionError.class)
-  void hintedRetryExtendsAPreservedValue() {
+  /**
+   * With large siblings, the key moves in parts. After a wait of 22 s the replicas have freed the
+   * first attempt.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 3600", "3, 0, 3600", "0, 22, 3600", "3, 22, 0", "0, 0, 30", "3, 0, 30"})
+  void hintedRetryExtendsAPreservedValueOnlyWithALongerTtl(
+      int largeValueCount, int waitSeconds, long retryTtlSeconds) {
     SimulatedHost restored = fallbacks.get(0);
     DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
     putSequence(second, 1, 30).getResult();
@@ -356,12 +359,46 @@ class LateMarkerTest extends SingleKeyScenario {
     cluster.waitUntilConverged();
     assertThat(replicas).allMatch(it -> getState(it).vector().hasOrigins());
     separateFallbacks();
+    for (int i = 0; i < largeValueCount; i++) {
+      writeKey(restored, "large" + i, 1, "x".repeat(900_000), null, 0).getResult();
+    }
 
-    assertThat(putSequence(restored, 1, 3_600).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(putSequence(restored, 1, retryTtlSeconds).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    fixture.runSeconds(waitSeconds);
     cluster.getNetwork().heal();
     fixture.runSeconds(60);
 
-    assertReplicasHold("writer:1", "writer:50");
+    assertThat(fallbacks).allMatch(it -> it.getNode().getHandoff().getStatus().hintCount() == 0);
+    for (int i = 0; i < largeValueCount; i++) {
+      writeKey(second, "large" + i, 2, null, null, 0).getResult();
+    }
+    assertReplicasHold(
+        retryTtlSeconds == 30
+            ? new String[] {"writer:50"}
+            : new String[] {"writer:1", "writer:50"});
+  }
+
+  @Test
+  void hintedRetryRevivesNoPreservedValueThatWasDeleted() {
+    SimulatedHost restored = fallbacks.get(0);
+    DiskImage oldImage = createOrphan(restored, Orphan.VALUE);
+    putSequence(second, 1, 30).getResult();
+    restored.replaceDisk(oldImage);
+    restored.start();
+    fixture.runSeconds(10);
+    byte[] context = readContext(second);
+    separateHosts(List.of(first, second));
+    separateFallbacks();
+    assertThat(putSequence(restored, 1, 3_600).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(writeKey(second, null, 0, null, context, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    cluster.getNetwork().heal();
+    separateHosts(List.of(first, second));
+    fixture.runSeconds(60);
+
+    cluster.getNetwork().heal();
+
+    assertReplicasHold();
   }
 
   /** The third replica stores the lower sequence, and preserves it when the orphan arrives. */

@@ -181,7 +181,7 @@ final class EntryFetcher {
     if (local.equals(entry.state())) {
       return false;
     }
-    KeyState merged = local.merge(entry.state());
+    KeyState merged = local.merge(LateMarkers.addMovedRetries(local, entry.state()));
     return !merged.equals(local)
         && !collectState(target, merged).equals(collectState(target, local));
   }
