@@ -108,9 +108,11 @@ public final class ReplacedOriginals {
       if (coverage instanceof WriterCoverage writer
           && writer.actor().origin().isLocal()
           && other.vector().findCoverage(writer.actor()) instanceof WriterCoverage otherWriter) {
+        Dot highestDot = otherWriter.markers.get(otherWriter.markers.size() - 1).dot();
         for (Marker marker : writer.markers) {
           // A moved marker must cover no restart that a restore or another late marker has spared.
-          if (isReplaced(copy, marker)
+          if (highestDot.comparePosition(marker.dot()) > 0
+              && isReplaced(copy, marker)
               && !marker.hasLimitedCoverBound()
               && copy.vector().listOtherOrigins(writer.actor()).isEmpty()
               && listLateMarkers(otherWriter, marker, completeMs, other).stream()
