@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A position that no peer has heard is reported by a later process on the same disk. */
 class LateDiskTest {
+  private static final int DESCRIBE_MESSAGE_ID = 50;
   private static final int POSITION_MESSAGE_ID = 60;
 
   private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
@@ -23,24 +24,30 @@ class LateDiskTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rollbackIsReportedAfterAnotherReboot(boolean restartsAfterBackup) {
-    runSeconds(10);
-    cluster.isolateHost(observer);
-    if (restartsAfterBackup) {
-      original.crash();
-    }
-    DiskImage backup = original.getDisk().getImage().copy();
-    original.start();
-    runSeconds(2);
-    cluster.writeValue(partner, "key", "value");
-    original.cutPower();
-    DiskImage lateDisk = original.getDisk().getImage().copy();
-    original.replaceDisk(backup);
-    rebootBesideEmptyDisk();
-    assertThat(cluster.readValues(observer, "key")).isEmpty();
-    assertThat(listLosses()).isEmpty();
+    DiskImage lateDisk = loseWriteUnobserved(restartsAfterBackup, /* clockSkewMs= */ 0);
 
     runDiskDuringReboot(lateDisk);
 
+    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_600_000})
+  void rollbackIsReportedToTheRunningReplacement(long clockSkewMs) {
+    DiskImage lateDisk = loseWriteUnobserved(/* restartsAfterBackup= */ true, clockSkewMs);
+
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != DESCRIBE_MESSAGE_ID);
+    SimulatedHost clone = cluster.startClone(original, lateDisk);
+    cluster.isolateHost(original);
+    cluster.runUntil(
+        () -> cluster.getView().hasAddressConflict(original.getDescriptor()),
+        Duration.ofSeconds(60));
+    runSeconds(2);
+    clone.crash();
+    cluster.getNetwork().heal();
+    startHostsAndConverge();
+
+    assertThat(cluster.readValues(observer, "key")).isEmpty();
     assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
   }
 
@@ -90,6 +97,28 @@ class LateDiskTest {
     startHostsAndConverge();
 
     assertThat(listLosses()).isEmpty();
+  }
+
+  /** Returns the disk with the write. {@code clockSkewMs} applies to the restart. */
+  private DiskImage loseWriteUnobserved(boolean restartsAfterBackup, long clockSkewMs) {
+    runSeconds(10);
+    cluster.isolateHost(observer);
+    if (restartsAfterBackup) {
+      original.crash();
+    }
+    DiskImage backup = original.getDisk().getImage().copy();
+    original.setClockSkewMs(clockSkewMs);
+    original.start();
+    original.setClockSkewMs(0);
+    runSeconds(2);
+    cluster.writeValue(partner, "key", "value");
+    original.cutPower();
+    DiskImage lateDisk = original.getDisk().getImage().copy();
+    original.replaceDisk(backup);
+    rebootBesideEmptyDisk();
+    assertThat(cluster.readValues(observer, "key")).isEmpty();
+    assertThat(listLosses()).isEmpty();
+    return lateDisk;
   }
 
   private void runUnreportedProcess() {
