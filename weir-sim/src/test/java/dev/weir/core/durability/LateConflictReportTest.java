@@ -127,6 +127,22 @@ class LateConflictReportTest {
   }
 
   @Test
+  void cloneAfterACatchUpWithoutWitnessIsNoSecondLoss() {
+    erasePartner();
+    otherPeer.crash();
+    startPartnerWithoutWitness();
+
+    cluster.isolateHost(partner);
+    otherPeer.start();
+    runSeconds(2);
+    recordCloneAndBlockLink(otherPeer, 1);
+    cluster.getNetwork().heal();
+    startPartnerAndConverge();
+
+    assertThat(hasLoss()).isFalse();
+  }
+
+  @Test
   void rebootOfTheSourceIsNoConflict() {
     erasePartner();
     syncPartnerFromOriginalOnly();
