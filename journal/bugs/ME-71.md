@@ -14,4 +14,9 @@ and the same process of the peer has since answered without that position. The c
 
 The seed passed with it. But a lost disk that boots late gives the same three facts, and the rule then hid a real loss ([ME-73](ME-73.md)). A missed `DATA_LOSS` is worse than a false one.
 
+**Tried again, with the fix of [ME-75](ME-75.md).** A late disk's earlier positions then reveal the rollback, if the clocks were correct. The rule made the first of the two tests pass.
+But `LateDiskTest.rollbackIsReportedToTheRunningReplacement` then missed a lost write: the copy was from a stopped node, and the process that took the write had a fast clock, so no start skips any of its positions. The rule was not kept.
+
+**Fix left to try.** A process reports the starts of its directory. A clone that descends from a start shows no rollback of it, whatever the clocks.
+
 **Tests.** Both `FalseDataLossTest.laterCloneDoesNotTurnARebootIntoARollback` tests are expected to fail. Seed 30005096 failed on a build without the rule.

@@ -8,4 +8,9 @@ Status: open
 
 **Cause.** `SourceCheck` skips a peer that the recovering replica does not reach, since a catch-up must not wait for a node that is no source.
 
+**Tried, and not kept.** The replica remembered the skipped peers in memory, and ran the check when each answered. The test passed, but `cloneAfterACatchUpWithoutWitnessIsNoSecondLoss` got a false `DATA_LOSS`:
+the peer returned while the replica was cut off, and recorded a clone that began after the catch-up. Its record does not show which came first. By reading, the attempt also misses the loss after a restart of the replica or a reboot of the original.
+
+**Fix left to try.** A peer saves the stamp of a lineage's first claim, and the replica saves the stamp of each sync of a lost copy.
+
 **Test.** `LateConflictReportTest.lossIsReportedIfAllWitnessesAreDownDuringTheCatchUp` is expected to fail.
