@@ -58,3 +58,4 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - [BK-74](bugs/BK-74.md) was not tried on real processes with a forward clock step during a backup, a resumed increment or a link.
 - One tester only read the fixes for the rollbacks of [BK-36](bugs/BK-36.md) and [BK-69](bugs/BK-69.md), and for [BK-71](bugs/BK-71.md). A probe that misses one replica of a page just before a rollback of all disks may not expire.
 - By reading, a marker that was written during its backup ([BK-57](bugs/BK-57.md)) also has no copy time if an expired successor was collected, or if another cluster's write replaced its version.
+- By reading, `SourceCheck` ([ME-77](bugs/ME-77.md)) misses a source that has resumed a memory snapshot, since that keeps its lineage.
