@@ -80,6 +80,7 @@ class FrameFuzzTest {
     SimulatedHost first = cluster.getHost(0);
     runOutage(fixture);
     sendUnsignedContext(first);
+    mergeSkippedWrite(fixture);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
     runHolderCheck(
         new RepairFixture(
@@ -130,6 +131,19 @@ class FrameFuzzTest {
           .forEach(type -> codecsByMessageId.put(type.id(), type.codec()));
     }
     assertThat(framesByMessageId.keySet()).containsAll(codecsByMessageId.keySet());
+  }
+
+  private void mergeSkippedWrite(RepairFixture fixture) {
+    SimulatedHost holder = cluster.getFallbacks("skipped").get(0);
+    var delta =
+        new KeyEntry(Key.of("skipped"), RepairFixture.createWrite("writer", 1, fixture.getNowMs()));
+    cluster.callNode(
+        holder,
+        node ->
+            holder
+                .getStore()
+                .getSkippedWriteSink()
+                .mergeWrites(fixture.getPartitionIndex("skipped"), List.of(delta)));
   }
 
   /** The key is large enough for a fetch in parts. */
