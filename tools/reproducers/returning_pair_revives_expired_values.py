@@ -8,7 +8,7 @@ has SIGSTOP meanwhile. They take no write. n3 then starts too.
 
 --control starts n1 and n2 in turn, without the SIGSTOP. --no-pause starts them together, without it.
 --same-timeline keeps the SIGSTOP, but n2 runs beside n1 after the second outage and stops with it.
---long-outage starts n1 and n2 after 45 s.
+--long-outage starts n1 and n2 after 45 s. With --write, they acknowledge other keys during the SIGSTOP (VE-86).
 """
 import signal
 import sys
@@ -50,8 +50,9 @@ def run_scenario():
             replies = [reply for reply in replies if isinstance(reply, list)]
             return sum(bool(reply[1]) for reply in replies), len(replies)
 
-        def write_values(keys):
-            codes = count_reply_codes(cluster.execute_pipeline(0, [build_put(key, 1, TTL_S, 20) for key in keys]))
+        def write_values(keys, index=0):
+            commands = [build_put(key, 1, TTL_S, 20) for key in keys]
+            codes = count_reply_codes(cluster.execute_pipeline(index, commands))
             return set(codes) <= {"OK", "HINTED"}
 
         cluster.form_ring()
@@ -84,6 +85,9 @@ def run_scenario():
             cluster.processes[0].send_signal(signal.SIGSTOP)
             start_nodes(1, 2)
             time.sleep(1.5)
+            if "--write" in sys.argv:
+                is_written = wait_until(lambda: write_values(build_keys("later", 50), 1), 10)
+                require_precondition(is_written, "the writes of the pair failed")
             cluster.processes[0].send_signal(signal.SIGCONT)
         time.sleep(1)
         start_nodes(3)

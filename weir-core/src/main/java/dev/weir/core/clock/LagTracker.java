@@ -160,15 +160,31 @@ final class LagTracker {
           }
         }
       }
-      if (!unconfirmed.writes().equals(WriteRange.EMPTY)) {
-        sources.add(LagSource.ofJump(unconfirmed.timelineId(), writes, lagMs));
+      List<TimelineWrites> entries = new ArrayList<>();
+      for (TimelineWrites entry : unconfirmed.listWritesByTimeline()) {
+        long id = entry.timelineId();
+        long leadMs = lagMs;
+        if (id != unconfirmed.timelineId()) {
+          leadMs = isContinuedByPeer.test(id) ? 0 : Math.min(lagMs, getPeerLeadMs.applyAsLong(id));
+        }
+        entries.add(new TimelineWrites(id, leadMs, entry.writes()));
+        if (!entry.writes().equals(WriteRange.EMPTY)) {
+          sources.add(
+              LagSource.ofJump(
+                  leadMs == lagMs ? unconfirmed.timelineId() : id,
+                  entry.writes().limitStamps(maxUsedMs).limitTags(writes.timelineTags()),
+                  leadMs));
+        }
       }
       lag = lag.merge(new StampLag(writes, lagMs, offsetMs, List.of(), sources));
       addMeasurements(listMeasurements(/* isFinal= */ false));
       // The origin may lag too, which a later jump shows.
       unconfirmed =
           unconfirmed.applyJump(
-              newTimelineId, returnsToOrigin ? unconfirmed.writes() : WriteRange.EMPTY, lagMs);
+              newTimelineId,
+              returnsToOrigin ? unconfirmed.writes() : WriteRange.EMPTY,
+              lagMs,
+              entries);
     }
   }
 
@@ -180,13 +196,7 @@ final class LagTracker {
     if (other == null) {
       confirmClock();
     } else if (unconfirmed != null && unconfirmed.timelineId() == timelineId) {
-      unconfirmed =
-          new Unconfirmed(
-              newId,
-              unconfirmed.writes(),
-              unconfirmed.earlierLagMs(),
-              unconfirmed.origin(),
-              unconfirmed.otherTimelineIds());
+      unconfirmed = unconfirmed.renameTimeline(newId);
     } else if (unconfirmed != null && other.timelineId() == peer.id()) {
       unconfirmed = unconfirmed.mergeWrites(unconfirmed, newId);
     }
@@ -237,25 +247,26 @@ final class LagTracker {
 
   /** Adds a write to the unconfirmed ones, and returns whether they covered it durably before. */
   boolean recordWrite(Version version, long boundMs) {
-    if (unconfirmed == null
-        || unconfirmed.timelineId() != timelineId
-        || !coversWrite(unconfirmed.excludeOrigin(), version, boundMs, RESERVED_MS / 2)) {
+    if (!coversWrite(unconfirmed, version, boundMs, RESERVED_MS / 2)) {
       WriteRange range =
           WriteRange.ofWrite(version, boundMs)
               .addMargins(StampClock.FLOOR_LAG_MS, RESERVED_MS, RESERVED_OFFSET_MS);
       addUnconfirmed(new Unconfirmed(timelineId, range, 0));
     }
-    return durable != null
-        && durable.timelineId() == timelineId
-        && coversWrite(durable.excludeOrigin(), version, boundMs, 0);
+    return coversWrite(durable, version, boundMs, 0);
   }
 
   void recordDurable(Timeline timeline) {
     durable = timeline.unconfirmed();
   }
 
-  private static boolean coversWrite(
-      WriteRange range, Version version, long boundMs, long marginMs) {
+  /** The range of another timeline does not count, because it can get a lower lag. */
+  private boolean coversWrite(
+      @Nullable Unconfirmed recorded, Version version, long boundMs, long marginMs) {
+    if (recorded == null || recorded.timelineId() != timelineId) {
+      return false;
+    }
+    WriteRange range = recorded.getOwnWrites();
     return range.contains(version)
         && range.maxStampMs() >= version.timestampMs() + marginMs
         && range.maxBoundMs() >= boundMs + marginMs;

@@ -43,6 +43,22 @@ public record StampState(
                   .encodeBase(output),
           StampState::decodeBase);
 
+  /** Earlier releases ignore the list at its end. */
+  private static final Codec<StampState> JSON_CODEC =
+      Codec.of(
+          (state, output) -> {
+            TRAILING_CODEC.encode(state, output);
+            if (!state.timeline.listWritesByTimeline().isEmpty()) {
+              TimelineWrites.LIST_CODEC.encode(state.timeline.listWritesByTimeline(), output);
+            }
+          },
+          input -> {
+            StampState state = TRAILING_CODEC.decode(input);
+            return input.isReadable()
+                ? state.withWritesByTimeline(TimelineWrites.LIST_CODEC.decode(input))
+                : state;
+          });
+
   /** In the year 2248. A timeline id has room for no higher stamp. */
   static final long MAX_STAMP_MS = (1L << 43) - 2;
 
@@ -110,6 +126,11 @@ public record StampState(
     return withTimeline(timeline.withOtherTimelineIds(ids), extension);
   }
 
+  /** See {@link Timeline#listWritesByTimeline}. */
+  public StampState withWritesByTimeline(List<TimelineWrites> entries) {
+    return withTimeline(timeline.withWritesByTimeline(entries), extension);
+  }
+
   private void encodeFields(ByteBuf output, boolean hasWrites) {
     encodeBase(output);
     if (hasWrites || !extension.equals(StampExtension.NONE)) {
@@ -140,11 +161,11 @@ public record StampState(
   /** The form inside JSON messages, which is a quarter of the size. */
   @JsonValue
   byte[] encode() {
-    return TRAILING_CODEC.toBytes(this);
+    return JSON_CODEC.toBytes(this);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static StampState decode(byte[] bytes) {
-    return TRAILING_CODEC.fromBytes(bytes);
+    return JSON_CODEC.fromBytes(bytes);
   }
 }

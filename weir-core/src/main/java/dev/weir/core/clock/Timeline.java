@@ -32,25 +32,28 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
    * @param origin null unless an earlier timeline stamped some of {@code writes}
    * @param otherTimelineIds the latest of the other timelines that stamped writes since the clock
    *     was last confirmed, in descending order. It leads none by more than {@code earlierLagMs}.
+   * @param writesByTimeline divides {@code writes}; empty if {@code timelineId} has them all
    */
   public record Unconfirmed(
       long timelineId,
       WriteRange writes,
       long earlierLagMs,
       @Nullable Origin origin,
-      List<Long> otherTimelineIds) {
+      List<Long> otherTimelineIds,
+      List<TimelineWrites> writesByTimeline) {
     /** Every frame carries them. An omitted one can only delay an expiry. */
     public static final int MAX_OTHER_TIMELINE_COUNT = 16;
 
     static final Unconfirmed EMPTY = new Unconfirmed(0, WriteRange.EMPTY, 0);
 
-    /** A blob of release 0.4.0 has no {@code otherTimelineIds}. */
+    /** A blob of release 0.4.0 has neither list. */
     public Unconfirmed {
       otherTimelineIds = Objects.requireNonNullElse(otherTimelineIds, List.of());
+      writesByTimeline = Objects.requireNonNullElse(writesByTimeline, List.of());
     }
 
     public Unconfirmed(long timelineId, WriteRange writes, long earlierLagMs) {
-      this(timelineId, writes, earlierLagMs, null, List.of());
+      this(timelineId, writes, earlierLagMs, null, List.of(), List.of());
     }
 
     /** Returns a superset of the writes that the timeline {@code id} did not stamp. */
@@ -81,6 +84,42 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
       return otherTimelineIds.contains(id) ? earlierLagMs : Long.MAX_VALUE;
     }
 
+    /** Returns the range that gets the whole lag of {@link #timelineId} at a jump. */
+    WriteRange getOwnWrites() {
+      WriteRange later = excludeOrigin();
+      for (int i = 0; i < writesByTimeline.size(); i++) {
+        if (writesByTimeline.get(i).timelineId() == timelineId) {
+          return writesByTimeline.get(i).writes().limitTags(later.timelineTags());
+        }
+      }
+      return writesByTimeline.isEmpty() ? later : WriteRange.EMPTY;
+    }
+
+    List<TimelineWrites> listWritesByTimeline() {
+      return writesByTimeline.isEmpty()
+          ? List.of(new TimelineWrites(timelineId, earlierLagMs, writes))
+          : writesByTimeline;
+    }
+
+    /**
+     * Returns the state once {@link #timelineId} has proved equal to the timeline {@code newId}.
+     */
+    Unconfirmed renameTimeline(long newId) {
+      if (newId == timelineId) {
+        return this;
+      }
+      Stream<TimelineWrites> renamed =
+          writesByTimeline.stream()
+              .map(it -> it.timelineId() == timelineId ? it.withTimelineId(newId) : it);
+      return new Unconfirmed(
+          newId,
+          writes,
+          earlierLagMs,
+          origin,
+          otherTimelineIds,
+          TimelineWrites.mergeEntries(renamed, newId));
+    }
+
     /**
      * Attributes the writes of both to {@code newId}, and keeps the oldest timeline as the origin.
      */
@@ -93,12 +132,39 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
           writes.merge(other.writes),
           Math.max(earlierLagMs, other.earlierLagMs),
           originId == newId || originId == 0 ? null : new Origin(originId, laterTags),
-          mergeTimelineIds(other, newId));
+          mergeTimelineIds(other, newId),
+          mergeWritesByTimeline(other, newId));
+    }
+
+    private List<TimelineWrites> mergeWritesByTimeline(Unconfirmed other, long newId) {
+      if (timelineId == newId
+          && other.timelineId == newId
+          && writesByTimeline.equals(other.writesByTimeline)) {
+        return writesByTimeline;
+      }
+      return TimelineWrites.mergeEntries(
+          Stream.concat(listWritesByTimeline().stream(), other.listWritesByTimeline().stream()),
+          newId);
     }
 
     /** Returns the state after a jump to the timeline {@code newId} that has recorded a lag. */
-    Unconfirmed applyJump(long newId, WriteRange remainingWrites, long lagMs) {
-      return new Unconfirmed(newId, remainingWrites, lagMs, null, mergeTimelineIds(this, newId));
+    Unconfirmed applyJump(
+        long newId, WriteRange remainingWrites, long lagMs, List<TimelineWrites> entries) {
+      boolean hasRemainingWrites = !remainingWrites.equals(WriteRange.EMPTY);
+      Stream<TimelineWrites> remaining =
+          entries.stream()
+              .map(
+                  it ->
+                      hasRemainingWrites
+                          ? it
+                          : new TimelineWrites(it.timelineId(), it.maxLeadMs(), WriteRange.EMPTY));
+      return new Unconfirmed(
+          newId,
+          remainingWrites,
+          lagMs,
+          null,
+          mergeTimelineIds(this, newId),
+          TimelineWrites.mergeEntries(remaining, newId));
     }
 
     private List<Long> mergeTimelineIds(Unconfirmed other, long newId) {
@@ -152,7 +218,12 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
    * has stopped. The result is {@link Long#MAX_VALUE} unless that stamped unconfirmed writes.
    */
   long getMaxLeadMs(long timelineId) {
-    return unconfirmed == null ? Long.MAX_VALUE : unconfirmed.getMaxLeadMs(timelineId);
+    return unconfirmed == null
+        ? Long.MAX_VALUE
+        : unconfirmed.writesByTimeline.stream()
+            .filter(it -> it.timelineId() == timelineId)
+            .mapToLong(TimelineWrites::maxLeadMs)
+            .reduce(unconfirmed.getMaxLeadMs(timelineId), Math::min);
   }
 
   /** Returns {@link Unconfirmed#otherTimelineIds}, which no codec of this record writes. */
@@ -162,7 +233,28 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
 
   Timeline withOtherTimelineIds(List<Long> ids) {
     return mapWrites(
-        lag, it -> new Unconfirmed(it.timelineId, it.writes, it.earlierLagMs, it.origin, ids));
+        lag,
+        it ->
+            new Unconfirmed(
+                it.timelineId, it.writes, it.earlierLagMs, it.origin, ids, it.writesByTimeline));
+  }
+
+  /** Returns {@link Unconfirmed#writesByTimeline}, which no codec of this record writes. */
+  public List<TimelineWrites> listWritesByTimeline() {
+    return unconfirmed == null ? List.of() : unconfirmed.writesByTimeline;
+  }
+
+  Timeline withWritesByTimeline(List<TimelineWrites> entries) {
+    return mapWrites(
+        lag,
+        it ->
+            new Unconfirmed(
+                it.timelineId,
+                it.writes,
+                it.earlierLagMs,
+                it.origin,
+                it.otherTimelineIds,
+                entries));
   }
 
   /** Returns this timeline without its lag and its unconfirmed writes. */
@@ -220,6 +312,7 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
                 input.readBoolean()
                     ? new Origin(input.readLong(), Interval.CODEC.decode(input))
                     : null,
+                List.of(),
                 List.of()));
   }
 

@@ -32,9 +32,7 @@ public record LagSource(
       Codec.listOf(
           Codec.of(
               (source, output) -> {
-                WriteRange.CODEC.encode(source.writes, output.writeLong(source.timelineId));
-                source.writes.encodeExtension(output);
-                Interval.CODEC.encode(source.writes.timelineTags(), output);
+                WriteRange.FULL_CODEC.encode(source.writes, output.writeLong(source.timelineId));
                 output
                     .writeLong(source.maxLagMs)
                     .writeLong(source.measuredMs)
@@ -45,10 +43,7 @@ public record LagSource(
               input ->
                   new LagSource(
                       input.readLong(),
-                      WriteRange.CODEC
-                          .decode(input)
-                          .decodeExtension(input)
-                          .withTimelineTags(Interval.CODEC.decode(input)),
+                      WriteRange.FULL_CODEC.decode(input),
                       input.readLong(),
                       input.readLong(),
                       input.readBoolean(),

@@ -39,6 +39,20 @@ public record WriteRange(
                   input.readLong(),
                   null));
 
+  /** Writes all components. */
+  public static final Codec<WriteRange> FULL_CODEC =
+      Codec.of(
+          (range, output) -> {
+            CODEC.encode(range, output);
+            range.encodeExtension(output);
+            Interval.CODEC.encode(range.timelineTags, output);
+          },
+          input ->
+              CODEC
+                  .decode(input)
+                  .decodeExtension(input)
+                  .withTimelineTags(Interval.CODEC.decode(input)));
+
   @JsonCreator
   static WriteRange decode(
       @JsonProperty("minStampMs") long minStampMs,
@@ -138,6 +152,13 @@ public record WriteRange(
 
   public WriteRange withTimelineTags(Interval tags) {
     return new WriteRange(minStampMs, maxStampMs, minOffsetMs, maxOffsetMs, maxBoundMs, tags);
+  }
+
+  /** Returns this range without the values whose tags are outside {@code tags}. */
+  public WriteRange limitTags(Interval tags) {
+    long min = Math.max(timelineTags.min(), tags.min());
+    long max = Math.min(timelineTags.max(), tags.max());
+    return withTimelineTags(min <= max ? new Interval(min, max) : Interval.EMPTY);
   }
 
   public WriteRange merge(WriteRange other) {

@@ -520,9 +520,6 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "VE-86: one lag applies to the writes of all timelines except the oldest",
-      withExceptions = AssertionError.class)
   void pairThatWritesBeforeItRejoinsAfterItsPeersJumpRevivesNoExpiredValue() {
     expireValueAfterTheJumpOfItsSecondReplica();
 
@@ -542,9 +539,6 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "VE-86: one lag applies to the writes of all timelines except the oldest",
-      withExceptions = AssertionError.class)
   void pairThatWritesInAThirdTimelineRevivesNoExpiredValue() {
     expireValueOfTheSecondTimeline();
 

@@ -2,6 +2,7 @@ package dev.weir.core.clock.sync;
 
 import dev.weir.core.clock.StampState;
 import dev.weir.core.clock.Timeline;
+import dev.weir.core.clock.TimelineWrites;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.StampLag;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Encodes the {@link StampState} of a frame in a size that does not depend on the number of lags. A
  * digest follows each lag, and replaces it for a peer whose last frame had the same digest.
  *
- * <p>In peer protocol 7, {@link Timeline#listOtherTimelineIds} can follow the digest. A state
- * without a lag then has {@link #NO_DIGEST}.
+ * <p>In peer protocol 7, {@link Timeline#listOtherTimelineIds} and {@link
+ * Timeline#listWritesByTimeline} can follow the digest. A state without a lag then has {@link
+ * #NO_DIGEST}.
  *
  * <p>Invariant: a state without its lag is decoded only if this process has sent that lag.
  *
@@ -40,9 +42,11 @@ final class FrameStateCodec {
   private StampLag sentLag = StampLag.NONE;
 
   void encodeState(NodeId destination, StampState state, boolean hasProtocol7, ByteBuf output) {
-    List<Long> timelineIds = hasProtocol7 ? state.timeline().listOtherTimelineIds() : List.of();
+    List<Long> timelineIds = state.timeline().listOtherTimelineIds();
+    List<TimelineWrites> entries = state.timeline().listWritesByTimeline();
+    boolean hasLists = hasProtocol7 && !(timelineIds.isEmpty() && entries.isEmpty());
     boolean hasLag = !state.timeline().lag().equals(StampLag.NONE);
-    if (!hasLag && timelineIds.isEmpty()) {
+    if (!hasLag && !hasLists) {
       StampState.TRAILING_CODEC.encode(state, output);
       return;
     }
@@ -50,8 +54,9 @@ final class FrameStateCodec {
     (digest.equals(digestsByPeer.get(destination)) ? state.dropLag() : state)
         .encodeAllFields(output);
     output.writeLong(digest);
-    if (!timelineIds.isEmpty()) {
+    if (hasLists) {
       IDS_CODEC.encode(timelineIds, output);
+      TimelineWrites.LIST_CODEC.encode(entries, output);
     }
   }
 
@@ -71,7 +76,10 @@ final class FrameStateCodec {
     StampState state = StampState.TRAILING_CODEC.decode(input);
     long digest = input.isReadable() ? input.readLong() : NO_DIGEST;
     if (input.isReadable()) {
-      state = state.withOtherTimelineIds(IDS_CODEC.decode(input));
+      state =
+          state
+              .withOtherTimelineIds(IDS_CODEC.decode(input))
+              .withWritesByTimeline(TimelineWrites.LIST_CODEC.decode(input));
     }
     if (digest == NO_DIGEST) {
       resetPeer(sender);

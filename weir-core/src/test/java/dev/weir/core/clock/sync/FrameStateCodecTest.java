@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.clock.StampState;
 import dev.weir.core.clock.Timeline;
+import dev.weir.core.clock.TimelineWrites;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Interval;
@@ -74,7 +75,12 @@ class FrameStateCodecTest {
     StampState plain =
         createState(
             lagCount, new Timeline.Unconfirmed(10, WriteRange.EMPTY, /* earlierLagMs= */ 1));
-    StampState state = plain.withOtherTimelineIds(List.of(9L, 8L));
+    StampState state =
+        plain
+            .withOtherTimelineIds(List.of(9L, 8L))
+            .withWritesByTimeline(
+                List.of(
+                    new TimelineWrites(9, 1, new WriteRange(1, 2, 3, 4, 5, new Interval(6, 7)))));
     ByteBuf oldFrame = Unpooled.buffer();
 
     sender.encodeState(RECIPIENT_ID, state, /* hasProtocol7= */ false, oldFrame);
