@@ -54,7 +54,6 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - During additions and removals, an HTTP write to a leaving node got `UNAVAILABLE` for too few copies, and a lower sequence through the proxy got an unknown outcome. Neither was traced.
 - [ME-66](bugs/ME-66.md) was not tried with a changed host identity, or with three hosts that become two and then three.
 - Under random reboots of 4 nodes, 31 values were shown up to 35 s after their TTL. Their lags fit [VE-83](bugs/VE-83.md), but the log does not decide each value.
-- By reading, after [VE-80](bugs/VE-80.md), a reboot may add a middle timeline's lag twice.
 - [BK-74](bugs/BK-74.md) was not tried on real processes with a forward clock step during a backup, a resumed increment or a link.
 - One tester only read the fixes for the rollbacks of [BK-36](bugs/BK-36.md) and [BK-69](bugs/BK-69.md), and for [BK-71](bugs/BK-71.md). A probe that misses one replica of a page just before a rollback of all disks may not expire.
 - By reading, a marker that was written during its backup ([BK-57](bugs/BK-57.md)) also has no copy time if an expired successor was collected, or if another cluster's write replaced its version.

@@ -11,6 +11,7 @@ Status: open
 **Tried and undone.** The limit of 1,024 entries exempted up to 16,384 expired values. The reproducer passed, but all four seeds of `CommandFuzzTest.stateStaysBoundedAndKeyRecoversWhenTheWatermarkAdvances` failed:
 one client could make a key 17 times as large, and every write to it costs time in proportion. That is worse than a refusal that ends with the collection.
 
-**Not tried.** A context that covers values whose measured age has reached their TTL. By reasoning it could remove, unseen, a concurrent retry with a longer TTL.
+**Also tried and undone.** A context covered the values whose TTL had passed on the stamp clock. It then removed an unseen retry with a longer TTL (`KeyStateTest.contextOfAnExpiredValueKeepsItsLongerRetry`).
+A measured age would do the same, since the value in that test has really expired. A loss is worse than this refusal.
 
 **Tests.** `WriteRuleTest.expiredValuesDoNotCountTowardsTheMetadataLimit` and `context_write_does_not_lift_metadata_limit.py` are expected to fail.

@@ -10,7 +10,7 @@ Status: fixed
 **Cause.** `LagTracker.addUnconfirmed` attributed the writes of two timelines to the node's current one, which is new after a reboot. The running peer does not know that id, so `recordJump` counts the whole outage as their lag. It is a gap in [VE-80](VE-80.md).
 
 **Fix.** Invariant: merged writes belong to a timeline whose clock is ahead of neither. If one of the two timelines already lists the other with a lead of 0, it qualifies, and the running peer knows it.
-The pair then records the same lag as the node with the later timeline would alone. Otherwise the current timeline is used, as before. [VE-86](VE-86.md) has a pair that takes a write first.
+The pair then records the same lag as the node with the later timeline would alone. Otherwise the current timeline is used, as before. [VE-86](VE-86.md) covers a pair that takes a write first.
 
 Skipping the lag at the jump was rejected by reasoning. The clock would then lead a timeline that it lists with a lead of 0, and another node's writes of that timeline would expire early.
 

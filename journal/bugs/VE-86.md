@@ -16,6 +16,7 @@ Beyond 8 earlier timelines, the oldest ranges join the current one. That, and a 
 The new `LagTrackerTest` checks that no jump counts towards a write's age, in random histories of reboots, frames and writes. That build failed 123 of 20,000. The final one failed none, nor did the code before this fix and before that of VE-83.
 
 **Tests.** `LaggingStampTest.pairThatWritesInAThirdTimeline…` and `pairThatWritesBeforeItRejoins…` failed without the fix, and so did `returning_pair_revives_expired_values.py --write`.
+The entries also settle the tester's second lead. A node that returned with a middle timeline added the earlier lag again, 16 s instead of 8 s (`nodeOfAMiddleTimelineAddsNoEarlierLagAgain`).
 
 **Cost.** 73 bytes a frame for each timeline, up to 9, only while a clock is unconfirmed and has met several. Frames have the list once every member runs 0.4.1. The clock's blob and samples have it too, and earlier releases ignore it.
 By reading, a later jump that records a lag still raises all earlier ones to the sum of the jumps.

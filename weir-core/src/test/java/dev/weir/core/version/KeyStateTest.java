@@ -441,6 +441,17 @@ class KeyStateTest {
   }
 
   @Test
+  void contextOfAnExpiredValueKeepsItsLongerRetry() {
+    KeyState expired = createExpiringWrite(1, 100, 900);
+    var time = new ReadTime(5_000, 5_000, StampLag.NONE, Downtime.NONE);
+    var context = new KeyState(ReadContext.createContext(expired, 0, time), List.of());
+
+    KeyState retried = expired.merge(createExpiringWrite(1, 5_100, 60_000));
+
+    assertThat(retried.merge(context).countLiveVersions(6_000)).isOne();
+  }
+
+  @Test
   void contextDoesNotCoverValuesThatAFastClockHid() {
     KeyState state = createExpiringWrite(1, 100, 900);
     for (long expiresAtMs : new long[] {5_000, 900, 5_000}) {

@@ -547,6 +547,26 @@ class LaggingStampTest extends SingleKeyScenario {
     assertPairsValueLastsForItsTtl(first);
   }
 
+  /** The third replica lists the second's timeline between an earlier and a later one. */
+  @Test
+  void nodeOfAMiddleTimelineAddsNoEarlierLagAgain() {
+    expireValueAfterTheJumpOfItsSecondReplica();
+    long expectedLagMs = getStamps(third).getLag().lagMs();
+    for (SimulatedHost partner : List.of(second, fallbacks.get(0), fallbacks.get(0))) {
+      cluster.getHosts().forEach(SimulatedHost::cutPower);
+      List.of(partner, third).forEach(SimulatedHost::start);
+      fixture.runSeconds(3);
+      writeKey(third, "other", fixture.getNowMs(), "other", null, 1).getResult();
+      fixture.runSeconds(1);
+    }
+    fixture.runSeconds(20);
+
+    second.start();
+    fixture.runSeconds(5);
+
+    assertThat(getStamps(third).getLag().lagMs()).isEqualTo(expectedLagMs);
+  }
+
   /** Only the first replica has run since the write. */
   private void expireValueOfTheSecondTimeline() {
     rebootAllHostsExceptOneFallback();
