@@ -23,26 +23,30 @@ CAUGHT_UP_PREFIXES = (b"c", b"d")
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS feed AS SELECT 'START' AS cursor;
     CREATE TABLE IF NOT EXISTS inside (key TEXT PRIMARY KEY);
-    CREATE TABLE IF NOT EXISTS expiries (key TEXT PRIMARY KEY, expires_at_ms INTEGER);
+    CREATE TABLE IF NOT EXISTS expiries (key TEXT PRIMARY KEY, expires_at_ms INTEGER, positions TEXT);
     CREATE TABLE IF NOT EXISTS alerts (key TEXT, event TEXT, recorded_at DEFAULT CURRENT_TIMESTAMP);
 """
 
 
-def is_inside_fence(siblings):
-    """A deleted key has no sibling. It counts as outside, as does a value that is no position."""
+def is_inside_fence(value):
+    """A value that is no position counts as outside."""
     try:
-        position = json.loads(siblings[0][0])
+        position = json.loads(value)
         return 52.50 <= position["latitude"] <= 52.54 and 13.36 <= position["longitude"] <= 13.44
     except (LookupError, RecursionError, TypeError, ValueError):
         return False
 
 
-def apply_entry(database, key, siblings, expiry_times_ms):
-    """Returns the event, or None. An entry that is delivered again changes no row."""
+def apply_positions(database, key, positions):
+    """Returns the event, or None. An entry that is delivered again changes no row.
+
+    `positions` has (is_inside, expires_at_ms) for each sibling, newest first. A deleted key has none.
+    """
+    is_inside, expires_at_ms = positions[0] if positions else (False, None)
     database.execute("DELETE FROM expiries WHERE key = ?", (key,))
-    if siblings and expiry_times_ms[0] is not None:
-        database.execute("INSERT INTO expiries VALUES (?, ?)", (key, expiry_times_ms[0]))
-    if is_inside_fence(siblings):
+    if expires_at_ms is not None:
+        database.execute("INSERT INTO expiries VALUES (?, ?, ?)", (key, expires_at_ms, json.dumps(positions)))
+    if is_inside:
         event, statement = "entered", "INSERT OR IGNORE INTO inside VALUES (?)"
     else:
         event, statement = "left", "DELETE FROM inside WHERE key = ?"
@@ -53,11 +57,14 @@ def apply_page(database, cursor, entries, request_time_ms):
     """Yields each key with its event. No entry reports an expiry, so it deletes the expired positions itself."""
     for key_bytes, (_, siblings, _), expiry_times_ms in entries:
         key = key_bytes.decode(errors="backslashreplace")
-        yield key, apply_entry(database, key, siblings, expiry_times_ms)
+        positions = [(is_inside_fence(sibling[0]), time_ms) for sibling, time_ms in zip(siblings, expiry_times_ms)]
+        yield key, apply_positions(database, key, positions)
     if not cursor.startswith(CAUGHT_UP_PREFIXES):
         return  # A later page can have the report that replaced an expired position in time.
-    for (key,) in database.execute("SELECT key FROM expiries WHERE expires_at_ms <= ?", (request_time_ms,)).fetchall():
-        yield key, apply_entry(database, key, [], [])
+    query = "SELECT key, positions FROM expiries WHERE expires_at_ms <= ?"
+    for key, text in database.execute(query, (request_time_ms,)).fetchall():
+        live_positions = [each for each in json.loads(text) if each[1] is None or each[1] > request_time_ms]
+        yield key, apply_positions(database, key, live_positions)
 
 
 def read_page(client, cursor):

@@ -16,6 +16,27 @@ Status: open
 
 Two runs before 0.4.0 had 20 and 26 ms for RESP in the fault. So it is a regression of 0.4.1, and it shows without a fault too.
 
-**Cause.** Not traced, and no fix was tried. The commit is not bisected; this scenario had not run since 0.4.0. A p99 just above 40 ms suggests a delayed TCP acknowledgement, which is a guess.
+**Cause.** The coordinator merged all keys of a feed page in one task of its event loop. The check's keys have many writers and siblings, and `CopyMerger` needs more merges for each than 0.4.0 did.
+A profile gave 23 ms of CPU time for that task, with the C1 compiler of `--small`. A RESP client's write waits for its one coordinator; the Java client needs any two replicas, and so hid it.
 
-**Test.** `resp_pipelines_miss_latency_limit.py` runs that command, and is expected to fail.
+**Fix.** Invariant: a write waits for the merge of at most 512 entries beyond each key's single write, or for one key. `PageTasks` runs the rest of a page as background work, and fails the page at its deadline.
+A page of keys with one write each still takes one task. `ReplacedOriginals.preserveMarkers`, half of `CopyMerger`'s time, now first checks that a higher marker exists.
+
+**Attempts.** The figures are the RESP write p99 in ms over 20 s of the check's workload without a fault, with one consumer. The host was shared, at a load average of 30 to 50, and the runs had `nice -10`.
+
+| Build | p99 | 0.4.0, alternately | Feed pages in 32 s |
+|---|---|---|---|
+| Before | 53.8, 57.3 | 30.5, 34.0 | 227, 230 (0.4.0: 277 to 303) |
+| Before, without the consumer | 33.5, 49.3 | 22.3, 27.3 | |
+| Tasks of 4,096 entries, one after each read of the sockets | 55.3, 61.7 | 35.7 | 220, 211 |
+| Background tasks of 512 entries | 37.6, 38.9 | 35.0 | 183, 176 |
+| With the earlier check in `preserveMarkers` | 29.7, 27.1 | 33.9, 38.5 | 206, 206 |
+
+- The first guess, a delayed TCP acknowledgement, was wrong.
+- On 6 pinned cores both builds had 66 to 76 ms, which hid the difference.
+- 4,096 entries came from a wrong estimate of 0.5 µs for each: the first task still took 8 to 16 ms.
+- With only the background tasks, the whole check had 45.7 and 50.5 ms in the fault on that host, and 0.4.0 had 51.1 ms.
+
+**Tests.** `ChangeFeedTest.writeDoesNotWaitForTheMergeOfAPageOfWideKeys` and `pageOfWideKeysFailsAtItsDeadlineIfBackgroundWorkStarves` failed with an unlimited task size. `resp_pipelines_miss_latency_limit.py` runs the whole check.
+
+**Cost.** A page of such keys takes longer: a consumer that pauses 50 ms between pages gets 10% fewer than before, and 30% fewer than on 0.4.0. It gets `UNAVAILABLE` from a node whose background work is over a timeout behind.

@@ -257,24 +257,55 @@ class ExamplesIT {
   }
 
   @Test
+  void scanEndsAPartialLineOfItsOutputFile() {
+    putValue("scanned-line", "1", WriteOptions.ofWriter("writer", 1));
+    String command = "bin/weir scan --host %s --match scanned-line >> scanned".formatted(address);
+
+    assertThat(runScript(0, "printf partial > scanned; %s; cat scanned".formatted(command)))
+        .matches("partial\n\\{.*scanned-line.*\n");
+  }
+
+  @Test
+  void geofenceUsesAnOlderSiblingAfterTheNewestHasExpired() {
+    String program =
+        """
+        inside = [b"{\\"latitude\\": 52.52, \\"longitude\\": 13.4}"]
+        entry = (b"key", (b"", [inside, inside, [b"outside"], inside], b""), [1000, 3000, 2000, 4000])
+        for page in (b"c", [entry], 0), (b"c", [], 1000), (b"c", [], 3000), (b"c", [], 4000):
+            print([event for _, event in geofence.apply_page(database, *page) if event])
+        """;
+
+    assertThat(runWithGeofenceDatabase(program))
+        .containsExactly("['entered']", "[]", "[]", "['left']");
+  }
+
+  @Test
   void geofenceExpiresNoPositionBeforeItHasCaughtUp() {
     String program =
         """
-        import sqlite3, geofence
-        database = sqlite3.connect(":memory:")
-        database.executescript(geofence.SCHEMA)
         entry = (b"key", (b"", [[b"{\\"latitude\\": 52.52, \\"longitude\\": 13.4}"]], b""), [1000])
         for page in (b"b", [entry], 2000), (b"a", [], 2000), (b"c", [], 999), (b"c", [], 2000):
             print([event for _, event in geofence.apply_page(database, *page)])
         """;
 
-    assertThat(
-            runScript(
-                    0,
-                    "cd examples/python && %s -B -c '%s'"
-                        .formatted(StockClient.findPython(), program))
-                .lines())
+    assertThat(runWithGeofenceDatabase(program))
         .containsExactly("['entered']", "[]", "[]", "['left']");
+  }
+
+  /** Returns the output lines of the Python {@code program}. */
+  private List<String> runWithGeofenceDatabase(String program) {
+    String preamble =
+        """
+        import sqlite3, geofence
+        database = sqlite3.connect(":memory:")
+        database.executescript(geofence.SCHEMA)
+        """;
+    return runScript(
+            0,
+            "cd examples/python && %s -B -c '%s'"
+                .formatted(StockClient.findPython(), preamble + program))
+        .lines()
+        .toList();
   }
 
   /** Returns the output of {@code script}, which runs before {@code program} is killed. */

@@ -71,9 +71,7 @@ public final class ChangesCommand implements Callable<Integer> {
       CursorFile saved =
           cursorFile == null ? null : new CursorFile(cursorFile, StandardOutput.detectOutput());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> reportResumeCursor(saved)));
-      if (StandardOutput.endsWithPartialLine()) {
-        System.out.write('\n'); // A full disk or a kill has cut the previous run's last line.
-      }
+      StandardOutput.endPartialLine();
       printChanges(client, query.after(readStartCursor()), saved);
       if (saved != null && !System.out.checkError()) {
         waitForReader(saved);

@@ -6,6 +6,7 @@ import dev.weir.cli.export.Export;
 import dev.weir.cli.export.JsonLines;
 import dev.weir.cli.export.PageSource;
 import dev.weir.cli.export.ScanSelection;
+import dev.weir.cli.export.StandardOutput;
 import dev.weir.cli.export.TerminalEscaper;
 import dev.weir.client.RangePage;
 import dev.weir.client.WeirClient;
@@ -67,6 +68,7 @@ public final class ScanCommands {
     @Override
     void copyKeys(PageSource source, ScanSelection selection) throws IOException {
       Runtime.getRuntime().addShutdownHook(new Thread(this::printResumeCursor));
+      StandardOutput.endPartialLine();
       long remainingCount = maxKeyCount;
       CompletableFuture<RangePage> next = source.readPage(selection, startCursor, remainingCount);
       while (next != null) {

@@ -61,8 +61,15 @@ public final class StandardOutput {
     };
   }
 
+  /** A full disk or a kill may have cut the last line of a previous run. */
+  public static void endPartialLine() throws IOException {
+    if (endsWithPartialLine()) {
+      System.out.write('\n');
+    }
+  }
+
   /** Returns whether it is a readable file whose last line has no line feed. */
-  public static boolean endsWithPartialLine() throws IOException {
+  private static boolean endsWithPartialLine() throws IOException {
     if (readFileType() != REGULAR_FILE_TYPE || !Files.isReadable(PATH) || Files.size(PATH) == 0) {
       return false;
     }

@@ -1,0 +1,15 @@
+# FE-31: A resumed `weir scan` appends its first entry to a partial line of its output file
+
+Status: fixed
+
+**Found by** the independent clients tester (a model), by reading.
+
+**How it showed.** `weir scan >> FILE` continued the last line of a file without a final line feed, so its first key was in an invalid line.
+
+**Cause.** The fix of [FE-25](FE-25.md) was only in `weir changes`.
+
+**Fix.** Both commands call `StandardOutput.endPartialLine`. A scan keeps no state, so a caller that reuses a pipe ends the line itself, as `docs/scans.md` says.
+
+**Test.** `ExamplesIT.scanEndsAPartialLineOfItsOutputFile` failed without the fix.
+
+**Cost.** None.
