@@ -37,7 +37,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-30](ST-30.md) | Intermittent read errors destroy intact values | partly fixed |
 | [ST-31](ST-31.md) | A node whose disk reads block is `HEALTHY` | fixed |
 | [ST-32](ST-32.md) | A ring of 16,384 partitions fills the heap and the disk of empty nodes | fixed |
-| [ST-33](ST-33.md) | Read errors of one file destroy intact history | partly fixed |
+| [ST-33](ST-33.md) | Read errors of one file destroy intact history | fixed |
 | [ST-34](ST-34.md) | A node reports `HEALTHY` before it has checked a damaged run | fixed |
 | [ST-35](ST-35.md) | A wrong wall clock keeps history on disk | fixed |
 | [ST-36](ST-36.md) | A full cluster stays full after its large history values are deleted | fixed |
@@ -53,7 +53,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-46](ST-46.md) | A bad sector and a peer's refill wait for each other | fixed |
 | [ST-47](ST-47.md) | Two nodes with one bad sector each never repair them | fixed |
 | [ST-48](ST-48.md) | A bad sector that must be kept stops the refill of readable keys | fixed |
-| [ST-49](ST-49.md) | A skipped write returns after its partition has moved | fixed |
+| [ST-49](ST-49.md) | A skipped write returns after its partition has moved | partly fixed |
 | [ST-50](ST-50.md) | An unreadable directory of skipped segments prevents a start | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
@@ -133,11 +133,16 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-76](VE-76.md) | Reads omitted or removed a restart that repair would have kept | fixed |
 | [VE-77](VE-77.md) | An unacknowledged write removed a restart that got `OK` while a fallback was down | fixed |
 | [VE-78](VE-78.md) | Reads omit a restart until the one replica that preserves it is read | partly fixed |
-| [VE-79](VE-79.md) | A longer retry of a preserved value got `OK` and was not stored | partly fixed |
+| [VE-79](VE-79.md) | A longer retry of a preserved value got `OK` and was not stored | fixed |
 | [VE-80](VE-80.md) | A returning node made reads show expired values again | fixed |
 | [VE-81](VE-81.md) | A rollback that was detected late revived a deleted value | partly fixed |
 | [VE-82](VE-82.md) | `repair verify` fails on a healthy cluster while its replicas collect a key | fixed |
-| [VE-83](VE-83.md) | Two nodes that return together make quorum reads show expired values again | open |
+| [VE-83](VE-83.md) | Two nodes that return together make quorum reads show expired values again | fixed |
+| [VE-84](VE-84.md) | A report after a rollback replaced a true delivery record, and a restart that got `OK` was lost | fixed |
+| [VE-85](VE-85.md) | A hint with a conflict was never delivered over a slow link | fixed |
+| [VE-86](VE-86.md) | A returning pair that takes a write makes reads show expired values again | fixed |
+| [VE-87](VE-87.md) | A holder that lost its disk before the upgrade vouched for the lost writes | fixed |
+| [VE-88](VE-88.md) | A replica that missed the ended sequence loses a restart | open |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -212,9 +217,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-74](BK-74.md) | A backup that was resumed after a reboot keeps replaced and deleted values | fixed |
 | [BK-75](BK-75.md) | A rollback by the length of an earlier clock step loses a restart | fixed |
 | [BK-76](BK-76.md) | After one node's fast clock, a restore removes a restart that followed a rollback | open, as a case of [BK-57](BK-57.md) |
-| [BK-77](BK-77.md) | A backup that is resumed after a rollback of all disks keeps replaced and deleted values | open |
-| [BK-78](BK-78.md) | After a loss, a sequence with a short TTL erases a restored marker, and the replaced value returns | open |
-| [BK-79](BK-79.md) | After a retry across a rollback, linked clusters keep different expiry times | open |
+| [BK-77](BK-77.md) | A backup that is resumed after a rollback of all disks keeps replaced and deleted values | fixed, except for backups that the command of 0.4.0 or earlier wrote |
+| [BK-78](BK-78.md) | After a loss, a sequence with a short TTL erases a restored marker, and the replaced value returns | fixed, with a known issue |
+| [BK-79](BK-79.md) | After a retry across a rollback, linked clusters keep different expiry times | fixed |
+| [BK-80](BK-80.md) | A sibling from before an outage dated a marker of a resumed backup | fixed, except for backups that the command of 0.4.0 or earlier wrote |
+| [BK-81](BK-81.md) | A refused increment did not name the cause | fixed |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
@@ -241,8 +248,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-24](FE-24.md) | During an upgrade, the Java client delivers expiring values without their expiry times | fixed |
 | [FE-25](FE-25.md) | `weir changes` appends to a partial line | fixed |
 | [FE-26](FE-26.md) | The feed's expiry time differs from the time at which reads hide the value | fixed for new entries; a known issue for those that precede the clock fault |
-| [FE-27](FE-27.md) | `weir changes` saves a cursor past lines that wait in a pseudo-terminal | documented limit |
+| [FE-27](FE-27.md) | `weir changes` saves a cursor past lines that wait in a pseudo-terminal | fixed |
 | [FE-28](FE-28.md) | A cursor expires after an undetected rollback of one replica and the later loss of another | open |
+| [FE-29](FE-29.md) | A consumer kept a lost write if the node with its only copy had ceased to be a replica | fixed |
+| [FE-30](FE-30.md) | A restarted `weir changes` appends an entry to a partial line in its pipe | fixed |
+| [FE-31](FE-31.md) | A resumed `weir scan` appends its first entry to a partial line of its output file | fixed |
+| [FE-32](FE-32.md) | The geofence example raises a false `left` when the newest sibling expires | fixed |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -313,10 +324,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-71](ME-71.md) | A clone turns an earlier reboot into a false `DATA_LOSS` | open |
 | [ME-72](ME-72.md) | The reboot of an absent node prevents its own removal | fixed |
 | [ME-73](ME-73.md) | The attempt at ME-71 hid a real loss of two copies | fixed, by undoing its cause; no release had it |
-| [ME-74](ME-74.md) | A running original hides the loss of its clone's disk | fixed; [ME-76](ME-76.md) and [ME-77](ME-77.md) are remaining cases |
-| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | open |
-| [ME-76](ME-76.md) | A process records only its first rollback | open |
-| [ME-77](ME-77.md) | No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone | open |
+| [ME-74](ME-74.md) | A running original hides the loss of its clone's disk | fixed; [ME-76](ME-76.md) and [ME-77](ME-77.md) were remaining cases |
+| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | fixed |
+| [ME-76](ME-76.md) | A process records only its first rollback | fixed |
+| [ME-77](ME-77.md) | No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone | fixed; [ME-78](ME-78.md) is a remaining case |
+| [ME-78](ME-78.md) | No `DATA_LOSS` if no peer that recorded a clone answers during the recovery | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -391,7 +403,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-72](CL-72.md) | `weir export` advises an option that it lacks | fixed |
 | [CL-73](CL-73.md) | A Java client that resumes from a long pause fails its new requests for 100 ms | fixed for a pause that the client's clocks show |
 | [CL-74](CL-74.md) | A Java client's reads beyond the disks' capacity time out instead of being refused | open |
-| [CL-75](CL-75.md) | A paused proxy runs the writes that waited behind other commands | fixed |
+| [CL-75](CL-75.md) | A paused proxy runs the writes that waited behind other commands | fixed, with a known issue |
 | [CL-76](CL-76.md) | A coordinator that resumes sends a write after its deadline | fixed |
 | [CL-77](CL-77.md) | A proxy reports `ok` while every node refuses its connections for writes | fixed |
 | [CL-78](CL-78.md) | `weir changes` advises a cursor that `--cursor-file` overrides | fixed |
