@@ -7,7 +7,10 @@ Status: open
 **How it showed.** A consumer paused. One replica was rolled back by 0.9 s, and caught up. 24 s later the status was healthy, and a second replica's disk was erased. No write was lost, but the cursor got `CURSOREXPIRED`.
 
 **Cause.** The first node lost its witness position before it reported it, so it answers `UNDETECTED`. Had both replicas been lost together, no `DATA_LOSS` would report it, so `HistoryCheck` expires the cursor at any second missing position.
-No node records that the first replica synced from the second one between the two losses. A page in between renews the witness, and the cursor then resumes.
+No node records that the first replica synced from the second one between the two losses. A page in between renews the witness once the first node has caught up, and the cursor then resumes.
+
+Seed 953000176 has the same cause on commit 25ecc5f0. It has no clone, although its profile allows them. One node was rolled back by 1.2 s, and gave its first final answer 16 s after its restart.
+The consumer's pages in that time kept the old witness, and it then paused. After another disk was erased, the first node answered `UNDETECTED` and the second `REPORTED`. Later commits change that seed's course.
 
 **Tried.** Resuming if the rolled-back node remembers a position of the second replica that covers its witness. The expected failure passed, but `expiresACursorAfterARollbackOfWhichAPeerRemembersOnePosition` failed: the consumer kept an undone write.
 A node also learns the positions of its peers' lost directories, so remembering one proves no sync from it.
