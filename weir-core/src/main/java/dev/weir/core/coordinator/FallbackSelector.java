@@ -64,9 +64,7 @@ final class FallbackSelector {
   @Nullable Peer findResponsivePeer(WriteOperation write, long nowNanos) {
     List<NodeId> holders = new ArrayList<>(Placement.QUORUM_SIZE);
     Predicate<Peer> addsCopy =
-        peer ->
-            holders.isEmpty()
-                || !write.dispatcher.topology.sharesHost(write.view, holders.get(0), peer.getId());
+        peer -> holders.isEmpty() || !write.copies.sharesHost(holders.get(0), peer.getId());
     for (Attempt attempt : write.attempts) {
       if ((attempt.isDurable() || (attempt.isPending() && isResponsive(attempt.peer, nowNanos)))
           && write.copies.isWitness(attempt.peer.getId())

@@ -85,7 +85,7 @@ final class OwnCopy {
       sendCopy(nowNanos);
     } else if (isDeferred()) {
       // The reachable holders may be no clock sources of this node.
-      dispatcher.ownCopies.requestClocks(write.placement, dispatcher.allocateRequestId());
+      requestClocks();
     }
     if (!isDelayed()) {
       return false;
@@ -102,7 +102,14 @@ final class OwnCopy {
     }
     return (!write.hasPendingAttempt()
             || write.getAgeNanos(nowNanos) >= dispatcher.getHedgeDelayNanos())
-        && dispatcher.ownCopies.requestClocks(write.placement, dispatcher.allocateRequestId());
+        && requestClocks();
+  }
+
+  /** Asks every node that can store the second copy, so it uses the latest view. */
+  private boolean requestClocks() {
+    return dispatcher.ownCopies.requestClocks(
+        dispatcher.fallbacks.listHolders(write.getLatestView(), write.placement.partitionIndex()),
+        dispatcher.allocateRequestId());
   }
 
   private void sendCopy(long nowNanos) {

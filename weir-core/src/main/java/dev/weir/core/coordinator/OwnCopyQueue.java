@@ -4,7 +4,6 @@ import dev.weir.core.clock.sync.ClockSampler;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -55,18 +54,16 @@ final class OwnCopyQueue {
   }
 
   /**
-   * Asks the usable nodes of {@code placement} for their clocks, for a write that none answers.
+   * Asks the usable nodes of {@code holders} for their clocks, for a write that none answers.
    *
    * @return false if there is no such node
    */
-  boolean requestClocks(Placement placement, long requestId) {
+  boolean requestClocks(List<NodeId> holders, long requestId) {
     boolean hasUsablePeer = false;
-    for (List<NodeId> nodes : List.of(placement.replicas(), placement.fallbacks())) {
-      for (NodeId node : nodes) {
-        if (!node.equals(context.selfId()) && health.isUsable(node)) {
-          hasUsablePeer = true;
-          requestClock(node, requestId);
-        }
+    for (NodeId node : holders) {
+      if (!node.equals(context.selfId()) && health.isUsable(node)) {
+        hasUsablePeer = true;
+        requestClock(node, requestId);
       }
     }
     return hasUsablePeer;

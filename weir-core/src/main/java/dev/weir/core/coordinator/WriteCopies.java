@@ -3,6 +3,7 @@ package dev.weir.core.coordinator;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.DotGenerator;
 import java.util.List;
@@ -123,7 +124,7 @@ final class WriteCopies {
   }
 
   long countDurableWitnesses() {
-    return attempts.stream().filter(it -> it.isDurable() && isWitness(it.peer.getId())).count();
+    return attempts.stream().filter(it -> it.isDurable() && isCountedCopy(it)).count();
   }
 
   boolean hasTwoCopies() {
@@ -133,12 +134,21 @@ final class WriteCopies {
       if (attempts.get(i).isDurable() && isCountedCopy(attempts.get(i))) {
         if (first == null) {
           first = node;
-        } else if (!dispatcher.topology.sharesHost(write.view, first, node)) {
+        } else if (!sharesHost(first, node)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** Only the latest view has the host of a member that has joined since the write's start. */
+  boolean sharesHost(NodeId left, NodeId right) {
+    ClusterView view =
+        write.view.getMember(left) != null && write.view.getMember(right) != null
+            ? write.view
+            : write.getLatestView();
+    return dispatcher.topology.sharesHost(view, left, right);
   }
 
   /** Uses the latest view, so that a write can finish once that has arrived. */

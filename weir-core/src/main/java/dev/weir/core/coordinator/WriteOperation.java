@@ -410,10 +410,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
     } else if (attempts.isEmpty() && !copies.hasPossibleCopy()) {
       fail(ErrorCode.OVERLOADED, "the window of every replica and fallback is full; retry later");
     } else {
+      long copyCount = copies.countDurableWitnesses();
       String message =
           "the write is durable on "
-              + copies.countDurableWitnesses()
-              + " of the 2 required nodes (replicas "
+              + copyCount
+              + (copyCount < QUORUM_SIZE
+                  ? " of the 2 required nodes"
+                  : " nodes of one host, and needs 2 hosts")
+              + " (replicas "
               + placement.replicas()
               + "); it may still appear";
       if (fallbackLimit == null) {

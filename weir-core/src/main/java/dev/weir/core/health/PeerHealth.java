@@ -334,6 +334,8 @@ public final class PeerHealth {
       boolean needsSample =
           !peer.isUsable()
               || peer.isSuspect()
+              // A peer sends no heartbeats if its own view has no partition with this node.
+              || (isMonitored(peer) && nowNanos - peer.lastHeardNanos > SILENCE_NANOS / 2)
               || (isProbed(peer)
                   && (!peer.hasSample() || nowNanos - peer.lastSampleNanos > maxSampleAgeNanos));
       if (needsSample && !peer.isProbePending) {
