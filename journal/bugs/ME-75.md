@@ -1,6 +1,6 @@
 # ME-75: A reboot hides a rollback that the lost disk reveals late
 
-Status: fixed
+Status: fixed; [ME-84](ME-84.md) is a remaining case, and [ME-86](ME-86.md) a false report that the fix causes
 
 **Found by** the independent tester of the data-loss guards (a model), on real processes.
 
@@ -19,7 +19,7 @@ The first node's own disk then booted on another machine, reported its position,
 - A position that the directory knew before a start does not count against it. The directory saves those whose incarnation is later than that of its process.
 - If a start also skips a recorded lost position, the report order decides, unless the start has recovered a lower offset of the same process.
 
-A wrong clock can still hide the rollback if the copy was taken from a stopped node, and only unreported processes took the writes: the peers then have only the incarnations to order the two directories by.
+A wrong clock can still hide the rollback if the copy was taken from a stopped node, and only unreported processes took the writes: the peers then have only the incarnations to order the two directories by (ME-84).
 
 **Tests.** Both cases of `LateDiskTest.rollbackIsReportedAfterAnotherReboot` failed before, as did `late_disk_raises_no_data_loss.py --other-address --reboot`.
 

@@ -1,6 +1,6 @@
 # ME-76: A process records only its first rollback
 
-Status: fixed
+Status: fixed; the fix caused [ME-83](ME-83.md)
 
 **Found by** the independent tester of the data-loss guards (a model), as a lead from reading. The fixer of [ME-74](ME-74.md) (a model) confirmed it in the simulator. It has not run on real processes.
 

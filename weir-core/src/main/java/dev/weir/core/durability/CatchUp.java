@@ -391,6 +391,10 @@ public final class CatchUp {
   private void handleRollback(boolean isSeparateLoss) {
     lossDetector.recordRollback(synced, isSeparateLoss);
     intactPeriod.recordLoss();
+    // Under a slow clock, a clone that has run since the syncs looks like an earlier process.
+    if (!caughtUp.isEmpty()) {
+      resetAllPartitions();
+    }
   }
 
   private void handleSuspension(NodeId peer) {

@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -343,9 +342,7 @@ final class DiskCheck {
         peer, nowNanos - Math.min(reply.exclusiveNanos(), nowNanos - processStartNanos));
     leaseStartTimesNanos.put(peer, sentNanos);
     // Any reply can have new ones, since the peer may have returned with another directory.
-    List<LogPosition> history =
-        Stream.concat(Stream.ofNullable(reply.position()), reply.earlierPositions().stream())
-            .toList();
+    List<LogPosition> history = reply.listOtherPositions();
     List<LogPosition> lostPositions = history.stream().filter(positions::lacksPosition).toList();
     boolean isProcessRolledBack =
         previous != null
@@ -363,24 +360,30 @@ final class DiskCheck {
             || (previous == null
                 && lineage.isContinued()
                 && lostPositions.contains(reply.position()));
-    boolean hasConflict =
-        isEvidenceWrong
-            || (previous != null && reply.claim().mayFollowOtherLineageSince(previous.claim()));
-    if (hasConflict) {
+    boolean hasClaimConflict =
+        previous != null && reply.claim().mayFollowOtherLineageSince(previous.claim());
+    boolean hasPositionConflict = showsConcurrentProcess(previous, lostPositions);
+    if (isEvidenceWrong || hasClaimConflict || hasPositionConflict) {
       conflictListener.accept(peer);
     }
     boolean hasLostPosition = isProcessRolledBack || !lostPositions.isEmpty();
+    boolean hasNewRollback = isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history);
+    // A peer that returns with another disk can also cause a conflict, without any other process.
+    boolean isConflictProven =
+        isProcessRolledBack
+            || (hasClaimConflict && reply.claim().predecessorIds().contains(lineage.id()))
+            || (hasPositionConflict && hasNewRollback);
     boolean isSeparateLoss = false;
     conflictLosses.recordUnknownProcesses(
         lostPositions.stream().filter(positions::lacksProcess).toList());
-    if (hasConflict && previous != null) {
+    if (isConflictProven) {
       isSeparateLoss = conflictLosses.recordConflict(peer, reply.position(), hasLostPosition);
     } else {
       conflictLosses.recordAnswer(peer);
     }
     // After conflictListener, since a sync from before the conflict has not restored the copy.
     if (isSeparateLoss || hasLostPosition) {
-      if (isSeparateLoss || isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
+      if (isSeparateLoss || hasNewRollback) {
         newRollbackListener.handleRollback(isSeparateLoss);
       }
       recordLostPositions(lostPositions);
@@ -391,5 +394,21 @@ final class DiskCheck {
       blob.requestWrite();
     }
     finishCheckIfAnswered();
+  }
+
+  /**
+   * Returns whether one of {@code lostPositions} may be from a process that ran beside this one.
+   * Claims do not show that if the peer's disk had no earlier claim of this lineage.
+   */
+  private boolean showsConcurrentProcess(
+      @Nullable Reply previous, List<LogPosition> lostPositions) {
+    if (previous != null) {
+      return !previous.listOtherPositions().containsAll(lostPositions);
+    }
+    long incarnation = context.store().getDurablePosition().incarnation();
+    boolean hasEarlierAnswer = replies.size() > 1;
+    return hasEarlierAnswer
+        && lostPositions.stream()
+            .anyMatch(it -> it.incarnation() > incarnation && positions.lacksProcess(it));
   }
 }

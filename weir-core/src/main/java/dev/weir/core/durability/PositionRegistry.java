@@ -57,7 +57,12 @@ final class PositionRegistry {
       LateRollbackDetector.Status rollbacks,
       long exclusiveNanos,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> predecessors,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> silentPeers) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> silentPeers) {
+    /** Returns the positions of the other processes, most recent report first. */
+    List<LogPosition> listOtherPositions() {
+      return Stream.concat(Stream.ofNullable(position), earlierPositions.stream()).toList();
+    }
+  }
 
   /**
    * What a node has recorded of a peer's name.

@@ -27,7 +27,7 @@ final class SourceCheck {
 
   record HistoryRequest(NodeId node) {}
 
-  record CheckRequest(int partitionIndex, NameHistory history) {}
+  record CheckRequest(int partitionIndex, NodeId witness, NameHistory history) {}
 
   record CheckResponse(boolean copyLost) {}
 
@@ -96,7 +96,7 @@ final class SourceCheck {
                     .call(
                         link.source(),
                         CHECK_HISTORY,
-                        new CheckRequest(partitionIndex, history),
+                        new CheckRequest(partitionIndex, link.witness(), history),
                         CALL_TIMEOUT_MS))
         .thenApply(CheckResponse::copyLost);
   }
@@ -104,8 +104,12 @@ final class SourceCheck {
   /** {@code isCopyLost} holds if this process has heard of the clone since the caller's sync. */
   private CheckResponse checkHistory(CheckRequest request) {
     NameHistory history = request.history();
-    return new CheckResponse(
+    // A witness that has replaced its disk has lost this lineage's claim.
+    boolean mayFollowClaim =
         history.succeededLineageIds().contains(context.lineage().id())
+            || diskCheck.hasClaimAt(request.witness());
+    return new CheckResponse(
+        mayFollowClaim
             && (history.positions().stream().anyMatch(diskCheck.getPositions()::lacksProcess)
                 || isCopyLost.test(request.partitionIndex())));
   }

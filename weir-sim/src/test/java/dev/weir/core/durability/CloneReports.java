@@ -12,7 +12,10 @@ final class CloneReports {
 
   private CloneReports() {}
 
-  /** Calls with equal {@code cloneNumber}, which is positive, describe the same process. */
+  /**
+   * Calls with equal {@code cloneNumber}, which is not 0, describe the same process. A negative one
+   * has an earlier incarnation than the original, as under a slow clock.
+   */
   static void sendReport(
       SimulatedCluster cluster,
       SimulatedHost original,

@@ -48,10 +48,7 @@ class LateConflictReportTest {
 
   @Test
   void lossIsReportedIfAPeerWithoutAConflictRevealsTheCloneFirst() {
-    blockLink(otherPeer);
-    original.cutPower();
-    original.start();
-    runSeconds(20);
+    rebootOriginalWithoutOtherPeer();
     erasePartner();
     recordCloneAndBlockLink(thirdReplica, 1);
 
@@ -61,6 +58,28 @@ class LateConflictReportTest {
     CloneReports.sendReport(cluster, original, otherPeer, 1, 1);
     runSeconds(2);
     cluster.getNetwork().heal();
+    startPartnerAndConverge();
+
+    assertThat(hasLoss()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void originalCatchesUpAgainIfOnlyAFirstAnswerRevealsTheClone(int cloneNumber) {
+    rebootOriginalWithoutOtherPeer();
+
+    revealCloneInFirstAnswer(cloneNumber);
+
+    assertThat(getCatchUp(original).isCaughtUp(cluster.getPlacement(KEY).partitionIndex()))
+        .isFalse();
+  }
+
+  @Test
+  void lossIsReportedIfOnlyAFirstAnswerRevealsTheClone() {
+    rebootOriginalWithoutOtherPeer();
+    erasePartner();
+
+    revealCloneInFirstAnswer(/* cloneNumber= */ 1);
     startPartnerAndConverge();
 
     assertThat(hasLoss()).isTrue();
@@ -177,6 +196,19 @@ class LateConflictReportTest {
     waitUntilPartnerIsCaughtUp();
 
     assertThat(hasLoss()).isFalse();
+  }
+
+  private void rebootOriginalWithoutOtherPeer() {
+    blockLink(otherPeer);
+    original.cutPower();
+    original.start();
+    runSeconds(20);
+  }
+
+  private void revealCloneInFirstAnswer(int cloneNumber) {
+    cluster.getNetwork().heal();
+    CloneReports.sendReport(cluster, original, otherPeer, cloneNumber, /* offset= */ 1);
+    runSeconds(2);
   }
 
   /** That sync begins late enough to be the last one from the original. */

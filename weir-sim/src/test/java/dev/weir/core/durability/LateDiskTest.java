@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A position that no peer has heard is reported by a later process on the same disk. */
 class LateDiskTest {
@@ -49,6 +50,36 @@ class LateDiskTest {
 
     assertThat(cluster.readValues(observer, "key")).isEmpty();
     assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+  }
+
+  @Test
+  @ExpectedToFail("ME-84")
+  void rollbackOfAProcessWithAFastClockIsReportedAfterAnotherReboot() {
+    DiskImage lateDisk =
+        loseWriteUnobserved(/* restartsAfterBackup= */ true, /* clockSkewMs= */ 3_600_000);
+
+    runDiskDuringReboot(lateDisk);
+
+    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+  }
+
+  @Test
+  @ExpectedToFail("ME-86")
+  void isolatedStartOfACopyDoesNotTurnARebootIntoARollback() {
+    runSeconds(10);
+    original.cutPower();
+    DiskImage ownDisk = original.getDisk().getImage().copy();
+    cluster.isolateHost(original);
+    original.start();
+    runSeconds(2);
+    original.cutPower();
+    DiskImage copiedDisk = original.getDisk().getImage().copy();
+    original.replaceDisk(ownDisk);
+    rebootBesideEmptyDisk();
+
+    runDiskDuringReboot(copiedDisk);
+
+    assertThat(listLosses()).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SameAddressCloneTest {
   private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
@@ -56,6 +57,31 @@ class SameAddressCloneTest {
     loseClone(/* erasesPartner= */ false);
 
     loseClone(/* erasesPartner= */ true, cloneNumber, /* offset= */ 2);
+
+    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+  }
+
+  @Test
+  @ExpectedToFail("ME-85")
+  void lossIsReportedIfTheWitnessStopsAfterItsSync() {
+    cluster.runFor(Duration.ofSeconds(10));
+    partner.cutPower();
+    partner.replaceDisk(new DiskImage());
+    CloneReports.sendReport(cluster, original, observer, /* cloneNumber= */ 1, /* offset= */ 1);
+    cluster.isolateHost(original);
+    cluster.isolateHost(partner);
+    partner.start();
+    cluster.runFor(Duration.ofSeconds(6)); // A sync in the first 5 s of a process is repeated.
+    cluster.getNetwork().heal();
+    cluster.isolateHost(original);
+    cluster.runFor(Duration.ofSeconds(8));
+
+    observer.crash();
+    cluster.runFor(Duration.ofSeconds(4));
+    cluster.getNetwork().heal();
+    CatchUp catchUp = partner.getNode().getRepair().getCatchUp();
+    cluster.runUntil(() -> catchUp.countPartitionsNotCaughtUp() == 0, Duration.ofSeconds(60));
+    startAndConverge(observer);
 
     assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
   }
