@@ -32,6 +32,7 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -64,8 +65,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Fits a percent-encoded key and writer, and the longest context that RESP accepts. */
   private static final int MAX_REQUEST_LINE_BYTES = Limits.MAX_VALUE_BYTES + 8 * 1024;
 
-  /** The codec's buffer, the URI and its decoded parameters. */
-  private static final int URI_COPY_COUNT = 3;
+  /** The codec's buffer, the URI or header, and the decoded parameters. */
+  private static final int HEAD_COPY_COUNT = 3;
 
   /** Fits the change feed's cursor for 2,000 nodes in {@code Last-Event-ID}. */
   private static final int MAX_HEADER_BYTES = 112 * 1024;
@@ -200,9 +201,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startRequest(ChannelHandlerContext context, HttpRequest request) {
+    long headLength = countHeadBytes(request);
     // The codec never shrinks the buffer of a long line.
-    boolean hasLargeHead = request.uri().length() > ConnectionSlots.MAX_SMALL_HEAD_BYTES;
-    isKeepAlive = HttpUtil.isKeepAlive(request) && !hasLargeHead;
+    isKeepAlive =
+        HttpUtil.isKeepAlive(request) && headLength <= ConnectionSlots.MAX_SMALL_HEAD_BYTES;
     long bodyBytes = HttpUtil.getContentLength(request, 0L);
     isRead = request.method().equals(HttpMethod.GET);
     isWrite = request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
@@ -234,7 +236,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       UnsupportedHeaders.checkRequest(request);
       checkBodySize(bodyBytes);
       if (match.access() != Access.PUBLIC) {
-        headBytes = hasLargeHead ? (long) URI_COPY_COUNT * request.uri().length() : 0;
+        headBytes = headLength > BodyBudget.GUARANTEED_BYTES ? HEAD_COPY_COUNT * headLength : 0;
         reservation.addBytes(headBytes);
         resources.slots().removeLargeHead(context.channel());
       }
@@ -242,6 +244,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       refusal = e;
     } catch (RuntimeException e) {
       refusal = reportFailure("HTTP decoding", e);
+    }
+    if (refusal != null && (bodyBytes > 0 || HttpUtil.isTransferEncodingChunked(request))) {
+      // No budget counts them while the refused body arrives.
+      head = null;
+      match = null;
     }
     if (refusal != null && bodyBytes > MAX_DISCARDED_BODY_BYTES) {
       refuseAndClose(context, refusal);
@@ -253,6 +260,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         refuseAndClose(context, refusal);
       }
     }
+  }
+
+  private static long countHeadBytes(HttpRequest request) {
+    long byteCount = request.uri().length();
+    for (Map.Entry<String, String> header : request.headers()) {
+      byteCount += header.getKey().length() + header.getValue().length();
+    }
+    return byteCount;
   }
 
   /** The authority of an absolute-form target replaces {@code Host}: RFC 9112, section 3.2.2. */
@@ -417,6 +432,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void sendReply(ChannelHandlerContext context, HttpReply reply) {
     isRouteRunning = false;
+    match = null; // An idle connection would retain its parameters.
     // A failed sequence check gives 429. After its check, any two holders can store a write.
     if ((isWrite && reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code())
         || (usesSloppyQuorum && reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())) {

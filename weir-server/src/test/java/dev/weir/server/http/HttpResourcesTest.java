@@ -217,6 +217,21 @@ class HttpResourcesTest {
     assertThat(sendRequest(openConnection(), head + "v")).contains(" 200 ");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"?context=%s HTTP/1.1", " HTTP/1.1\r\nCookie: %s"})
+  void longHeadsAreBoundedAndDisplaceNoSmallWrite(String template) {
+    String format = "PUT /data" + template + "\r\nContent-Length: 1\r\n\r\n";
+    String longHead = format.formatted("A".repeat(20_000));
+    EmbeddedChannel slowWriter = openConnection();
+    sendRequest(slowWriter, longHead);
+
+    assertThat(sendRequest(openConnection(), longHead + "v")).contains(" 429 ");
+    assertThat(sendRequest(openConnection(), format.formatted("A") + "v")).contains(" 200 ");
+
+    assertThat(sendRequest(slowWriter, "v")).contains(" 200 ");
+    assertThat(sendRequest(openConnection(), longHead + "v")).contains(" 200 ");
+  }
+
   /** The write is already decoded, and waits for the reply of the read. */
   @Test
   void runsNoPipelinedWriteAfterAPause() {
