@@ -18,6 +18,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.Version;
 import java.util.List;
 import java.util.Objects;
@@ -333,7 +334,38 @@ public final class WriteService {
         : mergeEntry(placement, entry);
   }
 
+  /**
+   * Refuses an {@code entry} whose markers may be late for a local version that it does not
+   * preserve, because its sender has not seen that version. Only repair can ask the other holders.
+   */
   private CompletableFuture<Boolean> mergeEntry(Placement placement, KeyEntry entry) {
+    if (!LateMarkers.hasMarkerBefore(entry.state(), context.stamps().getWriteTime().horizonMs())) {
+      return storeEntry(placement, entry);
+    }
+    int partitionIndex = placement.partitionIndex();
+    return context
+        .store()
+        .readMetadata(partitionIndex, List.of(entry.key()))
+        .thenCompose(
+            states ->
+                mayRemoveRestart(partitionIndex, states.get(0), entry.state())
+                    ? CompletableFuture.completedFuture(false)
+                    : storeEntry(placement, entry));
+  }
+
+  private boolean mayRemoveRestart(int partitionIndex, KeyState local, KeyState remote) {
+    return remote.lacksWritesOf(
+        LateMarkers.preserveValues(
+            local,
+            Math.max(
+                replica.getCompleteTimeMs(partitionIndex), context.stamps().getHorizonFloorMs()),
+            context.stamps().getMillis(),
+            remote,
+            LateMarkers.Source.ONLY_HOLDER,
+            context.protocol7Features().isOpen()));
+  }
+
+  private CompletableFuture<Boolean> storeEntry(Placement placement, KeyEntry entry) {
     var stored = new CompletableFuture<Boolean>();
     context
         .store()

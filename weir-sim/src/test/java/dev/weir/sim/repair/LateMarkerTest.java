@@ -7,6 +7,9 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.SyncSource;
 import dev.weir.core.replica.CopyMerger;
 import dev.weir.core.replica.ReplicaCopy;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.replica.WriteBack;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ContextToken;
@@ -511,12 +514,76 @@ class LateMarkerTest extends SingleKeyScenario {
         TIMEOUT);
   }
 
+  @Test
+  void delayedReadRepairKeepsARestartThatFollowedTheRead() {
+    storeUnfetchedOrphan();
+    cluster.getNetwork().delayFrames(first.getId(), ReplicaProtocol.READ_REPAIR.id(), 1_000);
+    for (SimulatedHost unread : List.of(second, third)) {
+      cluster
+          .getNetwork()
+          .setFrameFilter(
+              (from, to, id) ->
+                  id != RepairFixture.FETCH_MESSAGE_ID
+                      && !(id == ReplicaProtocol.READ.id() && to.equals(unread.getId())));
+      assertThat(cluster.readValues(first, KEY)).containsExactly("writer:50");
+    }
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+
+    fixture.runSeconds(3);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1", "writer:50");
+  }
+
+  @Test
+  void writeBackKeepsARestartThatFollowedTheRead() {
+    storeUnfetchedOrphan();
+    var merged = new KeyEntry(Key.of(KEY), getState(first));
+    List<ReplicaCopy> copies =
+        replicas.stream().map(it -> new ReplicaCopy(it.getId(), getState(it), 0)).toList();
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+
+    boolean isStored =
+        cluster.callNode(
+            first,
+            node ->
+                new WriteBack(node.getContext(), 1_000)
+                    .storeOnQuorum(cluster.getPlacement(KEY), merged, copies));
+    fixture.runSeconds(1);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1", "writer:50");
+    assertThat(isStored).isFalse();
+  }
+
+  @Test
+  void markerMergeKeepsARestart() {
+    storeOrphanOnFirstReplica();
+    var marker = new KeyEntry(Key.of(KEY), getState(first));
+
+    for (SimulatedHost owner : List.of(second, third)) {
+      cluster.callNode(
+          first,
+          node ->
+              node.getContext()
+                  .rpc()
+                  .call(owner.getId(), ReplicaProtocol.MERGE_MARKER, marker, 1_000));
+    }
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1", "writer:50");
+  }
+
   /** The other replicas have acknowledged sequence 1, and fetch nothing. */
   private void storeOrphanOnFirstReplica() {
+    storeUnfetchedOrphan();
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  private void storeUnfetchedOrphan() {
     DiskImage oldImage = createOrphan(fallbacks.get(0), Orphan.VALUE);
     dropMessages(RepairFixture.FETCH_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
     fixture.storeState(KEY, oldImage.getState(fixture.getPartitionIndex(KEY), Key.of(KEY)), first);
-    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
   /** Range reads and backups of release 0.4.0 merge copies as they are. */
