@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The command and a link's status repeat the node's cause, without its advice for consumers.
 
-**Test.** `CompletenessTest.refusedIncrementNamesTheCause` failed before.
+**Test.** `CompletenessTest.refusedIncrementNamesTheCause` failed before. `linkLogsTheCauseOfALossInStandby` checks the link's log.
 
 **Cost.** None.

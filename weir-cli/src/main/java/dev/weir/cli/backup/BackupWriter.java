@@ -109,11 +109,15 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
   private BackupResult writeShard(Shard shard, @Nullable Shard previous) throws IOException {
     List<PartitionFile> files = shard.listPartitions().stream().map(shard::getFile).toList();
     ParallelPass.Totals totals;
+    boolean spansUpgrade;
     try {
       awaitHints(shard);
       totals =
           pass.run(
               "backed up", files, (file, counter) -> writeUnlessIntact(file, previous, counter));
+      spansUpgrade =
+          shard.manifest().formatVersion() < BackupManifest.FORMAT_VERSION
+              && cluster.checkChangeFeedSupport();
     } catch (CursorExpiredException e) {
       throw new CommandException(
           previous == null
@@ -135,6 +139,11 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
       throw new CommandException(
           "%s can be restored, and has every write that got OK, but %s; once they are delivered, take %s"
               .formatted(shard.directory(), gap, nextBackup));
+    }
+    if (spansUpgrade) {
+      throw new CommandException(
+          "%s can be restored by this release, but the upgrade ended during the backup, so release 0.3.0 may be unable to restore it; take a full backup in a new --dir"
+              .formatted(shard.directory()));
     }
     return new BackupResult(shard.getStartTime(), totals);
   }

@@ -121,14 +121,19 @@ public class PageClient {
 
   /** Nodes of release 0.3.0 would accept a page, and remove values that it has not replaced. */
   void requireRestoreSupport() {
-    if (!hasChangeFeed) {
-      reloadLayout();
-    }
-    if (!hasChangeFeed) {
+    if (!checkChangeFeedSupport()) {
       throw new CommandException(
           "a restore needs every member on release 0.4.0 or later; finish the upgrade, whose"
               + " progress `weir status` shows, and retry");
     }
+  }
+
+  /** As {@link #hasChangeFeed}, but it asks the cluster again while that is false. */
+  boolean checkChangeFeedSupport() {
+    if (!hasChangeFeed) {
+      reloadLayout();
+    }
+    return hasChangeFeed;
   }
 
   private void reloadLayout() {

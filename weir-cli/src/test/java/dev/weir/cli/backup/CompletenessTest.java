@@ -21,7 +21,7 @@ import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +44,8 @@ class CompletenessTest {
   private static final Duration SUCCESS_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(2);
 
-  private final PrintWriter log = new PrintWriter(Writer.nullWriter());
+  private final StringWriter logText = new StringWriter();
+  private final PrintWriter log = new PrintWriter(logText);
   private final ParallelPass pass = new ParallelPass(1, log);
   private final ExecutorService linkThread = Executors.newSingleThreadExecutor();
   private FakeNode source;
@@ -383,6 +384,45 @@ class CompletenessTest {
                 .toFile());
     assertThat(manifest.path("format_version").asInt()).isEqualTo(2);
     assertThat(manifest.has("previous")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOfFormat2FailsAndStaysRestorableIfTheUpgradeEnds(boolean isResumed) {
+    source.isUpgraded = false;
+    if (isResumed) {
+      interruptBackupOfFormat2();
+      source.isUpgraded = true;
+    } else {
+      source.pageListener = () -> source.isUpgraded = true;
+    }
+    var writer = new BackupWriter(new PageClient(source.createClient()), pass);
+
+    assertThatThrownBy(() -> writer.writeBackup(directory, ALL_SLOTS, isResumed, null))
+        .hasMessageContaining("release 0.3.0 may be unable to restore it");
+
+    assertThat(new BackupReader(directory, ALL_SLOTS).verifyFiles(pass).totals().partitionCount())
+        .isEqualTo(1);
+  }
+
+  private void interruptBackupOfFormat2() {
+    var writer = new BackupWriter(new PageClient(source.createClient()), pass);
+    source.errorStatus = 401;
+    assertThatThrownBy(() -> writer.writeBackup(directory, ALL_SLOTS, false, null))
+        .hasMessageContaining("--resume");
+    source.errorStatus = 0;
+  }
+
+  @Test
+  void linkLogsTheCauseOfALossInStandby() {
+    startLink(target.createSeeds());
+
+    target.lossCount = 1;
+
+    assertComplete();
+    assertThat(logText.toString())
+        .contains("the standby may have lost data", "node n2 has lost a write")
+        .doesNotContain("retain", "START");
   }
 
   /** Each request takes longer than the link's timeout, and the node runs it all the same. */
