@@ -4,6 +4,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.migration.Format1Replay;
 import dev.weir.core.migration.Format1Settings;
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
@@ -504,6 +505,10 @@ final class Recovery {
           index.errors.decideWrite(logged.key(), current, delta, Origin.CLIENT, 0);
       if (decision.loggedDelta() != null) {
         index.replaceState(logged.key(), current, decision.state());
+        return;
+      }
+      // The lost commit may have held its refusal. If it was a repair, the catch-up repeats it.
+      if (refusals.hasLostCommit() && decision.result().status() == ApplyResult.Status.SUPERSEDED) {
         return;
       }
     }

@@ -16,17 +16,38 @@ import java.util.Set;
  */
 final class RefusalScan {
   private final LongSet refusedAddresses = new LongOpenHashSet();
+  private long nextSequence = Long.MAX_VALUE;
+  private boolean hasLostCommit;
 
   /** Reads all intact frames from the position of {@code reader} to the end of its segment. */
   void scanSegment(SegmentReader reader) throws IOException {
-    while (reader.skipToIntactFrame(RecordFormat::isPayloadPrefix) || reader.nextCommit()) {
-      for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
-        Frame frame = RecordFormat.decodeFrame(payload);
-        if (frame.type() == RecordFormat.REFUSAL) {
-          refusedAddresses.add(frame.body().getLong());
-        }
+    scanFramesAfterDamage(reader);
+    while (reader.nextCommit()) {
+      hasLostCommit |= reader.getCommitSequence() > nextSequence;
+      scanFrames(reader);
+      nextSequence = reader.getCommitSequence() + (reader.isCommitComplete() ? 1 : 0);
+      scanFramesAfterDamage(reader);
+    }
+  }
+
+  private void scanFramesAfterDamage(SegmentReader reader) throws IOException {
+    while (reader.skipToIntactFrame(RecordFormat::isPayloadPrefix)) {
+      scanFrames(reader);
+    }
+  }
+
+  private void scanFrames(SegmentReader reader) throws IOException {
+    for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
+      Frame frame = RecordFormat.decodeFrame(payload);
+      if (frame.type() == RecordFormat.REFUSAL) {
+        refusedAddresses.add(frame.body().getLong());
       }
     }
+  }
+
+  /** Returns whether refusals may be missing. A replay of the same commits then reports a loss. */
+  boolean hasLostCommit() {
+    return hasLostCommit;
   }
 
   List<Long> listRefusedAddresses(Set<Integer> segmentIds) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
@@ -45,16 +46,22 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CorruptionTest extends StoreTestBase {
   private record ValuePosition(Path file, int offset) {}
 
+  private long refusedAddress;
+
   /** Finds the stored value of a key that {@link #createFirstPut} wrote. */
   private ValuePosition findValue(int keyNumber) throws IOException {
-    String value = new String(createFirstPut(keyNumber).versions().get(0).value(), ISO_8859_1);
+    return findLoggedText(
+        new String(createFirstPut(keyNumber).versions().get(0).value(), ISO_8859_1));
+  }
+
+  private ValuePosition findLoggedText(String value) throws IOException {
     for (Path file : fixture.listSegments(".log")) {
       int offset = Files.readString(file, ISO_8859_1).indexOf(value);
       if (offset >= 0) {
         return new ValuePosition(file, offset);
       }
     }
-    throw new AssertionError("no segment holds the value: keyNumber=" + keyNumber);
+    throw new IllegalStateException("no log segment holds the text: length=" + value.length());
   }
 
   private void corruptValue(int keyNumber) throws IOException {
@@ -111,6 +118,73 @@ class CorruptionTest extends StoreTestBase {
       fixture.verifyKeys(0, 5, number -> number == 2 ? KeyState.EMPTY : createFirstPut(number));
       fixture.writeCheckpoint(); // The next start replays nothing, and must still report the loss.
     }
+  }
+
+  @Test
+  void refusedWriteRemovesNoSiblingIfItsRefusalIsCorrupt() throws IOException {
+    KeyState expected = logRefusedDelete(/* isRepairedDuringLookup= */ false);
+    fixture.apply(getKey(1), createFirstPut(1));
+
+    corruptRefusalAndRestart();
+
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST-51: the replay cannot tell that commit from a torn tail",
+      withExceptions = AssertionError.class)
+  void refusedWriteRemovesNoSiblingIfItsRefusalIsCorruptInTheLastCommit() throws IOException {
+    KeyState expected = logRefusedDelete(/* isRepairedDuringLookup= */ false);
+
+    corruptRefusalAndRestart();
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ST-51: the replay accepts the write, which precedes the repair in the log",
+      withExceptions = AssertionError.class)
+  void refusedWriteRemovesNoSiblingIfItsRefusalIsCorruptAndFollowsARepair() throws IOException {
+    KeyState expected = logRefusedDelete(/* isRepairedDuringLookup= */ true);
+    fixture.apply(getKey(1), createFirstPut(1));
+
+    corruptRefusalAndRestart();
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
+  }
+
+  /** Returns the key's state: a higher sequence, and a sibling that the delete's context covers. */
+  private KeyState logRefusedDelete(boolean isRepairedDuringLookup) throws IOException {
+    KeyState sibling = Writes.createPut("other", 1);
+    KeyState higher = Writes.createPut("writer", 2);
+    KeyState delete =
+        Writes.createDelete(Writes.createDot("writer", 1), Writes.START_MS, sibling.vector());
+    fixture.apply(KEY, sibling);
+    if (!isRepairedDuringLookup) {
+      fixture.apply(KEY, higher);
+    }
+    emptyCaches();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    var result = fixture.startApply(0, KEY, delete, Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(1);
+    refusedAddress = fixture.loop.get(fixture.store.clientWrites::listUnmergedAddresses).get(0);
+    if (isRepairedDuringLookup) {
+      fixture.loop.await(fixture.startApply(0, KEY, higher, Origin.REPAIR));
+    }
+    release.complete(null);
+    assertThat(fixture.loop.await(result).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
+    return sibling.merge(higher);
+  }
+
+  private void corruptRefusalAndRestart() throws IOException {
+    ByteBuffer payload = ByteBuffer.allocate(13).put(RecordFormat.REFUSAL).putInt(0);
+    String refusal = new String(payload.putLong(refusedAddress).array(), ISO_8859_1);
+    ValuePosition position = findLoggedText(refusal);
+    flipBit(position.file(), position.offset() + 10);
+    fixture.restart();
   }
 
   @Test
