@@ -58,3 +58,11 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - One tester only read the fixes for the rollbacks of [BK-36](bugs/BK-36.md) and [BK-69](bugs/BK-69.md), and for [BK-71](bugs/BK-71.md). A probe that misses one replica of a page just before a rollback of all disks may not expire.
 - By reading, a marker that was written during its backup ([BK-57](bugs/BK-57.md)) also has no copy time if an expired successor was collected, or if another cluster's write replaced its version.
 - By reading, `SourceCheck` ([ME-77](bugs/ME-77.md)) misses a source that has resumed a memory snapshot, since that keeps its lineage.
+- On saturated cores, 7 reads got `UNAVAILABLE`, and the 3 printed ones went to a node 1 to 2 s after it had joined. They ended together after 1.3 to 1.9 s with a timeout of 1.5 s, which shows a late event loop. Without CPU time, all 10,000 reads of `StartupTest.addedNodeAnswersEveryReadFromItsFirstRing` succeed. What delayed the loop was not traced.
+- With extreme storage settings, two clusters took 47 and 53 s to become `HEALTHY` after random faults.
+- With `request.timeout_ms=150` and an admission limit of 48, a cluster stayed at `WRITES_FAILING` and `READS_FAILING` after its faults. It had no control.
+- A standby with three nodes of 0.4.0 and one of 0.4.1 still had `COPIES_MISSING` 70 s after a disk loss, once, on a busy host. Its catch-ups counted up to 7,159 keys for about 780 stored ones.
+- While a node was down, `node remove` of another planned a transfer to it. `TRANSFER_STALLED` did not name the dead target as the cause.
+- `weir status` showed two healthy new nodes as `failing` for up to 3 s after `host add`.
+- The `weir backup` of 0.3.0 fails with a decode error on an upgraded cluster, as on 0.4.0, and advises a `--resume` that fails too. It is not promised to work.
+- The last two testers ran no memory snapshots, wall-clock steps, backups of a standby, links with `--slots`, or the runbook's procedures for slow and full disks, moved nodes and a lost metadata quorum.

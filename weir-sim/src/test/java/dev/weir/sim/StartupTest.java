@@ -10,6 +10,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,30 @@ class StartupTest {
     Response<WriteOutcome> write = cluster.submitWrite(unjoined, KEY, "a");
     cluster.runFor(Duration.ofMillis(1));
     assertThat(write.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  /** Simulated nodes take no CPU time. The transfers change the ring during the reads. */
+  @Test
+  void addedNodeAnswersEveryReadFromItsFirstRing() {
+    List<String> keys = IntStream.range(0, 20).mapToObj(i -> KEY + i).toList();
+    keys.forEach(key -> cluster.writeValue(host, key, "a"));
+    SimulatedHost added = cluster.addHost();
+    cluster.runFor(Duration.ofSeconds(1));
+    var addition =
+        cluster.submitCall(
+            host, node -> node.getOperations().addNodes(List.of(added.getId()), false));
+    cluster.runUntil(() -> added.getView() != null, Duration.ofSeconds(10));
+
+    List<Response<ReadResult>> reads = new ArrayList<>();
+    for (int round = 0; round < 500; round++) {
+      keys.forEach(key -> reads.add(cluster.submitRead(added, key, false)));
+      cluster.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(addition).isCompleted();
+    for (Response<ReadResult> read : reads) {
+      assertThat(cluster.waitForResponse(read).getResult().siblings()).hasSize(1);
+    }
   }
 
   private void delayRequests(int messageId) {
