@@ -2,6 +2,7 @@ package dev.weir.core.durability;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.clock.StampClock;
+import dev.weir.core.durability.PositionRegistry.NameHistory;
 import dev.weir.core.durability.SourceCheck.Link;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
@@ -94,6 +95,9 @@ public final class CatchUp {
 
     /** The links that were silent at each source's last sync, until a {@link SourceCheck}. */
     final Set<Link> uncheckedLinks = new LinkedHashSet<>();
+
+    /** What each witness had recorded at its last sync, in case it stops before the check. */
+    final Map<Link, NameHistory> savedHistories = new HashMap<>();
 
     boolean isCheckRunning;
     int failureCount;
@@ -456,7 +460,11 @@ public final class CatchUp {
         });
     Optional<Link> uncheckedLink =
         attempt.uncheckedLinks.stream()
-            .filter(link -> !sources.contains(link.source()) && sourceCheck.canCheck(link))
+            .filter(link -> !sources.contains(link.source()))
+            .filter(
+                link ->
+                    sourceCheck.canCheck(
+                        link, sources.isEmpty() && attempt.savedHistories.containsKey(link)))
             .findFirst();
     uncheckedLink.ifPresent(link -> startCheck(partitionIndex, link, attempt));
     if (sources.isEmpty() && uncheckedLink.isEmpty()) {
@@ -589,12 +597,28 @@ public final class CatchUp {
               }
               return lossRecords
                   .exchangeRecords(partitionIndex, source)
+                  .thenCompose(exchanged -> saveHistory(partitionIndex, source, attempt))
                   .thenApply(
-                      exchanged -> {
+                      saved -> {
                         attempt.syncStartTimesNanos.put(source, result.startNanos());
                         return 0L;
                       });
             });
+  }
+
+  /** Saves what {@code witness} has recorded of the third replica, if that may lack its answer. */
+  private CompletableFuture<Void> saveHistory(int partitionIndex, NodeId witness, Attempt attempt) {
+    return CompletableFuture.allOf(
+        context.getOtherReplicas(partitionIndex).stream()
+            .filter(replica -> !replica.equals(witness) && isRestoringFrom(partitionIndex, replica))
+            .map(replica -> new Link(replica, witness))
+            .filter(sourceCheck::mayNeedCheck)
+            .map(
+                link ->
+                    sourceCheck
+                        .fetchHistory(link)
+                        .thenAccept(history -> attempt.savedHistories.put(link, history)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private boolean isRestoringFrom(int partitionIndex, NodeId source) {
@@ -627,7 +651,7 @@ public final class CatchUp {
     Futures.handleOutcome(
         loop,
         sourceCheck
-            .checkLink(partitionIndex, link)
+            .checkLink(partitionIndex, link, attempt.savedHistories.get(link))
             .whenComplete((isLost, failure) -> attempt.isCheckRunning = false),
         isLost -> {
           attempt.uncheckedLinks.remove(link);

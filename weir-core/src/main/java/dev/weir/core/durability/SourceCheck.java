@@ -10,6 +10,7 @@ import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the source of a catch-up whose copy is lost, although it has not heard so. A witness, which
@@ -78,17 +79,37 @@ final class SourceCheck {
   }
 
   /** No catch-up waits for a link that this node cannot check. */
-  boolean canCheck(Link link) {
+  boolean canCheck(Link link, boolean hasSavedHistory) {
     return context.protocol7Features().isOpen()
         && diskCheck.hasLeaseFrom(link.source())
-        && diskCheck.hasLeaseFrom(link.witness());
+        && (hasSavedHistory || diskCheck.hasLeaseFrom(link.witness()));
   }
 
-  /** Completes with whether the witness shows that the source's copy is lost. */
-  CompletableFuture<Boolean> checkLink(int partitionIndex, Link link) {
+  /** Returns whether the source of {@code link} may not have heard from its witness. */
+  boolean mayNeedCheck(Link link) {
+    return context.protocol7Features().isOpen()
+        && (!diskCheck.hasLeaseFrom(link.source())
+            || diskCheck.listSilentPeersOf(link.source()).contains(link.witness()));
+  }
+
+  CompletableFuture<NameHistory> fetchHistory(Link link) {
     return context
         .rpc()
-        .call(link.witness(), GET_HISTORY, new HistoryRequest(link.source()), CALL_TIMEOUT_MS)
+        .call(link.witness(), GET_HISTORY, new HistoryRequest(link.source()), CALL_TIMEOUT_MS);
+  }
+
+  /**
+   * Completes with whether the witness shows that the source's copy is lost.
+   *
+   * @param savedHistory an earlier result of {@link #fetchHistory}, used if the witness is silent
+   */
+  CompletableFuture<Boolean> checkLink(
+      int partitionIndex, Link link, @Nullable NameHistory savedHistory) {
+    CompletableFuture<NameHistory> latestHistory =
+        savedHistory == null || diskCheck.hasLeaseFrom(link.witness())
+            ? fetchHistory(link)
+            : completedFuture(savedHistory);
+    return latestHistory
         .thenCompose(
             history ->
                 context

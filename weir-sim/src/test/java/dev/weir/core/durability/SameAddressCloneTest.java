@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SameAddressCloneTest {
   private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
@@ -62,7 +61,6 @@ class SameAddressCloneTest {
   }
 
   @Test
-  @ExpectedToFail("ME-85")
   void lossIsReportedIfTheWitnessStopsAfterItsSync() {
     cluster.runFor(Duration.ofSeconds(10));
     partner.cutPower();
