@@ -34,6 +34,9 @@ Three of 9,000 seeds on a3569f6e reached a lag that the oracle did not derive. I
 | 9202120 | 17 s, which a new node took from a resumed pair | The same |
 | 9203971 | About 10 s, on an unacknowledged delete that returned with an old disk | The delete passed for an earlier write, and the value was preserved. No answer was wrong. |
 
+Seed 1200001486 on f1333747 was one more. An erased node took a lag of 13.5 s from a rebooted one, and the two acknowledged a delete with a period of 5 s. The oracle derived 7.4 s from the erased disk's downtime.
+`ClockHistory` now treats such a node as a new one, and derives 13.7 s.
+
 **A late retry.** After the period, a retry and the first write of a restarted writer with the same sequence and value are the same request, and meet the same state. 0.4.0 answered `OK` during an outage, and hid both.
 That hides an acknowledged value in the second history. A refusal by the replicas that still hold the first attempt was rejected by reasoning: it refuses that writer until the outage ends, and a fallback would store the request anyway.
 

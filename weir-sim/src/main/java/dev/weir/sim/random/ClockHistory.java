@@ -61,7 +61,10 @@ final class ClockHistory {
 
   private final Map<SimulatedHost, Long> previousSkewsMs = new LinkedHashMap<>();
 
-  /** For each new host that has reached no member yet, the largest lag that it may have adopted. */
+  /**
+   * For each new or erased host that has reached no member yet, the largest lag that it may have
+   * adopted.
+   */
   private final Map<SimulatedHost, Long> adoptedLagNanos = new LinkedHashMap<>();
 
   private final Set<SimulatedHost> knownHosts;
@@ -96,7 +99,7 @@ final class ClockHistory {
   void recordState() {
     List<SimulatedHost> hosts = cluster.getHosts();
     hosts.stream()
-        .filter(host -> !knownHosts.contains(host))
+        .filter(host -> !knownHosts.contains(host) || hasLostInterruptedClock(host))
         .forEach(host -> adoptedLagNanos.putIfAbsent(host, 0L));
     cluster.getHostsAndClones().stream()
         .filter(host -> host.isRunning() && (knownHosts.add(host) || !hosts.contains(host)))
@@ -133,6 +136,13 @@ final class ClockHistory {
     openIntervals.forEach(this::recordAllClockFaults);
   }
 
+  /** Such a host takes a peer's stamp clock at its start, however short its own downtime was. */
+  private boolean hasLostInterruptedClock(SimulatedHost host) {
+    return !host.isRunning()
+        && stopEndNanos.getOrDefault(host, -1L) >= 0
+        && host.getDisk().getImage().getBlobNames().isEmpty();
+  }
+
   private void recordAmbiguity(SimulatedHost host) {
     boolean hasStepped = host.getClockSkewMs() > previousSkewsMs.getOrDefault(host, 0L);
     previousSkewsMs.put(host, host.getClockSkewMs());
@@ -158,8 +168,7 @@ final class ClockHistory {
         downtimeNanos.put(host, getDowntimeNanos(member));
       }
       stopEndNanos.merge(host, stopEndNanos.getOrDefault(member, -1L), Math::min);
-      downtimeNanos.computeIfPresent(
-          host, (key, nanos) -> Math.min(nanos, getDowntimeNanos(member)));
+      downtimeNanos.computeIfPresent(host, (key, nanos) -> Math.min(nanos, getMaxLagNanos(member)));
     }
   }
 
