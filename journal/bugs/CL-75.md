@@ -21,12 +21,23 @@ A fixed limit of 5 s on the wait was not chosen, since it would fail bulk loader
 
 **Cost.** Two clock readings for each write that has waited. Not measured.
 
+## Writes in the proxy's client
+
+A write that the proxy had passed to its client was still sent after the pause, if `proxy.timeout_ms` exceeded that pause.
+
+**Fix.** The client sends no write of a proxy that started before a pause of 5 s. It compares the write's start with the middle of the pause, since neither end is known exactly.
+The default timeout has ended such a write anyway, so nothing changes with it.
+
+**Tests.** `ProxyTest.sendsNoWriteThatWaitedInItsClientDuringAPause` was expected to fail, and passes.
+On real processes, 16 gateways pipelined 100 writes each, with `proxy.timeout_ms=20000` and four pauses of 7 s. Without the fix, 480, 870, 33 and 199 of 1,600 unanswered writes ran after the pause. With it, none did.
+
+**Cost.** One comparison for each write of a proxy. A forward step of the wall clock by 5 s or more can fail a write that has waited for half as long.
+
 ## What remains
 
-A write that the proxy has passed to its client is still sent after a pause that is shorter than the grace period, although its connection is closed.
-One in a send queue also needs a `proxy.timeout_ms` above the pause, or a suspension of the host, which stops that timeout's clock. By reading, one that was already encoded needs neither.
+A write that was already encoded is still sent after a pause that is shorter than the grace period, although its connection is closed. By reading, so is a queued one after a suspension of the host, which stops the monotonic clock.
 Its key still remembers what replaced it, so this is a late write with an unknown outcome, and not CL-71's loss.
-`ProxyTest.sendsNoWriteThatWaitedInItsClientDuringAPause` is expected to fail.
+`PausedClientTest.sendsNoEncodedWriteOfAProxyAfterAPause` is expected to fail.
 
-No change was tried. A check in the client would miss the encoded writes, since the pause can follow it ([CL-71](CL-71.md)).
-Only the nodes can stop those, with a heartbeat timeout of 5 s for proxies. That timeout is also the limit on a write's wait which was rejected above.
+No check in the client can stop the encoded writes, since the pause can follow it ([CL-71](CL-71.md)).
+Only the nodes can, with a heartbeat timeout of 5 s for proxies. That needs a new handshake field, and was not built.

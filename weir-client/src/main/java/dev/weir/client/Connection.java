@@ -14,7 +14,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -271,9 +270,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false; // After a pause, input can precede the tick that fails the operation.
     }
     if (operation.command instanceof WriteCommand write
-        && mayBeTooOld(
-            Objects.requireNonNullElse(write.options().receivedNanos, operation.startNanos),
-            nowNanos)) {
+        && isStaleWrite(write.options().receivedNanos, operation.startNanos, nowNanos)) {
       dispatcher.refuseUnsent(
           operation,
           new RefusedException(
@@ -300,6 +297,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
             : Urgency.IMMEDIATE,
         nowNanos);
     return true;
+  }
+
+  /** Only a proxy's write has {@code receivedNanos}. A long pause has closed its connection. */
+  private boolean isStaleWrite(@Nullable Long receivedNanos, long startNanos, long nowNanos) {
+    return receivedNanos == null
+        ? mayBeTooOld(startNanos, nowNanos)
+        : mayBeTooOld(receivedNanos, nowNanos)
+            || dispatcher.hadLongPauseAfter(startNanos, nowNanos);
   }
 
   /**

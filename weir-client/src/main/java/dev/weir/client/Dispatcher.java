@@ -56,6 +56,9 @@ final class Dispatcher {
   /** The shortest heartbeat timeout of any handshake. It can be below the operations' timeout. */
   long maxWriteAgeNanos = Long.MAX_VALUE;
 
+  /** The middle of the latest pause of {@link Heartbeats#MAX_PROXY_PAUSE_MS}, or null. */
+  private @Nullable Long longPauseNanos;
+
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
   final HedgePolicy hedgePolicy = new HedgePolicy();
@@ -152,7 +155,17 @@ final class Dispatcher {
     }
   }
 
+  /** Returns whether {@code startNanos} precedes a pause that closes a proxy's connections. */
+  boolean hadLongPauseAfter(long startNanos, long nowNanos) {
+    detectPause(nowNanos);
+    return longPauseNanos != null && longPauseNanos - startNanos > 0;
+  }
+
   private void handlePause(long pauseNanos, long nowNanos) {
+    if (pauseNanos >= TimeUnit.MILLISECONDS.toNanos(Heartbeats.MAX_PROXY_PAUSE_MS)) {
+      // An operation can start after the last reading before the pause, or before the next one.
+      longPauseNanos = nowNanos - pauseNanos / 2;
+    }
     if (pauseNanos >= maxWriteAgeNanos / Heartbeats.COUNT_PER_TIMEOUT) {
       for (Node node : router.getNodes()) {
         Connection connection = node.getConnection();

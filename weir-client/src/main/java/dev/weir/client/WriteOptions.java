@@ -126,7 +126,7 @@ public final class WriteOptions {
   /**
    * Returns a copy whose age counts from {@code newReceivedNanos}, the {@link System#nanoTime} at
    * which a proxy received the request. No write is sent that is older than the cluster's {@code
-   * tombstone.grace_ms}. The timeout does not change.
+   * tombstone.grace_ms}, or that was queued during a pause of 5 s. The timeout does not change.
    */
   public WriteOptions withReceivedNanos(long newReceivedNanos) {
     return new WriteOptions(

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
 import java.util.List;
@@ -203,6 +204,31 @@ class PausedClientTest extends ClientTestBase {
           System.currentTimeMillis() - wallPauseMs,
           System.nanoTime() - MILLISECONDS.toNanos(monotonicPauseMs));
     }
+  }
+
+  /** The pause follows the task that encodes the write, and precedes the flush. */
+  @Test
+  @ExpectedToFail("CL-75: only a node can stop a write that a proxy has encoded before its pause")
+  void sendsNoEncodedWriteOfAProxyAfterAPause() {
+    connectClient(builder -> builder.eventLoopThreadCount(1).timeout(Duration.ofMinutes(1)));
+    Runnable pause =
+        () ->
+            new CompletableFuture<Void>()
+                .completeOnTimeout(null, Heartbeats.MAX_PROXY_PAUSE_MS, MILLISECONDS)
+                .join();
+
+    CompletableFuture.supplyAsync(
+            () -> {
+              var options = WriteOptions.NONE.withReceivedNanos(System.nanoTime());
+              CompletableFuture<WriteOutcome> write = client.put(key, VALUE, options);
+              client.eventLoops.execute(pause);
+              return write.handle((outcome, failure) -> outcome);
+            },
+            client.eventLoops)
+        .join()
+        .join();
+
+    assertThat(getAllCommands()).isEmpty();
   }
 
   /** After the pause, the event loop reads the handshake's replies before it runs its timer. */

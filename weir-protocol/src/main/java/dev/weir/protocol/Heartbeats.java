@@ -14,5 +14,8 @@ public final class Heartbeats {
   /** An idle client sends this many {@code PING}s within the timeout. */
   public static final int COUNT_PER_TIMEOUT = 5;
 
+  /** A proxy runs no request that has waited during a pause of the lowest grace period. */
+  public static final long MAX_PROXY_PAUSE_MS = 5_000;
+
   private Heartbeats() {}
 }

@@ -53,7 +53,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A proxy in front of three nodes, all in this process. */
@@ -292,7 +291,6 @@ class ProxyTest {
 
   /** The write waits in the proxy's client, whose timeout exceeds the pause. */
   @Test
-  @ExpectedToFail("CL-75: a proxy cannot withdraw a write that it has passed to its client")
   void sendsNoWriteThatWaitedInItsClientDuringAPause() throws IOException {
     Duration timeout = Duration.ofMinutes(1);
     WeirClient client =
