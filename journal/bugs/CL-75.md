@@ -29,13 +29,14 @@ A write that the proxy had passed to its client was still sent after the pause, 
 The default timeout has ended such a write anyway, so nothing changes with it.
 
 **Tests.** `ProxyTest.sendsNoWriteThatWaitedInItsClientDuringAPause` was expected to fail, and passes.
-On real processes, 16 gateways pipelined 100 writes each, with `proxy.timeout_ms=20000` and four pauses of 7 s. Without the fix, 480, 870, 33 and 199 of 1,600 unanswered writes ran after the pause. With it, none did.
+On real processes, 16 gateways pipelined 100 writes each, with `proxy.timeout_ms=20000` and four pauses of 7 s. Without the fix, 480, 870, 33 and 199 of 1,600 unanswered writes ran after the pause. With a prototype, none did. With the final code, 0, 0, 1,024 and 0 did.
+Those 1,024 were not traced. Each pause was aimed at a running client thread, and one iteration of its loop reads the clock once for all the writes that it encodes.
 
 **Cost.** One comparison for each write of a proxy. A forward step of the wall clock by 5 s or more can fail a write that has waited for half as long.
 
 ## What remains
 
-A write that was already encoded is still sent after a pause that is shorter than the grace period, although its connection is closed. By reading, so is a queued one after a suspension of the host, which stops the monotonic clock.
+A write that is encoded before the client's next clock reading is still sent after a pause that is shorter than the grace period, although its connection is closed. By reading, so is a queued one after a suspension of the host, which stops the monotonic clock.
 Its key still remembers what replaced it, so this is a late write with an unknown outcome, and not CL-71's loss.
 `PausedClientTest.sendsNoEncodedWriteOfAProxyAfterAPause` is expected to fail.
 
