@@ -37,6 +37,11 @@ A page of keys with one write each still takes one task. `ReplacedOriginals.pres
 - 4,096 entries came from a wrong estimate of 0.5 µs for each: the first task still took 8 to 16 ms.
 - With only the background tasks, the whole check had 45.7 and 50.5 ms in the fault on that host, and 0.4.0 had 51.1 ms.
 
+The first version queued all tasks of a page at once, ahead of repair's next step. The independent tester of the feed fixes (a model) found that four consumers then delayed a replaced disk's catch-up from 4 s to 21 and 30 s.
+A page now queues one task at a time. That tester's script took 5.6 and 4.3 s with it, against 5.4 s before the fix and over 12 s with the first version, at a load average of 140.
+`ChangeFeedTest.repairDoesNotWaitForTheMergeOfAPageOfWideKeys` failed with the first version.
+
 **Tests.** `ChangeFeedTest.writeDoesNotWaitForTheMergeOfAPageOfWideKeys` and `pageOfWideKeysFailsAtItsDeadlineIfBackgroundWorkStarves` failed with an unlimited task size. `resp_pipelines_miss_latency_limit.py` runs the whole check.
 
 **Cost.** A page of such keys takes longer: a consumer that pauses 50 ms between pages gets 10% fewer than before, and 30% fewer than on 0.4.0. It gets `UNAVAILABLE` from a node whose background work is over a timeout behind.
+Under saturating writes, the first version delivered 125 and 384 entries of keys with 60 siblings, against 821 and 909 before the fix (1 run each).

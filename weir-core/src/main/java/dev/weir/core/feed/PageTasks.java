@@ -41,8 +41,9 @@ final class PageTasks {
   }
 
   /**
-   * Runs the steps in order: the first task at once, and the others as background work. No task
-   * starts after a failure, or after the deadline of {@code scope}.
+   * Runs the steps in order: the first task at once, and the others as background work. That queues
+   * one at a time, because repair shares the queue. No task starts after a failure, or after the
+   * deadline of {@code scope}.
    */
   CompletableFuture<Void> runSteps(NodeCalls.Scope scope) {
     tasks.get(0).forEach(Runnable::run);
@@ -51,21 +52,20 @@ final class PageTasks {
     }
     EventLoop loop = scope.context().loop();
     var result = new CompletableFuture<Void>();
+    CompletableFuture<Void> lastTask = CompletableFuture.completedFuture(null);
     for (List<Runnable> steps : tasks.subList(1, tasks.size())) {
-      CompletableFuture.runAsync(
+      lastTask =
+          lastTask.thenRunAsync(
               () -> {
                 if (!result.isDone()) {
                   steps.forEach(Runnable::run);
                 }
               },
-              loop::executeBackground)
-          .exceptionally(
-              failure -> {
-                result.completeExceptionally(failure);
-                return null;
-              });
+              loop::executeBackground);
     }
-    loop.executeBackground(() -> result.complete(null));
+    lastTask.handle(
+        (unused, failure) ->
+            failure == null ? result.complete(null) : result.completeExceptionally(failure));
     Cancellable timer =
         loop.schedule(
             Math.max(0, scope.deadlineNanos() - loop.getNanos()),

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -694,6 +695,18 @@ class ChangeFeedTest {
 
     assertThat(page.isDone()).isFalse();
     assertThat(cluster.waitForResponse(page).getResult().entries()).hasSize(20);
+  }
+
+  @Test
+  void repairDoesNotWaitForTheMergeOfAPageOfWideKeys() {
+    Duration passDuration = Duration.ofMillis(4);
+    submitReadOfWideKeys(passDuration);
+    var repairStep = new CompletableFuture<Void>();
+
+    coordinator.getLoop().executeBackground(() -> repairStep.complete(null));
+    cluster.runFor(passDuration.multipliedBy(5));
+
+    assertThat(repairStep).isDone();
   }
 
   @Test
