@@ -163,3 +163,14 @@ A fixer of backups (a model), who wrote neither, reviewed these by reading.
 | `FeedConsumer` | Stricter. It only adds a condition to the recording of an excuse, and only for a clone. The previous cursor is passed before it is replaced. |
 | `restore_misorders_backups_around_clock_step.py` | Stricter. Each order has a case with and without `--link`, and the comparison is unchanged. The two cases in order must now pass. |
 | `RestartedWriterTest.restartAfterBackwardStepAndRollback…` | Stricter. It keeps the earlier rollback and its assertion, and adds two lengths. |
+
+## The last changes of 0.4.1
+
+Independent testers (models) read each change, and ran no mutation.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `changes_cursor_skips_unread_terminal_output.py` | It accepts the refusal of [FE-27](bugs/FE-27.md) if no cursor was saved. | It still fails on the old bug. |
+| `FakeNode` | Its confirmation extends the requested cursor, and it can report clocks. | At least as strict |
+| `backup_resumed_after_rollback.py` | It no longer accepts a refusal. | Stricter |
+| The test of [BK-78](bugs/BK-78.md) | It has six cases. | Stricter |
