@@ -15,7 +15,7 @@ import sys
 import time
 
 from lib.cluster import Cluster, delete_evidence
-from lib.feed_support import Consumer, get_slot, require_health, require_writes, wait_for_watermark
+from lib.feed_support import Consumer, require_health, require_writes, wait_for_watermark
 from lib.harness import (
     IS_CONTROL,
     LAUNCHER,
@@ -26,7 +26,6 @@ from lib.harness import (
     read_keys,
     require_precondition,
     run_main,
-    wait_until,
 )
 from lib.volumes import enter_mount_namespace
 
