@@ -174,3 +174,19 @@ Independent testers (models) read each change, and ran no mutation.
 | `FakeNode` | Its confirmation extends the requested cursor, and it can report clocks. | At least as strict |
 | `backup_resumed_after_rollback.py` | It no longer accepts a refusal. | Stricter |
 | The test of [BK-78](bugs/BK-78.md) | It has six cases. | Stricter |
+
+## Commits 50b778e2 and d7b2a939
+
+The independent tester of that fix of [ST-33](bugs/ST-33.md) (a model) reviewed its changed check by reading.
+
+| Check | Verdict |
+|---|---|
+| `SkippedWriteTest.lastCopyOfAHintedWriteReturnsWhileALossIsUnacknowledged` | Stricter on the detection and the fence, but weaker on the hold of the watermarks. Its replacement covered no fallback, reboot or period before the loss record. |
+
+A fixer (a model) confirmed that the test passes without the hold, and added those cases to `SkippedWriteTest`. No one else has reviewed them.
+
+| Test | Covers | Fails |
+|---|---|---|
+| `lastCopyOfAHintedWriteReturnsWithoutALossRecordOfItsPartition` | A merged write on a replica and on a fallback, across a reboot | Without the hold, in both cases |
+| `skippedWritesStopAllWatermarksUntilTheyAreMerged` | Now also a fallback and a reboot | Without the hold, in both cases |
+| `skippedWritesStopAllWatermarksUntilTheNodeIsCaughtUp` | A rebooted fallback before any loss record | Without the hold, and if it starts only with a record |

@@ -66,3 +66,8 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - `weir status` showed two healthy new nodes as `failing` for up to 3 s after `host add`.
 - The `weir backup` of 0.3.0 fails with a decode error on an upgraded cluster, as on 0.4.0, and advises a `--resume` that fails too. It is not promised to work.
 - The last two testers ran no memory snapshots, wall-clock steps, backups of a standby, links with `--slots`, or the runbook's procedures for slow and full disks, moved nodes and a lost metadata quorum.
+- By reading, `recordLostPartner` ([ST-33](bugs/ST-33.md)) omits the partitions of which both nodes are replicas, and a catch-up under an exclusion omits that partner. Their `HINTED` writes may get no loss record. One run did not reach the exclusion.
+- By reading, `lostPartners` is not saved, so a restart directly after an acknowledgement may raise that `DATA_LOSS` again.
+- By reading, `checkEarlierReleases` takes a rebooted partner whose disk probe fails for lost. A full disk may cause that.
+- The cause of [ST-52](bugs/ST-52.md) held for any node without partitions, such as one restored for a full or failing disk. The fix applies to those too, but was run only with a leaving node.
+- Skipped writes were not tried with large values, a replica's full disk on real processes, a backfill beside a dead replica, discarded unsynced writes, or continuous load with a history checker.

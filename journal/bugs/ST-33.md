@@ -95,6 +95,7 @@ The partner had confirmed the node, because only the watermark counted its skipp
 
 All 4 cases of `SkippedHintTest`, `SkippedWriteTest.lastCopyOfAHintedWriteReturnsAfterTheWatermarkHasPassedIt` and both cases of `nodeWithSkippedWritesIsNotFencedBeforeTheAcknowledgement` failed before. `fence_ends_hold_for_skipped_writes.py --long-stop` passed (1 run).
 `lastCopyOfAHintedWriteReturnsWhileALossIsUnacknowledged` had required that the write's partition has no loss record, and now requires one. `skippedWritesStopAllWatermarksUntilTheyAreMerged` covers the hold without it.
+The former test has since passed without the hold, so [other tests](../changed-checks.md#commits-50b778e2-and-d7b2a939) now require it. This fix caused [ST-52](ST-52.md) and [ST-53](ST-53.md).
 
 The cost: such a `DATA_LOSS` names more partitions, and is raised even if the two nodes shared no write. Until the merge or the acknowledgement, `COPIES_MISSING` stays, no node that is related to this one is fenced, and a node that has rebooted cannot finish a removal.
 The node also keeps another unreadable block for as long, unless its copies are proven as in [ST-46](ST-46.md).

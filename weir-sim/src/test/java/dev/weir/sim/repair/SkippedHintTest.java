@@ -2,21 +2,17 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.net.NodeId;
 import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two holders of a skipped {@code HINTED} write are replicas of no common partition. */
 class SkippedHintTest extends SkippedWriteScenario {
-  private static final int RELAY_MESSAGE_ID = 90;
-
   private final SimulatedHost fallback =
       fallbacks.stream()
           .filter(it -> cluster.getPlacement(KEY).fallbacks().contains(it.getId()))
@@ -62,11 +58,7 @@ class SkippedHintTest extends SkippedWriteScenario {
     first.replaceDisk(createDiskWithSkippedWrites());
     fallback.replaceDisk(new DiskImage());
     cluster.getNetwork().heal();
-    Set<NodeId> holderIds = Set.of(first.getId(), fallback.getId());
-    cluster
-        .getNetwork()
-        .setFrameFilter(
-            (from, to, id) -> id != RELAY_MESSAGE_ID || !holderIds.containsAll(List.of(from, to)));
+    dropQueriesBetween(first, fallback);
     List.of(first, fallback).forEach(SimulatedHost::start);
     fixture.runSeconds(60);
     assertThat(listLostPartitions(third)).isEmpty();

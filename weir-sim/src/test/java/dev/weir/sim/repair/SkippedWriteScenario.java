@@ -2,6 +2,7 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -9,12 +10,14 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A cluster in which a store offers a write that an earlier start could not read. */
 abstract class SkippedWriteScenario extends SingleKeyScenario {
   static final int DESCRIBE_MESSAGE_ID = RepairFixture.DESCRIBE_MESSAGE_ID;
   static final int HINT_OFFER_MESSAGE_ID = RepairFixture.HINT_OFFER_MESSAGE_ID;
+  private static final int RELAY_MESSAGE_ID = 90;
 
   SkippedWriteScenario(SimulatedCluster.Builder builder) {
     super(builder);
@@ -71,6 +74,31 @@ abstract class SkippedWriteScenario extends SingleKeyScenario {
     cluster.getNetwork().heal();
 
     fixture.runSeconds(20);
+  }
+
+  /** Prevents the two hosts from confirming each other, and from reporting a lost disk. */
+  void dropQueriesBetween(SimulatedHost host, SimulatedHost otherHost) {
+    Set<NodeId> hostIds = Set.of(host.getId(), otherHost.getId());
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) -> id != RELAY_MESSAGE_ID || !hostIds.containsAll(List.of(from, to)));
+  }
+
+  /** Moves all partitions of {@link #first} while it is down, and gives it skipped writes. */
+  void startRemovalOfStoppedNode() {
+    DiskImage earlierImage = first.getDisk().getImage().copy();
+    first.crash();
+    startHosts(List.of(first));
+    cluster.callNode(third, it -> it.getOperations().removeNode(first.getId(), false, false));
+    first.crash();
+    fixture.waitUntil(() -> cluster.getView().getOwnedPartitions(first.getId()).isEmpty(), TIMEOUT);
+    earlierImage.setSkippedWrites(true);
+    first.replaceDisk(earlierImage);
+  }
+
+  void waitUntilRemoved(SimulatedHost host) {
+    fixture.waitUntil(() -> cluster.getView().getMember(host.getId()) == null, TIMEOUT);
   }
 
   void startHosts(List<SimulatedHost> hosts) {

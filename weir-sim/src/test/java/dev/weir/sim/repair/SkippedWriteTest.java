@@ -140,27 +140,107 @@ class SkippedWriteTest extends SkippedWriteScenario {
   }
 
   /** A partner of release 0.4.0 leaves the partition of a {@code HINTED} write without a record. */
-  @Test
-  void skippedWritesStopAllWatermarksUntilTheyAreMerged() {
-    first.replaceDisk(createDiskWithSkippedWrites());
-    startHosts(List.of(first));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skippedWritesStopAllWatermarksUntilTheyAreMerged(boolean isOnFallback) {
+    SimulatedHost holder = isOnFallback ? fallbacks.get(0) : first;
+    holder.replaceDisk(createDiskWithSkippedWrites());
+    startHosts(List.of(holder));
     fixture.runSeconds(10);
     int otherIndex =
-        cluster.getView().getOwnedPartitions(first.getId()).stream()
+        cluster.getView().getOwnedPartitions(holder.getId()).stream()
             .filter(index -> index != fixture.getPartitionIndex(KEY))
             .findFirst()
             .orElseThrow();
-    var loss = new DataLoss(otherIndex, List.of(first.getId(), second.getId()), 0);
-    first
+    var loss = new DataLoss(otherIndex, List.of(holder.getId(), second.getId()), 0);
+    holder
         .getLoop()
-        .execute(() -> first.getNode().getRepair().getCatchUp().getLossRecords().addLoss(loss));
-    long lossMs = getStamps(first).getMillis();
+        .execute(() -> holder.getNode().getRepair().getCatchUp().getLossRecords().addLoss(loss));
+    long lossMs = getStamps(holder).getMillis();
 
     fixture.runSeconds(60);
     assertThat(fixture.getWatermarkMs(third, KEY)).isLessThan(lossMs);
 
-    first.getDisk().getImage().setSkippedWrites(false);
+    holder.cutPower();
+    holder.start();
+    fixture.runSeconds(60);
+    assertThat(fixture.getWatermarkMs(third, KEY)).isLessThan(lossMs);
+
+    holder.getDisk().getImage().setSkippedWrites(false);
     waitUntilWatermarkPassesNow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastCopyOfAHintedWriteReturnsWithoutALossRecordOfItsPartition(boolean isOnFallback) {
+    SimulatedHost fallback = fallbacks.get(0);
+    SimulatedHost holder = isOnFallback ? fallback : first;
+    KeyState skipped = writeValue(fallback);
+    holder.replaceDisk(createDiskWithSkippedWrites());
+    (isOnFallback ? first : fallback).replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    dropQueriesBetween(first, fallback);
+    List.of(first, fallback).forEach(SimulatedHost::start);
+    fixture.runSeconds(60);
+    holder.cutPower();
+    holder.start();
+    fixture.runSeconds(60);
+    assertThat(listLostPartitions(third))
+        .isNotEmpty()
+        .doesNotContain(fixture.getPartitionIndex(KEY));
+
+    cluster.getNetwork().heal();
+    assertWriteReturns(holder, skipped);
+  }
+
+  /** The disk of the fallback is intact, so it has neither a loss record nor a lost partner. */
+  @Test
+  void skippedWritesStopAllWatermarksUntilTheNodeIsCaughtUp() {
+    SimulatedHost holder = fallbacks.get(0);
+    holder.cutPower();
+    holder.getDisk().getImage().setSkippedWrites(true);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != DESCRIBE_MESSAGE_ID || !List.of(from, to).contains(holder.getId()));
+    long startMs = getStamps(third).getMillis();
+    holder.start();
+
+    fixture.runSeconds(60);
+    assertThat(listLostPartitions(third)).isEmpty();
+    assertThat(holder.getNode().getLastCopyTracker().listLastCopyHolders()).isEmpty();
+    assertThat(fixture.getWatermarkMs(third, KEY)).isLessThan(startMs);
+
+    cluster.getNetwork().heal();
+    waitUntilWatermarkPassesNow();
+  }
+
+  @Test
+  void removalOfANodeWithSkippedWritesFinishes() {
+    startRemovalOfStoppedNode();
+
+    first.start();
+
+    waitUntilRemoved(first);
+    waitUntilWatermarkPassesNow();
+    assertThat(listLostPartitions(third)).isEmpty();
+  }
+
+  @Test
+  void removalOfANodeWithSkippedWritesWaitsForTheAcknowledgementOfALostPartner() {
+    startRemovalOfStoppedNode();
+    long stopMs = getStamps(third).getMillis();
+    second.replaceDisk(new DiskImage());
+
+    List.of(first, second).forEach(SimulatedHost::start);
+
+    fixture.runSeconds(60);
+    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
+    assertThat(cluster.getView().getMember(first.getId())).isNotNull();
+    assertThat(fixture.getWatermarkMs(third, KEY)).isLessThan(stopMs);
+    cluster.callNode(third, node -> node.getAdmin().acknowledgeDataLoss());
+    waitUntilRemoved(first);
   }
 
   @ParameterizedTest

@@ -16,6 +16,27 @@ class SkippedWriteUpgradeTest extends SkippedWriteScenario {
   }
 
   @Test
+  @ExpectedToFail("ST-52: a partner of release 0.4.0 could confirm the node before it is checked")
+  void removalOfANodeWithSkippedWritesFinishesDuringTheUpgrade() {
+    startRemovalOfStoppedNode();
+
+    first.start();
+
+    waitUntilRemoved(first);
+  }
+
+  @Test
+  void removalOfANodeWithSkippedWritesFinishesAfterTheUpgrade() {
+    startRemovalOfStoppedNode();
+    first.start();
+    fixture.runSeconds(20);
+
+    cluster.finishUpgrade();
+
+    waitUntilRemoved(first);
+  }
+
+  @Test
   @ExpectedToFail("ST-49: release 0.4.0 cannot repeat the check, so the write travels as a hint")
   void replacedWriteDoesNotReturnIfAStallEndsAfterTheQuery() {
     mergeReplacedWriteDuringStall();

@@ -80,10 +80,14 @@ public final class LastCopyTracker implements DataLossCheck {
   /**
    * @param confirmedLineageId null while a member is unconfirmed
    * @param disksIntact see {@link Loss#areDisksIntact}; absent from directory format 3
+   * @param ownDiskIntact see {@link Loss#isOwnDiskIntact}; absent from directory format 3
    * @param progress null without a loss, and in directory format 3
    */
   record Saved(
-      @Nullable Long confirmedLineageId, boolean disksIntact, @Nullable Progress progress) {}
+      @Nullable Long confirmedLineageId,
+      boolean disksIntact,
+      boolean ownDiskIntact,
+      @Nullable Progress progress) {}
 
   /** The fields of a {@link Loss} that hold for every later process of {@code lineageId}. */
   record Progress(long lineageId, Set<NodeId> confirmedNodes, @Nullable Set<NodeId> relatedNodes) {}
@@ -138,6 +142,9 @@ public final class LastCopyTracker implements DataLossCheck {
     /** Whether the only causes are reboots and moves, after which no record is known to be lost. */
     final boolean areDisksIntact;
 
+    /** Whether the only lost disks are those of banned nodes, which this node tracks as a voter. */
+    boolean isOwnDiskIntact;
+
     final Set<NodeId> confirmedNodes = new TreeSet<>();
 
     /** The partners with which this loss is recorded as a {@link DataLoss}. */
@@ -191,9 +198,12 @@ public final class LastCopyTracker implements DataLossCheck {
   private Saved createSaved() {
     long lineageId = context.lineage().id();
     return loss == null
-        ? new Saved(lineageId, true, null)
+        ? new Saved(lineageId, true, true, null)
         : new Saved(
-            null, !hasLostDisk(), new Progress(lineageId, loss.confirmedNodes, loss.relatedNodes));
+            null,
+            !hasLostDisk(),
+            !hasLostOwnDisk(),
+            new Progress(lineageId, loss.confirmedNodes, loss.relatedNodes));
   }
 
   public void start(Supplier<CompletableFuture<Long>> readCommittedEpoch) {
@@ -280,6 +290,10 @@ public final class LastCopyTracker implements DataLossCheck {
     return loss != null
         && !loss.areDisksIntact
         && (loss.corruptKeys == null || !loss.corruptKeys.isEmpty());
+  }
+
+  private boolean hasLostOwnDisk() {
+    return hasLostDisk() && !Objects.requireNonNull(loss).isOwnDiskIntact;
   }
 
   /** Corruption cannot have hit a write of {@code node} in a partition that does not list it. */
@@ -510,6 +524,7 @@ public final class LastCopyTracker implements DataLossCheck {
   private void recordLostPartner(ClusterView view, NodeId partner) {
     NodeId selfId = context.selfId();
     if (!context.store().hasSkippedWrites()
+        || !hasLostOwnDisk()
         || partner.equals(selfId)
         || view.getHolders().areOnOneHost(selfId, partner)
         || !isUnconfirmed(partner)
@@ -565,7 +580,7 @@ public final class LastCopyTracker implements DataLossCheck {
           view.getMemberList().getMembers(MemberState.LOST).stream()
               .anyMatch(member -> !previous.isBanned(member.id()));
       if (hasMoved || (isVoter && hasNewBan && !view.getHolders().areBounded())) {
-        recordLoss(/* isDiskLost= */ hasNewBan);
+        recordLoss(/* isDiskLost= */ hasNewBan, /* isOwnDiskLost= */ false);
       }
     } else if (membership.isNewMember()) {
       blob.requestWrite();
@@ -581,7 +596,8 @@ public final class LastCopyTracker implements DataLossCheck {
     if (saved == null || context.store().getRecoveredPosition().equals(LogPosition.EMPTY)) {
       recordLoss(/* isDiskLost= */ true);
     } else if (!Objects.equals(saved.confirmedLineageId(), context.lineage().id())) {
-      recordLoss(/* isDiskLost= */ saved.confirmedLineageId() == null && !saved.disksIntact());
+      boolean isDiskLost = saved.confirmedLineageId() == null && !saved.disksIntact();
+      recordLoss(isDiskLost, /* isOwnDiskLost= */ isDiskLost && !saved.ownDiskIntact());
       Progress progress = saved.progress();
       if (progress != null && progress.lineageId() == context.lineage().id()) {
         Objects.requireNonNull(loss).confirmedNodes.addAll(progress.confirmedNodes());
@@ -620,11 +636,17 @@ public final class LastCopyTracker implements DataLossCheck {
   }
 
   private void recordLoss(boolean isDiskLost) {
+    recordLoss(isDiskLost, /* isOwnDiskLost= */ isDiskLost);
+  }
+
+  private void recordLoss(boolean isDiskLost, boolean isOwnDiskLost) {
+    boolean isOwnDiskIntact = !isOwnDiskLost && !hasLostOwnDisk();
     loss =
         new Loss(
             context.loop().getRandom().nextLong(),
             context.loop().getNanos(),
             !isDiskLost && !hasLostDisk());
+    loss.isOwnDiskIntact = isOwnDiskIntact;
     blob.requestWrite();
   }
 

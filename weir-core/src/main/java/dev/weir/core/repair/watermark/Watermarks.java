@@ -127,13 +127,23 @@ public final class Watermarks {
    * A skipped write can be the last copy of a {@code HINTED} write of any partition, so it counts
    * as an undelivered hint while this node has an unacknowledged data loss, or may still find one.
    * A replica has the loss records of a partition once it is caught up.
+   *
+   * <p>A node without partitions has no catch-up that would end the loss of its disk. It finds a
+   * lost partner in that partner's queries, unless those are of an earlier release.
    */
   public boolean mayHoldSkippedLastCopy() {
-    return context.store().hasSkippedWrites()
-        && (catchUp.hasOpenLoss()
-            || context.getOwnedPartitions().stream()
-                .filter(index -> context.getPlacement(index).isReplica(context.node().selfId()))
-                .anyMatch(index -> !catchUp.isCaughtUp(index)));
+    if (!context.store().hasSkippedWrites()) {
+      return false;
+    }
+    if (context.topology().getView() != null
+        && context.getOwnedPartitions().isEmpty()
+        && context.node().protocol7Features().isOpen()) {
+      return !catchUp.getLossRecords().listLosses().isEmpty();
+    }
+    return catchUp.hasOpenLoss()
+        || context.getOwnedPartitions().stream()
+            .filter(index -> context.getPlacement(index).isReplica(context.node().selfId()))
+            .anyMatch(index -> !catchUp.isCaughtUp(index));
   }
 
   /** {@code check} tells whether a write that this disk has lost may be on only one other node. */
