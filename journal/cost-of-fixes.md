@@ -160,3 +160,32 @@ Nearly all errors came from the starved generator ([TI-17](bugs/TI-17.md)).
 
 By medians, the healing p99 is 11% higher and the CPU time 7 to 8%, both beyond the range of 0.4.0. The second run of 0.4.0 had the most steal time. No difference was diagnosed.
 This is the Java client. Plain RESP clients lost more, which is [TI-19](bugs/TI-19.md).
+
+## Release 0.4.1 with 99994f31
+
+`benchmarks/run triple-fault --distribution zipf --nodes 6` ran alternately on an idle AMD EPYC virtual machine with 32 cores, 0.4.0 first, each commit with its own client and ahead-of-time cache.
+All six runs passed promises 1 to 5. Bold figures are worse than every run of 0.4.0.
+
+| Runs 1, 2, 3 | 0.4.0 (67de92e4) | 99994f31 |
+|---|---|---|
+| Write p99 in the first 15 s, ms | 10.05, 11.58, 9.21 | 9.21, 8.19, 8.83 |
+| Healthy p99, ms | 6.21, 6.27, 6.69 | **7.46**, 5.79, 5.82 |
+| Fault p99, ms | 7.46, 7.04, 7.10 | **8.77**, 7.26, 7.07 |
+| Fault p99.9, ms | 13.12, 14.14, 12.80 | **14.27**, 12.73, 11.90 |
+| Healing p99, ms | 11.97, 9.86, 11.13 | **13.76**, 10.75, **12.10** |
+| Read p99 in the fault, ms | 6.14, 5.95, 6.11 | **7.33, 6.46**, 6.14 |
+| Server CPU per write in the fault, µs | 163, 152, 156 | **187**, 155, 151 |
+| Client CPU per write in the fault, µs | 22.8, 22.3, 22.6 | **26.6**, 22.3, 21.9 |
+| Convergence, s | 11.6, 11.2, 10.7 | **14.3**, 11.6, 11.5 |
+| Time to cool the slow node, ms | 364, 420, 412 | 351, 365, 376 |
+| Writes missed in the fault, of 1.2 million | 4, 0, 0 | 2, **5**, 4 |
+| Errors in the whole run | 6, 2, 3 | 4, 6, 4 |
+| Slowest result under load, ms | 190, 208, 209 | **218, 255, 243** |
+| Peak RSS of a node, MiB | 1,330, 1,322, 1,317 | 1,316, 1,319, 1,318 |
+| p99 of a bare replicated write, ms | 6.24, 6.24, 6.20 | 6.22, 6.09, 6.23 |
+| Wait for the host's CPUs, s | 1.0, 0.8, 1.1 | **3.6**, 1.1, 0.5 |
+
+Three medians of Weir are above the range of 0.4.0: the healing p99 (9% over its median), the read p99 in the fault (6%) and the slowest result (17%). The healing p99 was also higher with 84ff60d2.
+The medians of the fault p99, the server CPU per write, the convergence time and the errors are within that range.
+The first run of 99994f31 was the worst in most rows. It also had the most steal time, though only 0.09% in the fault. No difference was diagnosed.
+This is the Java client; plain RESP clients were not measured.
