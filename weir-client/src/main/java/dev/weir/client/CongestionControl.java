@@ -42,7 +42,7 @@ final class CongestionControl {
 
   private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  private static final int REQUESTS_PER_EARLY_FLUSH = 128;
+  static final int REQUESTS_PER_EARLY_FLUSH = 128;
   private static final int MAX_EARLY_FLUSH_TOKEN_COUNT = 16 * REQUESTS_PER_EARLY_FLUSH;
 
   /** The least of this many consecutive probes is the delay of all nodes, and not of one. */

@@ -218,7 +218,12 @@ class ClientOperationsTest extends ClientTestBase {
     assertAcknowledged(futures);
     long flushCount = client.getStats().flushCount() - initialFlushCount;
     waitForTicks(2);
-    assertThat(flushCount).isLessThanOrEqualTo(1 + countOtherCommands() - initialOtherCount);
+    // A slow run has enough PINGs to earn an early flush.
+    long earlyFlushCount =
+        cluster.nodes.stream().mapToLong(node -> node.requestCount.get()).sum()
+            / CongestionControl.REQUESTS_PER_EARLY_FLUSH;
+    assertThat(flushCount)
+        .isLessThanOrEqualTo(1 + earlyFlushCount + countOtherCommands() - initialOtherCount);
   }
 
   private long countOtherCommands() {

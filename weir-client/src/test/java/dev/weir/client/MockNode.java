@@ -67,6 +67,9 @@ final class MockNode {
 
   final AtomicLong otherCommandCount = new AtomicLong();
 
+  /** Counts all commands after the handshakes. */
+  final AtomicLong requestCount = new AtomicLong();
+
   /** A key for which this node alone finds no quorum. */
   volatile byte[] unavailableKey;
 
@@ -212,6 +215,7 @@ final class MockNode {
         return;
       }
       long index = nextIndex++;
+      requestCount.incrementAndGet();
       if (name.equals("KV.LOCAL")
           && new String(arguments[1], UTF_8).equals(ClusterFingerprint.KEY)) {
         RespWriter.writeUnorderedHeader(output, index);
