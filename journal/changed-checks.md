@@ -174,6 +174,7 @@ Independent testers (models) read each change, and ran no mutation.
 | `FakeNode` | Its confirmation extends the requested cursor, and it can report clocks. | At least as strict |
 | `backup_resumed_after_rollback.py` | It no longer accepts a refusal. | Stricter |
 | The test of [BK-78](bugs/BK-78.md) | It has six cases. | Stricter |
+| `ClockHistory` | An erased host adopts its peer's lag, as a new one does ([VE-53](bugs/VE-53.md)). | Accepted, and slightly less strict. It excuses no new kind of answer, but can excuse VE-53's symptom for a shorter real lag: the adopted lag also grows while the host is down, survives the return of an old disk, and is a maximum over all peers. It has no test of its own. |
 
 ## Commits 50b778e2 and d7b2a939
 
