@@ -191,3 +191,5 @@ A fixer (a model) confirmed that the test passes without the hold, and added tho
 | `lastCopyOfAHintedWriteReturnsWithoutALossRecordOfItsPartition` | A merged write on a replica and on a fallback, across a reboot | Without the hold, in both cases |
 | `skippedWritesStopAllWatermarksUntilTheyAreMerged` | Now also a fallback and a reboot | Without the hold, in both cases |
 | `skippedWritesStopAllWatermarksUntilTheNodeIsCaughtUp` | A rebooted fallback before any loss record | Without the hold, and if it starts only with a record |
+| `LateMarkerTest` | The expected failure of [VE-79](bugs/VE-79.md) became a test with six cases. | As strict or stricter. Case `0, 0, 3600` has the old steps and assertion, and also requires that no hint remains. |
+| `LaggingStampTest` | A helper requires that `writer:1` is absent, instead of an empty read. | As strict for this test. The read covers only `KEY`, whose only write is `writer:1`. The helper would accept another value, which the test never writes. |

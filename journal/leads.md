@@ -71,3 +71,7 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - By reading, `checkEarlierReleases` takes a rebooted partner whose disk probe fails for lost. A full disk may cause that.
 - The cause of [ST-52](bugs/ST-52.md) held for any node without partitions, such as one restored for a full or failing disk. The fix applies to those too, but was run only with a leaving node.
 - Skipped writes were not tried with large values, a replica's full disk on real processes, a backfill beside a dead replica, discarded unsynced writes, or continuous load with a history checker.
+- Under random reboots and partitions of 5 nodes of 0.4.1, one of nine batches was shown 12 s after its TTL. Two cut-off nodes had acknowledged it, and both rebooted before they rejoined, for about 10 s and 30 s. No node kept running. By the logs, that is the [limit of a second stop](../weir-core/README.md#indistinguishable-histories) ([VE-12](bugs/VE-12.md)): the shorter stop and up to 3 s of unsaved time give the 12 s. It had no control.
+- The same script showed values late by 17 s with a member of 0.4.0, by 34 s in an upgrade from 0.3.0, and by 3 s in one from 0.4.0. None was traced.
+- [VE-87](bugs/VE-87.md) was only read by its tester, whose upgrade from 0.4.0 had an old disk but no hinted delete. That tester did not try over 8 timelines with writes that one node lists, hypervisor pauses, or old disks with 0.4.1 alone.
+- By reading, a repeated import may lower the horizon of a retry that [BK-79](bugs/BK-79.md) has moved, so that a standby's replica with the first attempt wins in repair.

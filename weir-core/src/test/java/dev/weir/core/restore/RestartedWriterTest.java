@@ -32,6 +32,7 @@ class RestartedWriterTest {
   private static final long NO_TTL = Version.NEVER_EXPIRES;
   private static final long TTL_MS = 600_000;
   private static final long GRACE_MS = 60_000;
+  private static final long LONG_ROLLBACK_MS = 2 * (TTL_MS + GRACE_MS);
   private static final long WRITE_INTERVAL_MS = 10_000;
   private static final Actor WRITER = new Actor(true, new byte[] {'w'});
 
@@ -302,14 +303,101 @@ class RestartedWriterTest {
     assertThat(standby.readExpiryTimesMs()).isEqualTo(primary.readExpiryTimesMs());
   }
 
-  /** Returns the backup of the first attempt, which the standby has restored. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void deleteRemovesACopiedRetryAfterLongRollback(int copyCount, boolean isReverseLinkFirst) {
+    retryAfterRollback(LONG_ROLLBACK_MS);
+    Backup retry = primary.createBackup();
+    for (int i = 0; i < copyCount; i++) {
+      standby.restoreBackup(retry);
+    }
+    primary.deleteWithContext();
+    if (isReverseLinkFirst) {
+      primary.restoreBackup(standby.createBackup());
+    }
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).isEmpty();
+    standby.restoreBackup(retry);
+    assertConvergence(List.of());
+  }
+
+  @Test
+  @ExpectedToFail("BK-84: only wall time shows that the deleted attempt followed the held one")
+  void deleteRemovesFirstAttemptAfterLongRollbackIfTheRetryWasNotCopied() {
+    retryAfterRollback(LONG_ROLLBACK_MS);
+    primary.deleteWithContext();
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("BK-84: only wall time shows that the higher sequence followed the held one")
+  void higherSequenceReplacesLostOneAfterLongRollback() {
+    primary.writeSequence(1, TTL_MS);
+    standby.restoreBackup(primary.createBackup());
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= LONG_ROLLBACK_MS;
+    primary.writeSequence(2, TTL_MS);
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(2L);
+  }
+
+  /** As in the two tests above, the last import has a lower stamp and a later wall time. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void earlierBackupUnderFastClocksRemovesNoRestart(long endedSequence) {
+    primary.writeSequence(endedSequence, TTL_MS);
+    if (endedSequence == 1) {
+      primary.deleteWithContext();
+    }
+    Backup earlier = primary.createBackup();
+    wallMs -= 4 * WRITE_INTERVAL_MS;
+    primary.offsetMs += LONG_ROLLBACK_MS;
+    primary.mergeRepair(KeyState.EMPTY);
+    primary.writeSequence(1, TTL_MS);
+    standby.restoreBackup(primary.createBackup());
+
+    standby.restoreBackup(earlier);
+
+    assertThat(standby.readSequences()).contains(1L);
+  }
+
+  @Test
+  void deleteThatARollbackReturnsRemovesNoEqualRestart() {
+    primary.writeSequence(1, TTL_MS);
+    primary.deleteWithContext();
+    standby.restoreBackup(primary.createBackup());
+    KeyState snapshot = primary.state;
+    wallMs += LONG_ROLLBACK_MS;
+    primary.mergeRepair(KeyState.EMPTY);
+    primary.writeSequence(1, TTL_MS);
+    standby.restoreBackup(primary.createBackup());
+    primary.state = snapshot;
+    primary.offsetMs -= LONG_ROLLBACK_MS;
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).containsExactly(1L);
+  }
+
   private Backup retryAfterRollback(boolean hasLowerStamp) {
+    return retryAfterRollback((hasLowerStamp ? 9 : 3) * WRITE_INTERVAL_MS);
+  }
+
+  /** Returns the backup of the first attempt, which the standby has restored. */
+  private Backup retryAfterRollback(long rollbackMs) {
     primary.writeSequence(1, TTL_MS);
     wallMs += 4 * WRITE_INTERVAL_MS;
     Backup backup = primary.createBackup();
     standby.restoreBackup(backup);
     primary.state = KeyState.EMPTY;
-    primary.offsetMs -= (hasLowerStamp ? 9 : 3) * WRITE_INTERVAL_MS;
+    primary.offsetMs -= rollbackMs;
     primary.writeSequence(1, TTL_MS);
     return backup;
   }
