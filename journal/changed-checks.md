@@ -175,6 +175,8 @@ Independent testers (models) read each change, and ran no mutation.
 | `backup_resumed_after_rollback.py` | It no longer accepts a refusal. | Stricter |
 | The test of [BK-78](bugs/BK-78.md) | It has six cases. | Stricter |
 | `ClockHistory` | An erased host adopts its peer's lag, as a new one does ([VE-53](bugs/VE-53.md)). | Accepted, and slightly less strict. It excuses no new kind of answer, but can excuse VE-53's symptom for a shorter real lag: the adopted lag also grows while the host is down, survives the return of an old disk, and is a maximum over all peers. It has no test of its own. |
+| `LateMarkerTest` | The expected failure of [VE-79](bugs/VE-79.md) became a test with six cases. | As strict or stricter. Case `0, 0, 3600` has the old steps and assertion, and also requires that no hint remains. |
+| `LaggingStampTest` | A helper requires that `writer:1` is absent, instead of an empty read. | As strict for this test. The read covers only `KEY`, whose only write is `writer:1`. The helper would accept another value, which the test never writes. |
 
 ## Commits 50b778e2 and d7b2a939
 
@@ -191,5 +193,3 @@ A fixer (a model) confirmed that the test passes without the hold, and added tho
 | `lastCopyOfAHintedWriteReturnsWithoutALossRecordOfItsPartition` | A merged write on a replica and on a fallback, across a reboot | Without the hold, in both cases |
 | `skippedWritesStopAllWatermarksUntilTheyAreMerged` | Now also a fallback and a reboot | Without the hold, in both cases |
 | `skippedWritesStopAllWatermarksUntilTheNodeIsCaughtUp` | A rebooted fallback before any loss record | Without the hold, and if it starts only with a record |
-| `LateMarkerTest` | The expected failure of [VE-79](bugs/VE-79.md) became a test with six cases. | As strict or stricter. Case `0, 0, 3600` has the old steps and assertion, and also requires that no hint remains. |
-| `LaggingStampTest` | A helper requires that `writer:1` is absent, instead of an empty read. | As strict for this test. The read covers only `KEY`, whose only write is `writer:1`. The helper would accept another value, which the test never writes. |
