@@ -41,6 +41,10 @@ The first version queued all tasks of a page at once, ahead of repair's next ste
 A page now queues one task at a time. That tester's script took 5.6 and 4.3 s with it, against 5.4 s before the fix and over 12 s with the first version, at a load average of 140.
 `ChangeFeedTest.repairDoesNotWaitForTheMergeOfAPageOfWideKeys` failed with the first version.
 
+The next tester (a model) found that eight consumers of keys with 720 writers then got no page at all, at a load average of 150: their pages advanced in turn, and all missed the deadline at the minimum of 32 keys.
+That failure now halves the page down to one key, which needs no background task. `pagesOfWideKeysShrinkUntilTheyPassStarvedBackgroundWork` failed without that. The tester's `concurrent_consumers_starve_on_wide_keys.py` passed once with it, on a less busy host.
+That tester also measured that 0.4.0 delivers 6 times as many such pages as 0.4.1 did before any of these changes.
+
 **Tests.** `ChangeFeedTest.writeDoesNotWaitForTheMergeOfAPageOfWideKeys` and `pageOfWideKeysFailsAtItsDeadlineIfBackgroundWorkStarves` failed with an unlimited task size. `resp_pipelines_miss_latency_limit.py` runs the whole check.
 
 **Cost.** A page of such keys takes longer: a consumer that pauses 50 ms between pages gets 10% fewer than before, and 30% fewer than on 0.4.0. It gets `UNAVAILABLE` from a node whose background work is over a timeout behind.

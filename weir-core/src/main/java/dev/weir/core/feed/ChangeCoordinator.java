@@ -50,11 +50,16 @@ public final class ChangeCoordinator {
       queue = new ReadQueue(loop, MAX_POLL_COUNT, RangeException::createOverloaded);
     }
 
-    void adjustPageKeyLimit(boolean hasTimedOut) {
-      pageKeyLimit =
-          hasTimedOut
-              ? Math.max(MIN_PAGE_KEY_LIMIT, pageKeyLimit / 2)
-              : Math.min(Limits.MAX_RANGE_KEY_COUNT, pageKeyLimit + MIN_PAGE_KEY_LIMIT);
+    void adjustPageKeyLimit(@Nullable Throwable failure, boolean isLate) {
+      if (failure != null
+          && OperationException.unwrap(failure) instanceof PageTasks.DeadlineException) {
+        pageKeyLimit = Math.max(1, pageKeyLimit / 2);
+      } else if (failure != null && isLate) {
+        pageKeyLimit = Math.max(Math.min(MIN_PAGE_KEY_LIMIT, pageKeyLimit), pageKeyLimit / 2);
+      } else {
+        int addedCount = Math.min(MIN_PAGE_KEY_LIMIT, pageKeyLimit);
+        pageKeyLimit = Math.min(Limits.MAX_RANGE_KEY_COUNT, pageKeyLimit + addedCount);
+      }
     }
   }
 
@@ -187,8 +192,7 @@ public final class ChangeCoordinator {
                     .whenComplete(
                         (page, failure) ->
                             admission.adjustPageKeyLimit(
-                                /* hasTimedOut= */ failure != null
-                                    && loop.getNanos() - pollNanos > timeoutNanos / 2));
+                                failure, loop.getNanos() - pollNanos > timeoutNanos / 2));
               })
           .thenCompose(
               page ->

@@ -1,5 +1,6 @@
 package dev.weir.core.feed;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeException;
 import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.runtime.Cancellable;
@@ -17,6 +18,18 @@ import java.util.concurrent.CompletableFuture;
  * for those of one key. Thread ownership: the event loop.
  */
 final class PageTasks {
+  /** A page with fewer keys can succeed, and one with a single key needs no background task. */
+  static final class DeadlineException extends RangeException {
+    private static final long serialVersionUID = 1L;
+
+    DeadlineException(NodeId node) {
+      super(
+          ErrorCode.UNAVAILABLE,
+          "node %s is too busy to merge the page before its deadline; retry the request"
+              .formatted(node));
+    }
+  }
+
   /** Their merge takes about 2 ms without the optimizing compiler. */
   private static final int MAX_TASK_ENTRY_COUNT = 512;
 
@@ -69,12 +82,7 @@ final class PageTasks {
     Cancellable timer =
         loop.schedule(
             Math.max(0, scope.deadlineNanos() - loop.getNanos()),
-            () ->
-                result.completeExceptionally(
-                    new RangeException(
-                        ErrorCode.UNAVAILABLE,
-                        "node %s is too busy to merge the page before its deadline; retry the request"
-                            .formatted(scope.context().selfId()))));
+            () -> result.completeExceptionally(new DeadlineException(scope.context().selfId())));
     return result.whenComplete((unused, failure) -> timer.cancel());
   }
 }

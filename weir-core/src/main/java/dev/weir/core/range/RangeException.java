@@ -4,7 +4,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.protocol.ErrorCode;
 
 /** The read of a page failed, with the code that its client gets. */
-public final class RangeException extends OperationException {
+public class RangeException extends OperationException {
   private static final long serialVersionUID = 1L;
 
   private final ErrorCode code;

@@ -211,7 +211,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     usesSloppyQuorum = false;
     spentTimeoutNanos = deadline.startRequest(gate.getReceivedNanos(), System.nanoTime());
     head = request;
+    headBytes = 0;
     refusal = null;
+    boolean hasBody = bodyBytes > 0 || HttpUtil.isTransferEncodingChunked(request);
     try {
       convertToOriginForm(request);
       match = resources.router().findRoute(request.method().name(), request.uri());
@@ -235,17 +237,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       reservation = resources.getBudget(match.access(), request.method().name()).new Reservation();
       UnsupportedHeaders.checkRequest(request);
       checkBodySize(bodyBytes);
+      long chargedBytes =
+          headLength > BodyBudget.GUARANTEED_BYTES ? HEAD_COPY_COUNT * headLength : 0;
       if (match.access() != Access.PUBLIC) {
-        headBytes = headLength > BodyBudget.GUARANTEED_BYTES ? HEAD_COPY_COUNT * headLength : 0;
-        reservation.addBytes(headBytes);
+        reservation.addBytes(chargedBytes);
+        headBytes = chargedBytes;
         resources.slots().removeLargeHead(context.channel());
+      } else if (hasBody && chargedBytes > 0) {
+        throw HttpError.of(ErrorCode.TOOLARGE, "this route takes no body");
       }
     } catch (HttpError e) {
       refusal = e;
     } catch (RuntimeException e) {
       refusal = reportFailure("HTTP decoding", e);
     }
-    if (refusal != null && (bodyBytes > 0 || HttpUtil.isTransferEncodingChunked(request))) {
+    if (refusal != null && hasBody) {
       // No budget counts them while the refused body arrives.
       head = null;
       match = null;
@@ -502,7 +508,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                         TimeUnit.NANOSECONDS);
                 return;
               }
-              reservation.release();
+              // A stream retains its head until the connection closes.
+              reservation.shrinkTo(result.isSuccess() && !endsResponse ? headBytes : 0);
               if (result.isSuccess()) {
                 onWritten.run();
               } else {

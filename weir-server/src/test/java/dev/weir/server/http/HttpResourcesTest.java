@@ -53,6 +53,19 @@ class HttpResourcesTest {
                     completedFuture(
                         new HttpReply(
                             reply.status(), reply.contentType(), reply.body(), BODY_BYTES)))
+            .addRoute("GET", "/public", Access.PUBLIC, call -> completedFuture(reply))
+            .addRoute(
+                "GET",
+                "/stream",
+                Access.CLIENT,
+                call ->
+                    completedFuture(
+                        new HttpReply(
+                            reply.status(),
+                            HttpReply.EVENT_STREAM_TYPE,
+                            reply.body(),
+                            0,
+                            nextCall -> new CompletableFuture<>())))
             .addRoute("PUT", "/operator", Access.OPERATOR, call -> completedFuture(reply))
             .addRoute(
                 "GET",
@@ -230,6 +243,23 @@ class HttpResourcesTest {
 
     assertThat(sendRequest(slowWriter, "v")).contains(" 200 ");
     assertThat(sendRequest(openConnection(), longHead + "v")).contains(" 200 ");
+  }
+
+  @Test
+  void streamKeepsTheReservationOfItsHead() {
+    String request = "GET /stream?cursor=%s HTTP/1.1\r\n\r\n".formatted("A".repeat(20_000));
+    assertThat(sendRequest(openConnection(), request)).contains(" 200 ");
+
+    assertThat(sendRequest(openConnection(), request)).contains(" 429 ");
+  }
+
+  @Test
+  void publicRequestWithALongHeadHasNoBody() {
+    String format = "GET /public?a=%s HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n";
+
+    assertThat(sendRequest(openConnection(), format.formatted("A"))).contains(" 200 ");
+    assertThat(sendRequest(openConnection(), format.formatted("A".repeat(20_000))))
+        .contains(" 413 ");
   }
 
   /** The write is already decoded, and waits for the reply of the read. */

@@ -718,6 +718,17 @@ class ChangeFeedTest {
     assertThat(page.getErrorMessage()).startsWith("UNAVAILABLE").contains("too busy to merge");
   }
 
+  @Test
+  void pagesOfWideKeysShrinkUntilTheyPassStarvedBackgroundWork() {
+    Response<ChangeResult> page = submitReadOfWideKeys(Duration.ofMillis(100));
+
+    for (int i = 0; i < 12 && cluster.waitForResponse(page).getErrorCode() != null; i++) {
+      page = submitRead(0);
+    }
+
+    assertThat(cluster.waitForResponse(page).getResult().entries()).isNotEmpty();
+  }
+
   /** Returns once the coordinator has the copies. It runs one background task in each pass. */
   private Response<ChangeResult> submitReadOfWideKeys(Duration passDuration) {
     startCluster(RepairFixture.configureThreeNodes());
