@@ -75,3 +75,10 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - The same script showed values late by 17 s with a member of 0.4.0, by 34 s in an upgrade from 0.3.0, and by 3 s in one from 0.4.0. None was traced.
 - [VE-87](bugs/VE-87.md) was only read by its tester, whose upgrade from 0.4.0 had an old disk but no hinted delete. That tester did not try over 8 timelines with writes that one node lists, hypervisor pauses, or old disks with 0.4.1 alone.
 - By reading, a repeated import may lower the horizon of a retry that [BK-79](bugs/BK-79.md) has moved, so that a standby's replica with the first attempt wins in repair.
+- By reading, a backup takes a write-back that [VE-89](bugs/VE-89.md) refuses for one that a full disk refuses. It reads all replicas once more, but could still export a late marker without the restart that followed that read.
+- By reading, the last request of [BK-82](bugs/BK-82.md) can report a backup as incomplete although all its pages are written.
+- Two writes without a `WRITER` in a new proxy's first batch failed before any fault, once, at a load average of 140. It may be [VE-57](bugs/VE-57.md).
+- Eight consumers of keys with 720 writers get a sixth of 0.4.0's pages, also without the changes for [TI-19](bugs/TI-19.md).
+- `weir backup --host A,B,C` answers "Malformed IPv6 address".
+- By reading, `weir changes` does not print which pages are caught up, which its consumer needs for the rule on expiry. A page of a 64 MiB key may exhaust the heap of `changes`, `scan` or `export`.
+- By reading, a pause counts as uptime for the change log's retention, and two gaps may expire a `START` scan whose cursor was created while view epochs differed.

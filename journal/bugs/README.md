@@ -55,6 +55,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-48](ST-48.md) | A bad sector that must be kept stops the refill of readable keys | fixed |
 | [ST-49](ST-49.md) | A skipped write returns after its partition has moved | partly fixed |
 | [ST-50](ST-50.md) | An unreadable directory of skipped segments prevents a start | fixed |
+| [ST-51](ST-51.md) | A replay merges a refused write whose refusal record is corrupt | partly fixed |
+| [ST-52](ST-52.md) | A node without partitions never ends the hold of its skipped writes | fixed, except during an upgrade |
+| [ST-53](ST-53.md) | A forced removal beside 0.3.0 raises a false `DATA_LOSS` on a node with skipped writes | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
@@ -143,6 +146,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-86](VE-86.md) | A returning pair that takes a write makes reads show expired values again | fixed |
 | [VE-87](VE-87.md) | A holder that lost its disk before the upgrade vouched for the lost writes | fixed |
 | [VE-88](VE-88.md) | A replica that missed the ended sequence loses a restart | open |
+| [VE-89](VE-89.md) | A read repair removed a restart that followed its read | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -222,6 +226,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-79](BK-79.md) | After a retry across a rollback, linked clusters keep different expiry times | fixed |
 | [BK-80](BK-80.md) | A sibling from before an outage dated a marker of a resumed backup | fixed, except for backups that the command of 0.4.0 or earlier wrote |
 | [BK-81](BK-81.md) | A refused increment did not name the cause | fixed |
+| [BK-82](BK-82.md) | A backup of format 2 that outlasted the upgrade exited with 0 | fixed |
+| [BK-83](BK-83.md) | A backup that continues during a forward step of the clocks revives replaced values | open |
+| [BK-84](BK-84.md) | A standby keeps a deleted value after a long rollback of all disks | fixed if the standby has copied the retry, otherwise a [known issue](../../README.md#known-issues) |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
@@ -254,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-30](FE-30.md) | A restarted `weir changes` appends an entry to a partial line in its pipe | fixed |
 | [FE-31](FE-31.md) | A resumed `weir scan` appends its first entry to a partial line of its output file | fixed |
 | [FE-32](FE-32.md) | The geofence example raises a false `left` when the newest sibling expires | fixed |
+| [FE-33](FE-33.md) | A cursor expires when a former replica becomes absent, although no write is lost | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -325,10 +333,18 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-72](ME-72.md) | The reboot of an absent node prevents its own removal | fixed |
 | [ME-73](ME-73.md) | The attempt at ME-71 hid a real loss of two copies | fixed, by undoing its cause; no release had it |
 | [ME-74](ME-74.md) | A running original hides the loss of its clone's disk | fixed; [ME-76](ME-76.md) and [ME-77](ME-77.md) were remaining cases |
-| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | fixed |
-| [ME-76](ME-76.md) | A process records only its first rollback | fixed |
+| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | fixed; [ME-84](ME-84.md) is a remaining case, and [ME-86](ME-86.md) a false report that the fix causes |
+| [ME-76](ME-76.md) | A process records only its first rollback | fixed; the fix caused [ME-83](ME-83.md) |
 | [ME-77](ME-77.md) | No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone | fixed; [ME-78](ME-78.md) is a remaining case |
 | [ME-78](ME-78.md) | No `DATA_LOSS` if no peer that recorded a clone answers during the recovery | open |
+| [ME-79](ME-79.md) | A restarted node fails a write whose only other healthy holder is a transfer target | fixed |
+| [ME-80](ME-80.md) | A write does not count the copy of a member that joined after its start | fixed |
+| [ME-81](ME-81.md) | An idle node with a stale view takes healthy peers for unreachable | fixed |
+| [ME-82](ME-82.md) | A peer's new disk hides a clone, and quorum reads miss `OK` writes | fixed |
+| [ME-83](ME-83.md) | A peer that returns to its own disk causes a false `DATA_LOSS` | fixed; no release had it |
+| [ME-84](ME-84.md) | A wrong clock hides a rollback or a clone that is revealed late | open |
+| [ME-85](ME-85.md) | No `DATA_LOSS` if the peer that recorded a clone stops after its sync | fixed |
+| [ME-86](ME-86.md) | An isolated start of a copy turns a later reboot into a false `DATA_LOSS` | open; a regression of the fix of [ME-75](ME-75.md) |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -410,6 +426,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-79](CL-79.md) | A suspended `weir changes`, `weir scan` or `weir export` exits without a retry | fixed |
 | [CL-80](CL-80.md) | A node that shuts down sends no routing notice | fixed |
 | [CL-81](CL-81.md) | After one short pause, a distant Java client refuses reads for as long as its load lasts | fixed, by undoing its cause; no release had it |
+| [CL-82](CL-82.md) | Long HTTP heads exhaust the heap of a small node | fixed |
+| [CL-83](CL-83.md) | Unfinished HTTP trailers exhaust the heap of a small node | open |
+| [CL-84](CL-84.md) | After a pause of 3 s, a busy proxy fails new writes for 100 ms | open |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
@@ -442,3 +461,4 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CK-11](CK-11.md) | Two limits were lowered to fit new code | fixed |
 | [CK-12](CK-12.md) | Writes fail "always in the first removal" on a busy host | traced; the removal is not the cause, and the product is unchanged |
 | [CK-13](CK-13.md) | A reproducer repeats a write that is not safe to repeat | fixed |
+| [CK-14](CK-14.md) | The test of the client's batching failed on a slow host | fixed |

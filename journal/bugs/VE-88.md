@@ -17,3 +17,5 @@ That test is an ordinary history: sequence 5 got `OK`, a delayed retry of sequen
 The two others have the same states as in this bug. They must show sequence 5 there, or refuse reads while one node is down.
 
 **Tests.** `EndedSequenceTest.restartSurvivesRepairOfAReplicaThatMissedTheEndedSequence` and `restartSurvivesReadOf…` are expected to fail.
+
+**On real processes.** A later tester (a model) lost 63 of 100 restarts with this trigger, and 48 on 25ecc5f0, in one run each. That script is not adopted.
