@@ -11,6 +11,6 @@ The cluster was `HEALTHY` before each step. `DATA_LOSS` named n1 and n2 in 2 of 
 
 **Why the fix of ME-75 stays.** There, the skipped process had acknowledged writes with the replica that then lost its disk. No position shows whether it has, and a missed `DATA_LOSS` is worse than a false one ([ME-73](ME-73.md)).
 
-**Fix left to try.** A directory saves which of its processes have stored a write, and only those count against another directory's start.
+**Fix left to try.** A directory saves which of its processes have stored a write, and only those count against another directory's start. The log offset is no substitute: see the second attempt at [ME-84](ME-84.md).
 
 **Tests.** `LateDiskTest.isolatedStartOfACopyDoesNotTurnARebootIntoARollback` and `unreported_process_turns_reboot_into_rollback.py --trial` are expected to fail.

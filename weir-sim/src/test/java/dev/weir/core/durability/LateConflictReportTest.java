@@ -76,10 +76,20 @@ class LateConflictReportTest {
 
   @Test
   void lossIsReportedIfOnlyAFirstAnswerRevealsTheClone() {
+    assertLossAfterFirstAnswer(/* cloneNumber= */ 1);
+  }
+
+  @Test
+  @ExpectedToFail("ME-84")
+  void lossIsReportedIfOnlyAFirstAnswerRevealsACloneWithASlowClock() {
+    assertLossAfterFirstAnswer(/* cloneNumber= */ -1);
+  }
+
+  private void assertLossAfterFirstAnswer(int cloneNumber) {
     rebootOriginalWithoutOtherPeer();
     erasePartner();
 
-    revealCloneInFirstAnswer(/* cloneNumber= */ 1);
+    revealCloneInFirstAnswer(cloneNumber);
     startPartnerAndConverge();
 
     assertThat(hasLoss()).isTrue();

@@ -83,6 +83,20 @@ class LateDiskTest {
   }
 
   @Test
+  void laterUnreportedStartOfACopyDoesNotTurnARebootIntoARollback() {
+    runCopyAfterReboot(/* storesWrite= */ false);
+
+    assertThat(listLosses()).isEmpty();
+  }
+
+  @Test
+  void laterUnreportedWriteOnACopyDoesNotTurnARebootIntoARollback() {
+    runCopyAfterReboot(/* storesWrite= */ true);
+
+    assertThat(listLosses()).isEmpty();
+  }
+
+  @Test
   void lateDiskWithoutLaterWritesIsNoRollback() {
     runSeconds(10);
     original.cutPower();
@@ -98,7 +112,7 @@ class LateDiskTest {
   void unreportedProcessWithAFastClockDoesNotTurnARebootIntoARollback() {
     original.crash();
     original.setClockSkewMs(60_000);
-    runUnreportedProcess();
+    runUnreportedProcess(/* storesWrite= */ false);
     original.setClockSkewMs(3_600_000);
     startHostsAndConverge();
     original.replaceDisk(new DiskImage());
@@ -122,7 +136,7 @@ class LateDiskTest {
     DiskImage ownDisk = original.getDisk().getImage().copy();
 
     original.replaceDisk(new DiskImage());
-    runUnreportedProcess();
+    runUnreportedProcess(/* storesWrite= */ false);
     startHostsAndConverge();
     original.replaceDisk(ownDisk);
     startHostsAndConverge();
@@ -152,10 +166,29 @@ class LateDiskTest {
     return lateDisk;
   }
 
-  private void runUnreportedProcess() {
+  /** The first process on the copy reports no position. The node returns to its own disk. */
+  private void runCopyAfterReboot(boolean storesWrite) {
+    runSeconds(10);
+    original.cutPower();
+    DiskImage backup = original.getDisk().getImage().copy();
+    rebootBesideEmptyDisk();
+    original.cutPower();
+    DiskImage ownDisk = original.getDisk().getImage().copy();
+    original.replaceDisk(backup);
+    runUnreportedProcess(storesWrite);
+    startHostsAndConverge();
+    original.replaceDisk(ownDisk);
+    startHostsAndConverge();
+  }
+
+  private void runUnreportedProcess(boolean storesWrite) {
     cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != POSITION_MESSAGE_ID);
     original.start();
     runSeconds(2);
+    if (storesWrite) {
+      cluster.writeValue(partner, "key", "value");
+      runSeconds(1);
+    }
     original.crash();
     cluster.getNetwork().heal();
   }
