@@ -72,7 +72,9 @@ def run_scenario():
         log_message(f"the retries got OK {retry_time - first_time:.1f} s after the first attempts")
         forward.require_wait()
         replies = read_replies(primary, "n0", KEYS)
-        successors = [build(key, replies[key][0]) for group, build in GROUPS.items() if build for key in KEYS_BY_GROUP[group]]
+        successors = [
+            build(key, replies[key][0]) for group, build in GROUPS.items() if build for key in KEYS_BY_GROUP[group]
+        ]
         write_until_acknowledged(primary, "n0", successors)
         forward.require_wait()
         failures = compare_clusters("after the link", primary, standby)
