@@ -14,4 +14,6 @@ The message had two more ways to say "2 of the 2". It now omits a copy that awai
 
 **Test.** `NewHolderWriteTest.writeCountsTheCopyOfAMemberThatItsFirstViewLacks` failed without the fix. `SameHostCopiesTest` covers the rule for hosts. It has not run on real processes.
 
+Seed 1200011929 fails in the same way at f1333747. With only this fix applied, that write is `HINTED` and the seed passes.
+
 **Cost.** Two lookups of a member for each check of two copies. Not measured.
