@@ -74,7 +74,6 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - Under random reboots and partitions of 5 nodes of 0.4.1, one of nine batches was shown 12 s after its TTL. Two cut-off nodes had acknowledged it, and both rebooted before they rejoined, for about 10 s and 30 s. No node kept running. By the logs, that is the [limit of a second stop](../weir-core/README.md#indistinguishable-histories) ([VE-12](bugs/VE-12.md)): the shorter stop and up to 3 s of unsaved time give the 12 s. It had no control.
 - The same script showed values late by 17 s with a member of 0.4.0, by 34 s in an upgrade from 0.3.0, and by 3 s in one from 0.4.0. None was traced.
 - [VE-87](bugs/VE-87.md) was only read by its tester, whose upgrade from 0.4.0 had an old disk but no hinted delete. That tester did not try over 8 timelines with writes that one node lists, hypervisor pauses, or old disks with 0.4.1 alone.
-- By reading, a repeated import may lower the horizon of a retry that [BK-79](bugs/BK-79.md) has moved, so that a standby's replica with the first attempt wins in repair.
 - By reading, a backup takes a write-back that [VE-89](bugs/VE-89.md) refuses for one that a full disk refuses. It reads all replicas once more, but could still export a late marker without the restart that followed that read.
 - By reading, the last request of [BK-82](bugs/BK-82.md) can report a backup as incomplete although all its pages are written.
 - Two writes without a `WRITER` in a new proxy's first batch failed before any fault, once, at a load average of 140. It may be [VE-57](bugs/VE-57.md).

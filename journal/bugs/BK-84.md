@@ -1,6 +1,6 @@
 # BK-84: A standby keeps a deleted value after a long rollback of all disks
 
-Status: fixed if the standby has copied the retry, otherwise a [known issue](../../README.md#known-issues)
+Status: open
 
 **Found by** the independent tester of the version fixes (a model), on real processes. Release 0.4.0 has it too.
 
@@ -10,7 +10,7 @@ After `replication wait` the standby still showed 20 of 20 old values, in 2 of 2
 **Cause.** The standby's version has a horizon from before the rollback, or one that [BK-79](BK-79.md) has moved above that. A later marker's bound is its rolled-back stamp plus the TTL and the grace period, which is lower.
 `CoverBounds` took the version for a new write after that marker's period.
 
-**Fix.** Invariant: a marker without its version removes the same write, wherever an import has moved its horizon. A move keeps the marker's timestamp, so an equal dot and timestamp identify the write. No wall time is used.
+**Attempt.** Invariant: a marker without its version removes the same write, wherever an import has moved its horizon. A move keeps the marker's timestamp, so an equal dot and timestamp identify the write. No wall time is used.
 
 **Tried.** For the rest, an imported marker covered every held version of a lower or equal sequence that had an earlier wall time. That passed both expected failures below.
 It was not kept, because it removed an acknowledged restart in both cases of `earlierBackupUnderFastClocksRemovesNoRestart`. No other of the 297 restore tests failed. In both of these histories the last import has the lower stamp and the later wall time:
@@ -29,3 +29,6 @@ A link never imports an earlier state last, but a replica cannot tell a link fro
 `standby_keeps_deleted_retry_after_long_rollback.py` passed once. A run on saturated cores showed no wrong key, and aborted because the restart outlasted the TTL. With `--no-retry` it fails, as expected.
 
 **Cost.** No format changes.
+
+**Undone.** The attempt above is commit 92ac674e. With the attempts for BK-79 and BK-84, a reverse link removed an acknowledged write from the primary ([BK-85](BK-85.md)), which is worse than either bug.
+Both are reverted. The tests that they had made pass are expected failures, with one case each, and so is the script.

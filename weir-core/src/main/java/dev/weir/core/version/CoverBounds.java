@@ -152,24 +152,15 @@ public final class CoverBounds {
 
   private static KeyState createRetryDeletes(KeyState holder, KeyState other) {
     List<Version> retries =
-        holder.versions().stream().filter(it -> isDeletedRetry(it, holder, other)).toList();
+        holder.versions().stream().filter(it -> isDeletedRetry(it, other)).toList();
     return StateParts.isolateVersions(holder, retries).retainVersions(it -> false);
   }
 
-  private static boolean isDeletedRetry(Version version, KeyState holder, KeyState state) {
+  private static boolean isDeletedRetry(Version version, KeyState state) {
     Marker marker = state.vector().findMarker(version.dot());
     return marker != null
         && !state.hasVersion(version.dot())
         && marker.coverBoundMs() < version.horizonMs()
-        && (version.horizonMs() <= marker.boundMs() || hasMovedMarker(holder, marker));
-  }
-
-  /**
-   * Returns whether {@code holder} has the write of {@code marker} with a raised bound. {@link
-   * CoverExtensions} moves a write's horizon and bounds, but keeps its marker's timestamp.
-   */
-  private static boolean hasMovedMarker(KeyState holder, Marker marker) {
-    Marker own = holder.vector().findMarker(marker.dot());
-    return own != null && own.hasLimitedCoverBound() && own.timestampMs() == marker.timestampMs();
+        && version.horizonMs() <= marker.boundMs();
   }
 }
