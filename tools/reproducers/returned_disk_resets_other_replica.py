@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main, wait_until
+from lib.harness import IS_CONTROL, build_keys, log_message, run_main
 from lib.membership_support import TopologyCluster
 from lib.namespaces import enter_private_namespaces
 
