@@ -193,3 +193,8 @@ A fixer (a model) confirmed that the test passes without the hold, and added tho
 | `lastCopyOfAHintedWriteReturnsWithoutALossRecordOfItsPartition` | A merged write on a replica and on a fallback, across a reboot | Without the hold, in both cases |
 | `skippedWritesStopAllWatermarksUntilTheyAreMerged` | Now also a fallback and a reboot | Without the hold, in both cases |
 | `skippedWritesStopAllWatermarksUntilTheNodeIsCaughtUp` | A rebooted fallback before any loss record | Without the hold, and if it starts only with a record |
+
+| Check | Verdict of a further independent tester (a model), by reading |
+|---|---|
+| The test of [CK-14](bugs/CK-14.md) | Slightly weaker, and justified: it allows one more flush for each 128 requests. |
+| `SkippedWriteTest` in cade7c08 | Stricter. It keeps every earlier assertion. |

@@ -81,3 +81,4 @@ All come from independent testers (models) or from seeds, and none is confirmed.
 - `weir backup --host A,B,C` answers "Malformed IPv6 address".
 - By reading, `weir changes` does not print which pages are caught up, which its consumer needs for the rule on expiry. A page of a 64 MiB key may exhaust the heap of `changes`, `scan` or `export`.
 - By reading, a pause counts as uptime for the change log's retention, and two gaps may expire a `START` scan whose cursor was created while view epochs differed.
+- A leaving node with skipped last copies raised `DATA_LOSS` and stayed a member ([ST-52](bugs/ST-52.md)). In two runs, its restart with readable blocks then timed out; in one it answered no `PING`, perhaps because it had finished its removal and exited. The return of its writes is unverified.

@@ -1,6 +1,6 @@
 # BK-79: After a retry across a rollback, linked clusters keep different expiry times
 
-Status: open
+Status: fixed
 
 **Found by** the independent tester of the backup fixes (a model), on real processes. It was not run on 0.4.0.
 
@@ -10,7 +10,7 @@ No value is hidden before the TTL of its first attempt.
 **Cause.** `Version.COPY_ORDER` prefers the earlier write time only for an imported dot, so the standby kept the first attempt. In the primary, that attempt returns with a new stamp, and loses to the retry.
 A retry with a stamp above the copy's already counted as a new write in both clusters. The rollback repeats the stamps below it.
 
-**Attempt.** Invariant: a retry that was written after the copy of an earlier attempt keeps its expiry time, since its source had lost that attempt. `CoverExtensions` applies that on import, and only to postpone an expiry.
+**Fix.** Invariant: a retry that was written after the copy of an earlier attempt keeps its expiry time, since its source had lost that attempt. `CoverExtensions` applies that on import, and only to postpone an expiry.
 
 | The cluster holds | The import has | Rule |
 |---|---|---|
@@ -26,6 +26,3 @@ A retry with a stamp above the copy's already counted as a new write in both clu
 One case of `successorReplacesARetryAfterRollbackInTheStandby` failed before too: the standby kept the first attempt beside the next sequence. `retry_after_rollback_differs_in_expiry.py` passes.
 
 **Cost.** By reading, a standby keeps a retry's later expiry time if it copied the retry before the first attempt arrived ([BK-42](BK-42.md)), and wall clocks were fast at the retry. No format changes.
-
-**Undone.** The attempt above is commit 0119d3e1. With the attempts for BK-79 and BK-84, a reverse link removed an acknowledged write from the primary ([BK-85](BK-85.md)), which is worse than either bug.
-Both are reverted. The tests that they had made pass are expected failures, with one case each, and so is the script.

@@ -30,5 +30,5 @@ A link never imports an earlier state last, but a replica cannot tell a link fro
 
 **Cost.** No format changes.
 
-**Undone.** The attempt above is commit 92ac674e. With the attempts for BK-79 and BK-84, a reverse link removed an acknowledged write from the primary ([BK-85](BK-85.md)), which is worse than either bug.
-Both are reverted. The tests that they had made pass are expected failures, with one case each, and so is the script.
+**Undone.** The attempt above is commit 92ac674e. With it, a reverse link removed an acknowledged write from the primary ([BK-85](BK-85.md)), which is worse than this bug.
+So the standby also keeps a deleted retry that it has copied. `deleteRemovesACopiedRetryAfterLongRollback` is now an expected failure with one case, and so is the script without `--no-retry`.

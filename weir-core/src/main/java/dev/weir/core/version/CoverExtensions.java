@@ -22,7 +22,8 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
     if (current.isEmpty()) {
       return imported;
     }
-    KeyState state = imported.mapVersions(it -> spareLaterWrite(it, imported));
+    KeyState state =
+        imported.mapVersions(it -> spareLaterWrite(adoptLaterAttempt(it, imported), imported));
     List<Coverage> coverages = new ArrayList<>(state.vector().coverages);
     coverages.replaceAll(
         coverage ->
@@ -41,7 +42,26 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
     return new KeyState(vector, state.versions()).retainVersions(vector::hasEntry);
   }
 
-  /** Moves {@code version} past the higher markers that were copied before it was written. */
+  /**
+   * Gives {@code version} the times of a held retry that followed its copy and expires later. A
+   * retry with a longer TTL wins the merge without that.
+   */
+  private Version adoptLaterAttempt(Version version, KeyState imported) {
+    Marker own = imported.vector().findMarker(version.dot());
+    Version held = current.findVersion(version.dot());
+    return own != null
+            && held != null
+            && held.expiresAtMs() > version.expiresAtMs()
+            && held.getTtlMs() <= version.getTtlMs()
+            && isCopiedBefore(own, held.writtenAtMs())
+        ? version.withWallTimesOf(held)
+        : version;
+  }
+
+  /**
+   * Moves {@code version} past the markers that were copied before it was written: the higher ones,
+   * and that of an attempt which expires earlier. Its source has lost that attempt.
+   */
   private Version spareLaterWrite(Version version, KeyState imported) {
     Marker own = imported.vector().findMarker(version.dot());
     if (own == null
@@ -53,13 +73,18 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
     long horizonMs = version.horizonMs();
     for (Marker marker : known.markers) {
       int order = marker.dot().comparePosition(version.dot());
-      if (order > 0 && isCopiedBefore(marker, version)) {
+      if ((order > 0 || outlastsHeldAttempt(version, marker)) && isCopiedBefore(marker, version)) {
         horizonMs = Math.max(horizonMs, marker.coverBoundMs() + 1);
       } else if (order > 0 && marker.coverBoundMs() >= version.horizonMs()) {
         return version;
       }
     }
     return version.withStamp(version.timestampMs(), horizonMs);
+  }
+
+  private boolean outlastsHeldAttempt(Version version, Marker marker) {
+    Version held = marker.dot().equals(version.dot()) ? current.findVersion(marker.dot()) : null;
+    return held != null && held.expiresAtMs() < version.expiresAtMs();
   }
 
   /** Without a copy time, a held version dates the extension, and nothing before it. */

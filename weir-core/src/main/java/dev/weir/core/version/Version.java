@@ -170,6 +170,20 @@ public record Version(
         location);
   }
 
+  /** As {@link #withDot}, the result has no timeline tag and no arrivals. */
+  Version withWallTimesOf(Version other) {
+    return new Version(
+        dot,
+        timestampMs,
+        horizonMs,
+        other.writtenAtMs,
+        other.expiresAtMs,
+        kind,
+        valueLength,
+        value,
+        location);
+  }
+
   /** Returns this version as an index keeps it: without the value, and with its location. */
   public Version withLocation(long newLocation) {
     return withPayload(valueLength, null, newLocation);

@@ -243,28 +243,26 @@ class RestartedWriterTest {
         .containsExactly(hint.versions().get(0).expiresAtMs());
   }
 
-  @Test
-  @ExpectedToFail("BK-79: the standby keeps the attempt that the primary has lost")
-  void linkedClustersKeepTheExpiryTimeOfARetryAfterRollback() {
-    retryAfterRollback(/* hasLowerStamp= */ true);
+  /** The retry's stamp is below the first attempt's, or between that and the copy's. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void linkedClustersKeepTheExpiryTimeOfARetryAfterRollback(
+      boolean hasLowerStamp, boolean isReverseLinkFirst) {
+    retryAfterRollback(hasLowerStamp);
     List<Long> expectedTimesMs = primary.readExpiryTimesMs();
     wallMs += 10 * WRITE_INTERVAL_MS;
 
+    if (isReverseLinkFirst) {
+      primary.restoreBackup(standby.createBackup());
+    }
     assertConvergence(List.of(1L));
 
     assertThat(primary.readExpiryTimesMs()).as("primary").isEqualTo(expectedTimesMs);
     assertThat(standby.readExpiryTimesMs()).as("standby").isEqualTo(expectedTimesMs);
   }
 
-  @Test
-  @ExpectedToFail("BK-84: the standby keeps the first attempt beside the next sequence")
-  void nextSequenceReplacesARetryWithALowerStampInTheStandby() {
-    successorReplacesARetryAfterRollbackInTheStandby(
-        /* hasLowerStamp= */ true, /* isDelete= */ false);
-  }
-
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, true"})
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void successorReplacesARetryAfterRollbackInTheStandby(boolean hasLowerStamp, boolean isDelete) {
     retryAfterRollback(hasLowerStamp);
     standby.restoreBackup(primary.createBackup());
@@ -291,11 +289,13 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("BK-79: the standby prefers the attempt that the primary has lost")
-  void earlierBackupShortensNoRetryAfterRollbackInTheStandby() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierBackupShortensNoRetryAfterRollbackInTheStandby(boolean isStandbyEmpty) {
     Backup earlier = retryAfterRollback(/* hasLowerStamp= */ true);
-    standby.state = KeyState.EMPTY;
+    if (isStandbyEmpty) {
+      standby.state = KeyState.EMPTY;
+    }
     assertConvergence(List.of(1L));
 
     standby.restoreBackup(earlier);
@@ -304,7 +304,7 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-84: the held attempt's horizon is above the rolled-back bound of its delete")
+  @ExpectedToFail("BK-84: the held retry's horizon is above the rolled-back bound of its delete")
   void deleteRemovesACopiedRetryAfterLongRollback() {
     retryAfterRollback(LONG_ROLLBACK_MS);
     Backup retry = primary.createBackup();
