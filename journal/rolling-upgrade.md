@@ -32,3 +32,6 @@ On c2f41e67, four convergence checks of the upgrade from 0.4.0 failed in that wa
 One run between the two failed promise 5 with a result of 2,000 ms. Its errors began while every node and the generator still ran 0.4.0, and another reproducer shared its 6 cores.
 
 On a3eb9ae5, run in turn on 12 cores of a busy host, the upgrade from 0.3.0 passed in 446 s and that from 0.4.0 in 482 s.
+
+On 6d552f47 both variants started together beside a CI run, and failed before any node was upgraded: the first connect of an old Java client timed out, and 0.4.0's own cluster missed promise 5.
+On fb43c46b they ran 45 s apart, at a higher priority, and both passed.

@@ -60,3 +60,11 @@ Only finished batches count. Up to a quarter of each had tiny limits.
 | 26676310 | 19,000 | None |
 
 **Later seeds.** [Three causes](../simulation.md#the-seeds-before-040) are open. `WriteHorizonTest` has expected failures for two.
+
+**Later runs of 0.4.1.** Every failure was traced.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 6d17cfbe | 15,000 | 2: [ME-79](ME-79.md) with [ME-80](ME-80.md), and [ME-81](ME-81.md) |
+| f1333747 | Over 16,500, then stopped | 4: [VE-53](VE-53.md), ME-80, [VE-90](VE-90.md) and [ME-87](ME-87.md) |
+| 6d552f47 | 12,000 | 2: [VE-91](VE-91.md) and [VE-92](VE-92.md) |

@@ -55,3 +55,11 @@ The default tests of storage, the server, the client, the benchmark and the CLI 
 **A partial run on 7daeba19.** Four scenarios ran at once on 16 shared cores, for 22 minutes. Of the first 14 tests, 13 passed. The random faults missed only the p99 limit, in five phases, with 59 to 160 ms.
 
 **No complete run on the last commits of 0.4.0.** The triple fault and the intermittent stalls were started together, and stopped by an outer limit of 300 s before their verdicts. Both had passed their convergence check.
+
+**A complete run on 147fbdf9.** Three scenarios ran at once for 50 minutes, beside other work, at load averages of 60 to 150 on 32 cores. 34 of 37 passed. The three others were not repeated on an idle host, so the load is only their likely cause.
+
+| Test | Failure |
+|---|---|
+| `RandomFaultIT.overlappingFaultsLoseNothing` | The p99 exceeded 50 ms in 12 phases. Its checks of promises 1, 2, 3 and 5 passed. |
+| `SlowHostIT.repairToNodeWithSlowDiskDoesNotSlowWrites` | The copies of 25,000 keys were unconfirmed at the 60 s limit. |
+| `BackgroundWorkIT.restartThatRebuilds64TreesPerNodeKeepsWritesFlowing` | The copies of 30,250 keys were unconfirmed at that limit. |

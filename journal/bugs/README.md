@@ -147,6 +147,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-87](VE-87.md) | A holder that lost its disk before the upgrade vouched for the lost writes | fixed |
 | [VE-88](VE-88.md) | A replica that missed the ended sequence loses a restart | open |
 | [VE-89](VE-89.md) | A read repair removed a restart that followed its read | fixed |
+| [VE-90](VE-90.md) | A write fails if a holder's horizon floor rises during its restart check | open |
+| [VE-91](VE-91.md) | A write that got `SUPERSEDED` for all its attempts leaves its marker | open |
+| [VE-92](VE-92.md) | A new member fails writes while it reaches none of its clock sources | open |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -228,7 +231,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-81](BK-81.md) | A refused increment did not name the cause | fixed |
 | [BK-82](BK-82.md) | A backup of format 2 that outlasted the upgrade exited with 0 | fixed |
 | [BK-83](BK-83.md) | A backup that continues during a forward step of the clocks revives replaced values | open |
-| [BK-84](BK-84.md) | A standby keeps a deleted value after a long rollback of all disks | fixed if the standby has copied the retry, otherwise a [known issue](../../README.md#known-issues) |
+| [BK-84](BK-84.md) | A standby keeps a deleted value after a long rollback of all disks | open |
+| [BK-85](BK-85.md) | A standby lacks an equal restart after a long rollback of its primary | fixed |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
@@ -345,6 +349,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-84](ME-84.md) | A wrong clock hides a rollback or a clone that is revealed late | open |
 | [ME-85](ME-85.md) | No `DATA_LOSS` if the peer that recorded a clone stops after its sync | fixed |
 | [ME-86](ME-86.md) | An isolated start of a copy turns a later reboot into a false `DATA_LOSS` | open; a regression of the fix of [ME-75](ME-75.md) |
+| [ME-87](ME-87.md) | A late report of a stopped clone turns a forced removal into a false `DATA_LOSS` | open |
+| [ME-88](ME-88.md) | A peer that returns stops quorum reads while one other replica is down | open |
+| [ME-89](ME-89.md) | A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS` | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -447,7 +454,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-16](TI-16.md) | A slow disk's backlog misses the convergence limit | partly fixed |
 | [TI-17](TI-17.md) | A Java client that is short of CPU time fails requests late | open |
 | [TI-18](TI-18.md) | Overloaded `KV.LOCALSEQ` requests all time out, so a convergence check misses its limit | fixed |
-| [TI-19](TI-19.md) | Plain RESP clients miss promise 4 in the promise check, which 0.4.0 passes | open |
+| [TI-19](TI-19.md) | Plain RESP clients miss promise 4 in the promise check, which 0.4.0 passes | fixed |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |

@@ -11,6 +11,7 @@ import time
 from lib.clone_support import CLONE, CloneCluster
 from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main
 from lib.namespaces import enter_private_namespaces
+from lib.operator_tools import get_0_4_0_launcher
 
 HAS_PARTIAL_LINKS = not IS_CONTROL and "--late" not in sys.argv
 
@@ -18,7 +19,7 @@ HAS_PARTIAL_LINKS = not IS_CONTROL and "--late" not in sys.argv
 def run_scenario():
     with CloneCluster() as cluster:
         if "--release" in sys.argv:
-            cluster.launcher = "/tmp/w/rel/0.4.0/bin/weir"
+            cluster.launcher = get_0_4_0_launcher()
         cluster.form_ring()
         original, partner, keys = cluster.select_nodes(600)
         cluster.require_ok_writes(0, build_keys("earlier", 200))
