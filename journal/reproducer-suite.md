@@ -65,3 +65,6 @@ Each case ran once, on a host with a load average of 50 to 95.
 | `ci` on 634d9892, 16 at once | All 192 as expected |
 | `release` on ba4368c3, without the rolling upgrades | 36 of 37. `restore_destroys_rewritten_sequence.py` started its restore before the upgrade had finished, which is [inconclusive](changed-checks.md#the-changes-since-c2f41e67) now. |
 | `heavy` on ba4368c3 | 145 as expected, one of them after `ioredis` was installed. The Kubernetes case lacked `etcd`. The last 32 did not run. |
+| `heavy`, the `VE` and `TI` cases and two of `ST`, on 6d17cfbe | 39 of 40. The expected failure of [VE-57](bugs/VE-57.md) passed, as it sometimes does. That of TI-16 needed a second start, since its generator was late on shared cores. |
+| `timing` on 6d17cfbe and fb43c46b, at load averages of 50 to 150 | 9 cases failed or were inconclusive: those of CL-12, CL-17, CL-25, CL-35, CL-55, CL-81 and ST-24, and two of CL-56. All passed on 7856aa9e with cores of their own. 15 cases of `TI` did not run. The others had their expected results. |
+| `ci` on 96e9b6ec | All 192 as expected |
