@@ -9,8 +9,8 @@ A verdict rests on the diff alone unless its row names a run.
 
 | Check | What was lost | Now |
 |---|---|---|
-| `StampClockTest.deleteOfTwoNodes…` | A delete of 0.2.0 that lags by 60 s was expected to leave its predecessor. | The old assertion is the expected failure `expiringDeleteThatLagsBeyondItsPeriod…`. It passes on 0.4.0. |
-| `KeyOracle.mayLagBeyondItsBound` and its rows in `KeyOracleTest` | The excuse for a lagging pair starts `node.absence_timeout_ms` earlier ([VE-53](bugs/VE-53.md)). | The oracle keeps the excuse, or random seeds would fail. `StampClockTest.valueThatLagsBeyondItsPeriod…` is an expected failure, and passes on 0.4.0. Its control has a longer TTL. |
+| `ClusterMonotonicClockTest.deleteOfTwoNodes…` | A delete of 0.2.0 that lags by 60 s was expected to leave its predecessor. | The old assertion is the expected failure `expiringDeleteThatLagsBeyondItsPeriod…`. It passes on 0.4.0. |
+| `KeyOracle.mayLagBeyondItsBound` and its rows in `KeyOracleTest` | The excuse for a lagging pair starts `node.absence_timeout_ms` earlier ([VE-53](bugs/VE-53.md)). | The oracle keeps the excuse, or random seeds would fail. `ClusterMonotonicClockTest.valueThatLagsBeyondItsPeriod…` is an expected failure, and passes on 0.4.0. Its control has a longer TTL. |
 | `LaggingStampTest.retryWithATimelineTag…` | The TTL rose from 2 to 27 s. With 2 s, the retry now shows the expired value again, although a member is down. 0.4.0 documented that no period ends then. | The old case is the expected failure `retryAfterItsPeriodRevivesNoExpiredValue…`. It passes on 0.4.0. The new case still reads after the expiry, but was not run against its original bug. |
 | `absent_nodes_fill_disks.py` | The limit on the key count. In the author's run, the disk use grew by 6% while the key count grew by 74%, so the disk check alone might pass without a purge. | Restored. It passed in one run. `--zone` was not run. |
 | `ClientDirectTest.writesStayDirectWhileReplicasCatchUp` | Its read ran on new connections without clock samples, so no replica refused it. | The test first waits until reads are direct. |
@@ -41,7 +41,7 @@ A verdict rests on the diff alone unless its row names a run.
 
 ## As strict, or stricter
 
-- **Stricter:** the rest of `KeyOracle`, `Workload`, `ConvergenceChecker`, `HealthHistory`, `MemoryStore`, the promise check, `ReachablePairTest`, `SlowWitnessTest`, `WriteHorizonTest`, `ClonedDiskTest`, `HealthRulesTest`, `BackupIT`, `RespCommandsTest`, `ReleaseArchiveIT` and the wait of `StandbyTest`.
+- **Stricter:** the rest of `KeyOracle`, `Workload`, `ConvergenceChecker`, `HealthHistory`, `MemoryStore`, the promise check, `ReachablePairTest`, `SlowDotQuorumTest`, `WriteHorizonTest`, `ClonedDiskTest`, `HealthRulesTest`, `BackupIT`, `RespCommandsTest`, `ReleaseArchiveIT` and the wait of `StandbyTest`.
 - **The same assertions:** `ChangeFeedTest`, `ClientFaultTest`, `ClientTestBase`, `RequestFailureTest`, `WriteWindowsTest`, `rolling_upgrade.py`, `slow_disk_is_never_overdue.py` (on smaller nodes), and the fixtures that follow a new signature.
 
 - **As strict:** `two_disk_loss_revives_replaced_values.py` ([CK-9](bugs/CK-9.md)), by a second independent reviewer (a model). Its assertions, workload and control are unchanged, and the pause selects the only outcome that was conclusive before. The loss is now always found without a metadata quorum. The review did not run the new script on a build with the bug.
@@ -134,7 +134,7 @@ In 1,677 of 545,851 checks of those 233 seeds, the wider excuse still exceeded b
 | `data-model.md`, late higher sequences | It still promises more than 0.4.0. A read's new `UNAVAILABLE` is a recorded cost of [VE-76](bugs/VE-76.md). |
 
 `HealthHistory`, `HttpConnectionTest` and `WorkingNodeTest` are stricter. `holders.pml` has a separate assertion for bans, and its earlier searches keep theirs.
-`RestartedWriterTest`, `SlowWitnessTest`, `ExamplesIT`, `FakeNode`, `DiscardServer` and the other scripts keep their assertions.
+`RestartedWriterTest`, `SlowDotQuorumTest`, `ExamplesIT`, `FakeNode`, `DiscardServer` and the other scripts keep their assertions.
 
 ## The changes since c2f41e67
 

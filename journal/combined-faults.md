@@ -101,7 +101,7 @@ Each failed one seed in 1,000 to 100,000.
 | An erased member took itself for a new one, on the word of one peer with a stale view. | It needs a majority of the voters. | `DataLossCheckTest` |
 | A value written under fast clocks returned after it was replaced. | A value ends at its bound; see `markers-and-bounds.md`. | `ClockSkewTest` |
 | A replica kept a value that the context of a superseded write had replaced. | That write leaves a tombstone; see `markers-and-bounds.md`. | `OldWriteTest` |
-| A restamped write without a writer escaped the context that had seen it. | It keeps its dot. | `StampClockTest` |
+| A restamped write without a writer escaped the context that had seen it. | It keeps its dot. | `ClusterMonotonicClockTest` |
 | A forward step of most clocks freed a live value whose coordinator had a lagging stamp clock. | Freeing follows a step at 5%. A process that starts under fast clocks can still free such a value early, by at most the lag. | `ClockSkewTest` |
 | Samples of unreachable peers overruled a corrected clock. | A stale sample overrules nothing. | `ClockSkewTest` |
 | Reads showed expired values after frequent restarts, and before a peer had sent its stamp clock. | Save at each start, and use wall time alone until the first contact. | `ClockSkewTest` |

@@ -35,7 +35,7 @@ and estimated a reboot that no peer had measured from wall time. Its records nev
 
 | Check | Stamp clock of 0.3.0 | Each copy's age |
 |---|---|---|
-| Wrong cases of 130 in `LaggingStampTest`, `DowntimeTest` and `StampClockTest` | 16 | 16 |
+| Wrong cases of 130 in `LaggingStampTest`, `DowntimeTest` and `ClusterMonotonicClockTest` | 16 | 16 |
 | Of these, a live value is hidden | 4 | 10 |
 | Failing seeds of 400, `LAGGING_CLOCKS` | 0 | 17 |
 | `SUSPENSIONS` | 0 | 4 |

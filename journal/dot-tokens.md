@@ -62,7 +62,7 @@ A write gets `UNAVAILABLE` if a node that was left out is the only one that coul
 ## When all peers are slow
 
 `SlowHostIT` failed once on an overloaded host: none of its 100 writes without a writer had a confirmed dot by its deadline. The hedge delay is at most 200 ms, so peers with round trips around
-that bound left and joined the set in turn, and each change restarted the confirmation. A witness is now late after three times the median latency, up to half of the request timeout (`SlowWitnessTest`).
+that bound left and joined the set in turn, and each change restarted the confirmation. A witness is now late after three times the median latency, up to half of the request timeout (`SlowDotQuorumTest`).
 
 Failed writes of 400 in the simulator, one seed, from the moment at which each frame gets a uniform random delay. No write with a writer failed.
 

@@ -10,7 +10,7 @@ every other node, although placement gives it 10 replication peers. The network 
 
 | Cause | Fix |
 |---|---|
-| The Java client preferred any healthy member to a cooling replica. Under load it cooled many nodes briefly, so requests went to coordinators that held no copy. Their traffic to distant peers was too sparse to batch, which cost CPU and cooled more nodes. | A non-replica is used only if the remaining replicas are silent, disconnected or full (`RouterTest`). |
+| The Java client preferred any healthy member to a cooling replica. Under load it cooled many nodes briefly, so requests went to coordinators that held no copy. Their traffic to distant peers was too sparse to batch, which cost CPU and cooled more nodes. | A non-replica is used only if the remaining replicas are silent, disconnected or full (`CoordinatorRouterTest`). |
 | The first ring dealt partitions to nodes in turn, so every slot range touched every node. `--shard-by-slot` did nothing: each generator sent 278 writes/s to each node, about one per packet. | Consecutive partitions share a first replica (`PlacementSolverTest`). |
 
 With both fixes the same load had no miss, a p99 of 34 ms, and 11 busy connections on that node. The fixes were measured

@@ -14,7 +14,7 @@ freeing. Each use of wall time was a defect:
 | The same with correct clocks, and a later start under fast ones | It was freed early. | `laterStartUnderFastClocksFreesNothingEarly` |
 | All wall clocks step forward while a member is down | A marker stayed for the length of the step. These were the 2 failures in 82,000 seeds. | `forwardStepWhileOneMemberIsDownProlongsNoMarker` |
 | Fast clocks at the upgrade | The stamp clock started in the future, and ended the old values. | `UpgradeTest.fastClocksAtTheFirstStartEndNoValueEarly` |
-| A write under slow clocks, then an outage of all nodes | It was hidden for good. This one was not known. | `StampClockTest.valueWrittenUnderSlowClocksOutlastsAnOutageOfAllHosts` |
+| A write under slow clocks, then an outage of all nodes | It was hidden for good. This one was not known. | `ClusterMonotonicClockTest.valueWrittenUnderSlowClocksOutlastsAnOutageOfAllHosts` |
 
 ## Invariant
 

@@ -18,7 +18,7 @@ That left 5 errors in a demo run at 10,000 writes/s on a busy host. The sampled 
 An unknown outcome remains where it is true: for a write with a context and a lost attempt, or if a silent coordinator can outlast a marker that ends.
 
 **Tests.** In `ClientDirectTest`, `countsVotesThatArriveAfterTheirNodesCountedAsSilent`, `quorumRefusalCoversAnEarlierValueButNoContext` and `asksAgainIfTheFirstRefusalHasNoQuorum` failed without the fix.
-`OperationTest` and `RefusedWriteTest.refusalOfAQuorumSaysSoAndNamesItsTerm` guard the terms.
+`ClientOperationTest` and `RefusedWriteTest.refusalOfAQuorumSaysSoAndNamesItsTerm` guard the terms.
 
 **Cost.** The message can begin with `on two replicas, `. What [VE-8](VE-8.md) leaves open for the copies of one attempt applies to those of all attempts. Nodes of 0.2.0 send no such message.
 

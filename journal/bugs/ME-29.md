@@ -30,7 +30,7 @@ The proof above does not cover this: `DiskEvidence` logs the rollback, but only 
 **Fix.** Invariant: a position that the node's own evidence proves lost counts like one that a peer remembers. The evidence keeps that position until the next reboot, since a start can fail before the directory has recorded it.
 It also has the store's salt. Otherwise a new cluster or another volume at the same path would look like a rollback.
 
-**Tried.** The first version read its new fields as a blob's digests, so no restart continued its lineage. `DiskEvidenceTest.continuesLineageAcrossRestarts` showed that.
+**Tried.** The first version read its new fields as a blob's digests, so no restart continued its lineage. `DirectoryFingerprintTest.continuesLineageAcrossRestarts` showed that.
 
 **Tests.** Four new cases of `DataLossReportTest` failed before, and `rollback_and_empty_disk_report_no_loss.py` now passes. 3,000 general seeds had no false `DATA_LOSS`.
 The tests of unobserved and late rollbacks now reboot the host, which keeps their rollbacks unobserved.
@@ -38,7 +38,7 @@ The tests of unobserved and late rollbacks now reboot the host, which keeps thei
 **Cost.** A deliberate return of two replicas to snapshots, without a reboot, now needs `acknowledge-loss`. The evidence of a process of 0.2.0 has no salt, and reveals nothing.
 
 **A gap in that fix.** Its script failed once, because another node started on the host while the directory was being replaced, and deleted the evidence of that absent directory.
-Evidence now stays until the parent directory is gone too, at 8 KiB of memory each. `DiskEvidenceTest.deletesTheRecordsOfDeletedDirectories` requires both, and failed before.
+Evidence now stays until the parent directory is gone too, at 8 KiB of memory each. `DirectoryFingerprintTest.deletesTheRecordsOfDeletedDirectories` requires both, and failed before.
 
 **A regression.** The independent tester of this fix (a model) rolled a node back to a copy from before its first partition, and erased another. 249 of 249 writes were lost without `DATA_LOSS`, which 0.2.0 reports.
 The node had no partition to sync in its old view, and took the loss for repaired. A loss now ends only in a current view with a partition. `lossIsReportedAfterARollbackToACopyWithoutPartitions` failed before.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A backfill offers the whole copy, so one for each peer suffices until the copy is reset. A copy that falls behind a watermark still requests another.
 
-**Tests.** `BackfillTest.backfillEndsAlthoughAPeerIsAheadInEverySync` failed before.
+**Tests.** `OldWritePushTest.backfillEndsAlthoughAPeerIsAheadInEverySync` failed before.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Invariant: the evidence is true at every instant of a start. A start first adds its incarnation to evidence that matches, and later replaces the file atomically.
 
-**Tests.** `DiskEvidenceTest.continuesLineageAfterInterruptedStarts` failed without the fix. `interruptedStartHidesNoRollback` was meant as a guard, and failed too: the same window hid a rollback from the fix of [ME-29](ME-29.md).
+**Tests.** `DirectoryFingerprintTest.continuesLineageAfterInterruptedStarts` failed without the fix. `interruptedStartHidesNoRollback` was meant as a guard, and failed too: the same window hid a rollback from the fix of [ME-29](ME-29.md).
 A start now records that first as well. The script is `interrupted_start_loses_evidence.py`.
 
 **Cost.** One more field in the evidence.

@@ -31,7 +31,7 @@ In one history two hosts pause for an hour, acknowledge a write, lose power and 
 A forward step in place of the power loss equals an ordinary suspension in the same way. Weir answers for the second history, which needs no clock fault.
 If only one of the two loses power, the second history has one hidden pause beside one ordinary power loss, both after the write.
 
-**Tests.** `LaggingStampTest.valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl`, both `valueOfTwoNodesWithHiddenPausesLastsForItsTtl…`, `hintOfTwoNodesWithHiddenPausesLastsForItsTtl` and `ClusterClockTest.pauseBetweenTheTwoClockReadsIsNoSuspension` failed without the fix.
+**Tests.** `LaggingStampTest.valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl`, both `valueOfTwoNodesWithHiddenPausesLastsForItsTtl…`, `hintOfTwoNodesWithHiddenPausesLastsForItsTtl` and `ClusterWallClockTest.pauseBetweenTheTwoClockReadsIsNoSuspension` failed without the fix.
 `hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag` guards the other direction. `valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss` and `…OutlastsTheirClockCorrection` are expected to fail.
 On real processes, `clock_stops_change_expiry.py hidden-pause` missed 100 of 100 values on 0.2.0, and passes. `hidden-pause-and-reboot` misses all of them, and is expected to fail.
 

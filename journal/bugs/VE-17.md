@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** One check covers received and saved states: the stamp is before the year 2248, neither horizon is above it, and the lag is in range. A node with a bad saved state takes its clock from a peer.
 A wrong state that passes is a jump of the clock. It blocks no write, but ages values with a TTL; peers are trusted not to send one.
 
-**Tests.** `StampClockTest.stateWithStampAndHorizonFarAheadBlocksNoWrite` and `savedHorizonAboveItsStampIsReplacedByThePeersState` failed without the fix: the write was stamped again without end.
+**Tests.** `ClusterMonotonicClockTest.stateWithStampAndHorizonFarAheadBlocksNoWrite` and `savedHorizonAboveItsStampIsReplacedByThePeersState` failed without the fix: the write was stamped again without end.
 
 **Cost.** None.

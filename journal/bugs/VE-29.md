@@ -19,7 +19,7 @@ A cut-off node whose two clocks have both paused is in the same state as one tha
 
 Two cut-off hosts are suspended for an hour, or their wall clocks step forward by an hour. Their states are equal, and a TTL of a minute has ended in the first history only. Hiding the value would let a wall-clock error hide an acknowledged write, and a refusal would let it fail reads. This assumes that no clock counts the suspension ([VE-39](VE-39.md)).
 
-**Tests.** `StampClockTest.staleReadOfANodeThatResumesInIsolationShowsNoExpiredValue` failed without the fix.
+**Tests.** `ClusterMonotonicClockTest.staleReadOfANodeThatResumesInIsolationShowsNoExpiredValue` failed without the fix.
 `DowntimeTest.staleReadOfTwoRebootedNodesShowsNoExpiredValueWithoutCountingDowntime`,
 `staleReadOfAnIsolatedNodeWithAHiddenPauseShowsNoExpiredValue` and `LaggingStampTest.quorumReadOfTwoResumedNodesInIsolationShowsNoExpiredValue` are expected to fail. `stale_read_shows_expired_values.py` passes.
 

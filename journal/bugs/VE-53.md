@@ -22,7 +22,7 @@ The new seeds from 800,000,000 found it in 800000003 of `PURGES`. A writer's wri
 | 1 | Are down for 60 s, and then take sequence 9 | It replaces sequence 8. |
 | 2 | Start at once with wall clocks that are 60 s fast, take sequence 9, and are paused by their hypervisor for 60 s | Sequence 8 is a restart that got `OK`, and stays. |
 
-`StampClockTest.laggingWriteHasTheTimesOfAnEarlierWriteBeforeAPause` runs both. The write has the same stamp, wall time and recorded lag in each.
+`ClusterMonotonicClockTest.laggingWriteHasTheTimesOfAnEarlierWriteBeforeAPause` runs both. The write has the same stamp, wall time and recorded lag in each.
 A longer bound for lagging writes, by the measured jump, by wall time or by `node.absence_timeout_ms` as in 0.4.0, therefore loses sequence 8 in history 2. A wall-clock error would then decide which write wins.
 Refusing writes with a TTL on an unconfirmed clock would stop a vehicle's plain writes after every reboot with a member down. The sibling is the smallest error, so `KeyOracle.mayLagBeyondItsBound` keeps its excuse.
 

@@ -18,6 +18,6 @@ With a sixth it had 1 and 0, at a load average of about 100, so its case is stil
 
 **What remains.** Frequent writes to one key still wait for their witnesses ([VE-66](VE-66.md), [VE-73](VE-73.md)). Any other write still has less time for its round trip than one with a writer. A write whose dot was confirmed still counts only its witnesses. It fails if all but one of them then fail, beside a holder that had been left out as slow.
 
-**Tests.** `SlowWitnessTest` now has delays of up to 200 and 300 ms, from their onset.
+**Tests.** `SlowDotQuorumTest` now has delays of up to 200 and 300 ms, from their onset.
 
 **Cost.** Each such write adds a metadata entry to its key, until a context or the collection removes it.

@@ -14,6 +14,6 @@ It is a loss, and no gap in the oracle, while the value is live.
 
 **Wrong at first.** The rule also applied to the time of the unit tests, which has no stamp clock. `FloorModelTest` failed, because its imitation of 0.2.0 covers values by a floor.
 
-**Test.** `StampClockTest.contextOfAReadUnderFastClocksRemovesNoValueThatOnlyAHiddenWriteReplaced` failed without the fix. The seed passes on 1a88c9ea with the fix applied.
+**Test.** `ClusterMonotonicClockTest.contextOfAReadUnderFastClocksRemovesNoValueThatOnlyAHiddenWriteReplaced` failed without the fix. The seed passes on 1a88c9ea with the fix applied.
 
 **Cost.** Such a context raises no floor, and does not cover what a visible value had replaced. That lasts until the stamp clock or the watermark passes the hidden value.

@@ -16,6 +16,6 @@ Status: fixed
 | Cover the expired actors in the next write | Each still keeps its range, so the limit is reached in twice the time. |
 | One actor whose counter is the stamp and a hash of the request | Without witnesses, a process from a later memory snapshot could cover a live value of an earlier one. |
 
-**Tests.** `SlowWitnessTest.streamOfExpiringValuesToOneKeyStaysBelowTheMetadataLimitOnASlowNetwork` failed without the fix. The script is `slow_network_blocks_key_with_expiring_values.py`.
+**Tests.** `SlowDotQuorumTest.streamOfExpiringValuesToOneKeyStaysBelowTheMetadataLimitOnASlowNetwork` failed without the fix. The script is `slow_network_blocks_key_with_expiring_values.py`.
 
 **Cost.** VE-57 remains for frequent short-lived writes to one key.

@@ -12,7 +12,7 @@ A starting node restamps every write that waited for its first clock sample, alt
 A pause of both host clocks still needed the 1 ms, because that node stored its own lagging copy before a peer refused the stamp. No order of copies solves both cases, since the lagging copy and an original both precede the new one.
 The own copy now waits for a comparison of the clocks ([VE-16](VE-16.md)), so the lagging copy never exists, and the 1 ms is gone. Two lagging nodes are [VE-15](VE-15.md).
 
-**Tests.** `StampClockTest.retryThroughStartingNodeDoesNotReviveExpiredValue`, `retryWithRefusedStampDoesNotReviveExpiredValue` and `retryJustAfterHiddenPauseDoesNotReviveExpiredValue` failed without the fix.
+**Tests.** `ClusterMonotonicClockTest.retryThroughStartingNodeDoesNotReviveExpiredValue`, `retryWithRefusedStampDoesNotReviveExpiredValue` and `retryJustAfterHiddenPauseDoesNotReviveExpiredValue` failed without the fix.
 `expiringWriteAfterSuspensionIsReadable` guards the other direction. `retry_through_restarted_node_revives_expired_value.py` passes.
 
 **Cost.** See [VE-16](VE-16.md).

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The limit of 8 per key, coordinator and grace period applies to every write.
 
-**Tests.** `SlowWitnessTest.valuesThatAConsumerDeletesLeaveFewActorsOnASlowNetwork` found over 200 actors without the fix. The script is `slow_network_blocks_key_with_consumed_values.py`.
+**Tests.** `SlowDotQuorumTest.valuesThatAConsumerDeletesLeaveFewActorsOnASlowNetwork` found over 200 actors without the fix. The script is `slow_network_blocks_key_with_consumed_values.py`.
 
 **Cost.** VE-57 remains for all frequent writes to one key, as in 0.4.0.

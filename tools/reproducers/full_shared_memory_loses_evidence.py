@@ -28,7 +28,7 @@ def run_scenario():
         cluster.start_nodes(["n0"])
         if wait_until(lambda: read_keys(cluster.ports["n2"], KEYS) == {"present": len(KEYS)}, 20):
             return []
-        log_message(str([line for line in cluster.read_log("n0").splitlines() if "DiskEvidence" in line][-1:]))
+        log_message(str([line for line in cluster.read_log("n0").splitlines() if "DirectoryFingerprint" in line][-1:]))
         return [f"quorum reads 20 s after the restart: {read_keys(cluster.ports['n2'], KEYS)}"]
 
 

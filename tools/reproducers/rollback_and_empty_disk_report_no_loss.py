@@ -38,7 +38,7 @@ def run_scenario():
         (directory / "copy").rename(directory / "n1")
         cluster.start_nodes(names)
         time.sleep(30)
-        log_message([it for it in cluster.read_log("n1").splitlines() if "DiskEvidence" in it][-1:])
+        log_message([it for it in cluster.read_log("n1").splitlines() if "DirectoryFingerprint" in it][-1:])
         checks = cluster.get_failed_checks()
         return [] if "DATA_LOSS" in checks else [f"failed checks: {checks}; keys: {read_keys(port, keys)}"]
 

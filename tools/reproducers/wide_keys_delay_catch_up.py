@@ -17,7 +17,7 @@ HAS_DEFAULT_SETTINGS = "--default-settings" in sys.argv
 WRITER_COUNT = 4 if "--control" in sys.argv else 400
 OUTAGE_S = 520 if HAS_DEFAULT_SETTINGS else 100
 WIDE_KEYS = ["{depot}group:%d" % index for index in range(200 if HAS_DEFAULT_SETTINGS else 40)]
-# With over 4 versions per key in the partition, SyncRun compares by key hash instead of by write time.
+# With over 4 versions per key in the partition, PullTask compares by key hash instead of by write time.
 PLAIN_KEYS = ["{depot}%d" % index for index in range(150 * len(WIDE_KEYS))]
 BATCH_SIZE = 40
 

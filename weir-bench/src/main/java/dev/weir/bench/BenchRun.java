@@ -29,7 +29,7 @@ public final class BenchRun implements AutoCloseable {
   private record Generator(Worker worker, RequestRecorder recorder, LoadGenerator load) {}
 
   private final BenchConfig config;
-  private final Store store;
+  private final BenchmarkTarget store;
   private final String runId;
   private final long startEpochMs;
   private final long startNanos;
@@ -57,7 +57,10 @@ public final class BenchRun implements AutoCloseable {
   private long lastProgressNanos;
 
   private BenchRun(
-      BenchConfig config, Store store, String firstPhase, Consumer<Progress> progressListener) {
+      BenchConfig config,
+      BenchmarkTarget store,
+      String firstPhase,
+      Consumer<Progress> progressListener) {
     this.config = config;
     this.store = store;
     this.progressListener = progressListener;
@@ -110,7 +113,10 @@ public final class BenchRun implements AutoCloseable {
    * @throws IllegalStateException if the cluster does not answer or has no ring
    */
   public static BenchRun start(
-      BenchConfig config, Store store, String firstPhase, Consumer<Progress> progressListener) {
+      BenchConfig config,
+      BenchmarkTarget store,
+      String firstPhase,
+      Consumer<Progress> progressListener) {
     config.validate();
     validatePhaseName(firstPhase);
     BenchRun run = new BenchRun(config, store, firstPhase, progressListener);
@@ -252,7 +258,7 @@ public final class BenchRun implements AutoCloseable {
    * Creates {@code directory} for a later {@link #saveResults}, and refuses one that holds a run.
    */
   public static void createOutputDirectory(Path directory) throws IOException {
-    new RunDirectory(directory).createDirectory();
+    new ResultDirectory(directory).createDirectory();
   }
 
   /**
@@ -261,7 +267,7 @@ public final class BenchRun implements AutoCloseable {
   public void saveResults(Path directory) throws IOException {
     stop();
     Files.createDirectories(directory);
-    RunDirectory output = new RunDirectory(directory);
+    ResultDirectory output = new ResultDirectory(directory);
     RunResults results = collectResults();
     output.saveHistories(
         config,
@@ -277,9 +283,12 @@ public final class BenchRun implements AutoCloseable {
    * configOverrides} may change the recorded timeouts and convergence parameters.
    */
   public static Report verifyRecorded(
-      Path directory, Store store, boolean checkConvergence, Consumer<BenchConfig> configOverrides)
+      Path directory,
+      BenchmarkTarget store,
+      boolean checkConvergence,
+      Consumer<BenchConfig> configOverrides)
       throws IOException {
-    RunDirectory.RecordedRun run = new RunDirectory(directory).loadHistories();
+    ResultDirectory.RecordedRun run = new ResultDirectory(directory).loadHistories();
     configOverrides.accept(run.config());
     run.config().validate();
     try (Verifier verifier = new Verifier(run.config(), store, run.histories())) {
@@ -299,15 +308,15 @@ public final class BenchRun implements AutoCloseable {
    */
   public static Report mergeRecorded(List<Path> directories, @Nullable Path outputDirectory)
       throws IOException {
-    RunResults first = new RunDirectory(directories.get(0)).loadResults();
+    RunResults first = new ResultDirectory(directories.get(0)).loadResults();
     RunResults merged = RunResults.createEmpty(first.config());
     merged.add(first);
     for (Path directory : directories.subList(1, directories.size())) {
-      merged.add(new RunDirectory(directory).loadResults());
+      merged.add(new ResultDirectory(directory).loadResults());
     }
     Report report = Report.fromMerged(merged);
     if (outputDirectory != null) {
-      RunDirectory output = new RunDirectory(outputDirectory);
+      ResultDirectory output = new ResultDirectory(outputDirectory);
       output.createDirectory();
       output.saveResults(merged, report);
     }

@@ -35,7 +35,7 @@ final class FeedCheck implements AutoCloseable {
 
   private final BenchConfig config;
   private final String glob;
-  private final Store store;
+  private final BenchmarkTarget store;
   private final List<FeedModel> models;
   private final List<Phase> phases = new ArrayList<>();
   private Violations violations = new Violations();
@@ -46,7 +46,7 @@ final class FeedCheck implements AutoCloseable {
   private volatile boolean hasLoadStopped;
   private volatile boolean isClosed;
 
-  FeedCheck(BenchConfig config, Store store, List<History> histories) {
+  FeedCheck(BenchConfig config, BenchmarkTarget store, List<History> histories) {
     this.config = config;
     glob = histories.get(0).keySpace.getGlob();
     this.store = store;

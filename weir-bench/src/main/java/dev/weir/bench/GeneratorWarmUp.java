@@ -24,7 +24,7 @@ final class GeneratorWarmUp implements DataOperations {
   private GeneratorWarmUp() {}
 
   /** Blocks for {@link #DURATION_MS}, and sends nothing to {@code store}. */
-  static void runGenerator(BenchConfig config, Store store, ReplicaMap replicaMap) {
+  static void runGenerator(BenchConfig config, BenchmarkTarget store, ReplicaMap replicaMap) {
     var log = new WriteLog(System.currentTimeMillis());
     var history = new History(config.ttlSeconds, config.createKeySpace("warmup", 0), log);
     try (Worker worker = Worker.start(config, history, store)) {

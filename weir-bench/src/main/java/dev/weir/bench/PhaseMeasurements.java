@@ -16,7 +16,7 @@ final class PhaseMeasurements {
   double seconds;
   double clientCpuSeconds;
   long clientGcMs;
-  Store.Traffic traffic = Store.Traffic.NONE;
+  BenchmarkTarget.Traffic traffic = BenchmarkTarget.Traffic.NONE;
 
   /** The longest delay of a send past its scheduled time. */
   long maxSendLagMicros;

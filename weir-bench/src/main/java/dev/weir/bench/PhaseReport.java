@@ -38,7 +38,8 @@ public record PhaseReport(
       String name, Figures writes, Figures reads, @Nullable Worst worstSecond) {}
 
   /** The generator processes. A high {@code maxSendLagMs} means that they added to latency. */
-  public record Client(double cpuSeconds, long gcMs, double maxSendLagMs, Store.Traffic traffic) {}
+  public record Client(
+      double cpuSeconds, long gcMs, double maxSendLagMs, BenchmarkTarget.Traffic traffic) {}
 
   /**
    * Sums over the {@code nodeCount} nodes that answered. {@code cpuMicrosPerWrite} is null unless

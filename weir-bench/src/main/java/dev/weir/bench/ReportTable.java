@@ -52,7 +52,7 @@ final class ReportTable {
             phase.client().cpuSeconds() / phase.seconds(),
             phase.client().gcMs(),
             phase.client().maxSendLagMs()));
-    Store.Traffic traffic = phase.client().traffic();
+    BenchmarkTarget.Traffic traffic = phase.client().traffic();
     if (traffic.sentBytes() > 0) {
       addLine(
           String.format(

@@ -33,9 +33,9 @@ final class RequestStats {
   void addResult(String code, long scheduledNanos, long sendNanos, long replyNanos) {
     slowestReplyMicros = Math.max(slowestReplyMicros, (replyNanos - sendNanos) / 1000);
     switch (code) {
-      case Store.OK -> okCount++;
-      case Store.HINTED -> hintedCount++;
-      case Store.SUPERSEDED -> supersededCount++;
+      case BenchmarkTarget.OK -> okCount++;
+      case BenchmarkTarget.HINTED -> hintedCount++;
+      case BenchmarkTarget.SUPERSEDED -> supersededCount++;
       default -> {
         errorCounts.merge(code, 1L, Long::sum);
         return;

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * the previous one, so a restarted node loses at most one sampling interval. Thread-safe.
  */
 final class ResourceMonitor {
-  private final Store store;
+  private final BenchmarkTarget store;
   private final boolean samplesNodes;
   private final Map<String, PhaseMeasurements> phases = new LinkedHashMap<>();
   private final Map<PhaseMeasurements, Map<String, Long>> residentBytesByPhase = new HashMap<>();
@@ -26,11 +26,11 @@ final class ResourceMonitor {
   private long sampleCount;
   private double lastCpuSeconds;
   private long lastGcMs;
-  private Store.Traffic lastTraffic = Store.Traffic.NONE;
+  private BenchmarkTarget.Traffic lastTraffic = BenchmarkTarget.Traffic.NONE;
 
   private record NodeSample(long sampleIndex, double cpuSeconds) {}
 
-  ResourceMonitor(Store store, boolean samplesNodes) {
+  ResourceMonitor(BenchmarkTarget store, boolean samplesNodes) {
     this.store = store;
     this.samplesNodes = samplesNodes;
   }
@@ -66,7 +66,7 @@ final class ResourceMonitor {
     phase.clientGcMs += gcMs - lastGcMs;
     lastCpuSeconds = cpuSeconds;
     lastGcMs = gcMs;
-    Store.Traffic traffic = store.getTraffic();
+    BenchmarkTarget.Traffic traffic = store.getTraffic();
     phase.traffic = phase.traffic.add(traffic.subtract(lastTraffic));
     lastTraffic = traffic;
     if (!samplesNodes) {
@@ -82,7 +82,7 @@ final class ResourceMonitor {
   }
 
   private synchronized void addNodeSample(
-      PhaseMeasurements phase, long sampleIndex, Store.NodeInfo info) {
+      PhaseMeasurements phase, long sampleIndex, BenchmarkTarget.NodeInfo info) {
     NodeSample last = lastNodeSamples.get(info.name());
     if (last != null) {
       if (sampleIndex < last.sampleIndex) {

@@ -25,16 +25,16 @@ final class Verifier implements AutoCloseable {
   final List<Worker> workers;
 
   private final BenchConfig config;
-  private final Store store;
+  private final BenchmarkTarget store;
 
-  Verifier(BenchConfig config, Store store, List<History> histories) {
+  Verifier(BenchConfig config, BenchmarkTarget store, List<History> histories) {
     this.config = config;
     this.store = store;
     workers = histories.stream().map(history -> Worker.start(config, history, store)).toList();
   }
 
   /** Throws {@link IllegalStateException} if the cluster does not answer or has no ring. */
-  static ReplicaMap loadReplicaMap(Store store) {
+  static ReplicaMap loadReplicaMap(BenchmarkTarget store) {
     RuntimeException failure = new IllegalStateException("no node is known");
     for (int attempt = 0; attempt < REPLICA_MAP_ATTEMPT_COUNT; attempt++) {
       try {
@@ -48,7 +48,7 @@ final class Verifier implements AutoCloseable {
   }
 
   /** Uses the first node that answers with a ring, so that a frozen node causes no delay. */
-  private static int getPartitionCount(Store store) {
+  private static int getPartitionCount(BenchmarkTarget store) {
     CompletableFuture<Integer> partitionCount = new CompletableFuture<>();
     CompletableFuture.allOf(
             store.getNodeInfos().stream()
@@ -112,7 +112,7 @@ final class Verifier implements AutoCloseable {
     var loadedEpoch = new AtomicLong(-1);
     while (!waitUntilDone(finished)) {
       // INFO replies give the addresses of nodes that have joined or returned.
-      List<CompletableFuture<Store.NodeInfo>> infos = store.getNodeInfos();
+      List<CompletableFuture<BenchmarkTarget.NodeInfo>> infos = store.getNodeInfos();
       long previousEpoch = highestEpoch.get();
       infos.forEach(
           info -> info.thenAccept(node -> highestEpoch.accumulateAndGet(node.epoch(), Math::max)));

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * A Weir cluster, through the Java client. Local reads and {@code INFO} use a second client, so
  * that they do not share connections, limits or node health with the measured load.
  */
-public final class WeirStore implements Store {
+public final class WeirStore implements BenchmarkTarget {
   private static final Logger LOG = LoggerFactory.getLogger(WeirStore.class);
 
   private final ErrorSampler errorSampler;

@@ -22,7 +22,7 @@ final class Worker implements Executor, AutoCloseable {
   private static final int MAX_TASKS_PER_TICK = 8192;
 
   final History history;
-  final Store store;
+  final BenchmarkTarget store;
 
   /** Unbounded, but each entry is a reply to one of a bounded number of requests. */
   private final MpscUnboundedArrayQueue<Runnable> tasks = new MpscUnboundedArrayQueue<>(4096);
@@ -34,13 +34,13 @@ final class Worker implements Executor, AutoCloseable {
   private @Nullable WorkerCheck check;
   private CompletableFuture<SweepResult> checkResult = new CompletableFuture<>();
 
-  private Worker(History history, Store store, long tickNanos) {
+  private Worker(History history, BenchmarkTarget store, long tickNanos) {
     this.history = history;
     this.store = store;
     this.tickNanos = tickNanos;
   }
 
-  static Worker start(BenchConfig config, History history, Store store) {
+  static Worker start(BenchConfig config, History history, BenchmarkTarget store) {
     long tickNanos = config.isClosedLoop() ? CLOSED_LOOP_TICK_NANOS : OPEN_LOOP_TICK_NANOS;
     Worker worker = new Worker(history, store, tickNanos);
     Thread thread = new Thread(worker::runLoop, "bench-worker");

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  *
  * <p>Arguments: the key count and the worker count.
  */
-final class ConvergenceBenchmark implements Store {
+final class ConvergenceBenchmark implements BenchmarkTarget {
   private static final int NODE_COUNT = 120;
   private static final int PARTITION_COUNT = 4096;
 

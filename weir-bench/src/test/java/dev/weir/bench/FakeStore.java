@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * An in-memory store with the client protocol's semantics and selectable defects. Requests run on
  * one thread after a random delay, so they overtake each other.
  */
-public final class FakeStore implements Store {
+public final class FakeStore implements BenchmarkTarget {
   public enum Defect {
     NONE,
     LOSE_OK_WRITES,

@@ -29,12 +29,13 @@ class ReportTest {
   void recordBaseline() {
     recorder.beginPhase("healthy", 0);
     recorder.beginPhase("fault", FAULT_START_MS * MILLISECOND);
-    recordWrites(1000, 0, Store.OK, 0, 1);
+    recordWrites(1000, 0, BenchmarkTarget.OK, 0, 1);
   }
 
   @Test
   void latencyRunsFromScheduledTimeAndBelongsToThatPhase() {
-    recorder.recordWrite(0, Store.OK, 1900 * MILLISECOND, 2400 * MILLISECOND, 2410 * MILLISECOND);
+    recorder.recordWrite(
+        0, BenchmarkTarget.OK, 1900 * MILLISECOND, 2400 * MILLISECOND, 2410 * MILLISECOND);
     PhaseReport healthy = createReport().getPhase("healthy");
     assertThat(healthy.writes().maxMs()).isCloseTo(510, withinPercentage(1));
     assertThat(healthy.writes().slowestReplyMs()).isEqualTo(10);
@@ -43,8 +44,8 @@ class ReportTest {
 
   @Test
   void missesRankAboveEveryLatency() {
-    recordWrites(985, 0, Store.OK, FAULT_START_MS, 1);
-    recordWrites(9, 0, Store.HINTED, FAULT_START_MS, 30);
+    recordWrites(985, 0, BenchmarkTarget.OK, FAULT_START_MS, 1);
+    recordWrites(9, 0, BenchmarkTarget.HINTED, FAULT_START_MS, 30);
     recordWrites(6, 0, "OVERLOADED", FAULT_START_MS, 0);
     Figures writes = createReport().getPhase("fault").writes();
     assertThat(writes.acceptedP99Ms()).isCloseTo(1, withinPercentage(1));
@@ -54,8 +55,8 @@ class ReportTest {
 
   @Test
   void findsWorstSecondPartitionAndWatchedKeys() {
-    recordWrites(1000, 0, Store.OK, FAULT_START_MS, 40);
-    recordWrites(995, WATCHED_SLOT, Store.OK, FAULT_START_MS + 1500, 1);
+    recordWrites(1000, 0, BenchmarkTarget.OK, FAULT_START_MS, 40);
+    recordWrites(995, WATCHED_SLOT, BenchmarkTarget.OK, FAULT_START_MS + 1500, 1);
     recordWrites(5, WATCHED_SLOT, "UNAVAILABLE", FAULT_START_MS + 1500, 1);
     PhaseReport fault = createReport().getPhase("fault");
     for (PhaseReport.Worst worst : List.of(fault.worstSecond(), fault.worstPartition())) {
@@ -70,7 +71,7 @@ class ReportTest {
   @ParameterizedTest
   @CsvSource({"800, 49, PASS", "799, 1, FAIL", "1000, 50, FAIL"})
   void promise4ComparesWithBaseline(int acceptedCount, long latencyMs, Verdict.Status expected) {
-    recordWrites(acceptedCount, 0, Store.OK, FAULT_START_MS, latencyMs);
+    recordWrites(acceptedCount, 0, BenchmarkTarget.OK, FAULT_START_MS, latencyMs);
     assertThat(createReport().getVerdict(4).status()).isEqualTo(expected);
   }
 
@@ -108,7 +109,7 @@ class ReportTest {
               }
             });
     tracker.expireRequests(System.nanoTime() + 11_000 * MILLISECOND);
-    request.accept(Store.OK);
+    request.accept(BenchmarkTarget.OK);
     Report report = createReport();
     assertThat(report.getPhase("healthy").writes().offered()).isEqualTo(1001);
     assertThat(report.getVerdict(5).status()).isEqualTo(FAIL);

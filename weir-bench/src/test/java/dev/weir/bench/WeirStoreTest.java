@@ -17,17 +17,17 @@ class WeirStoreTest {
   @Test
   void readsEachNodesInfo() throws IOException {
     try (DiscardServer server = new DiscardServer(0);
-        Store store = WeirStore.connect(server.getHost(), null)) {
+        BenchmarkTarget store = WeirStore.connect(server.getHost(), null)) {
       assertThat(store.getNodeInfos().stream().map(CompletableFuture::join))
           .hasSize(3)
-          .contains(new Store.NodeInfo("n2", 7, 256, 3.75, 4096));
+          .contains(new BenchmarkTarget.NodeInfo("n2", 7, 256, 3.75, 4096));
     }
   }
 
   @Test
   void failsServerThatAcknowledgesWithoutStoring() throws IOException {
     try (DiscardServer server = new DiscardServer(0);
-        Store store = WeirStore.connect(server.getHost(), null);
+        BenchmarkTarget store = WeirStore.connect(server.getHost(), null);
         BenchRun run = BenchRun.start(createConfig(), store, "healthy", progress -> {})) {
       waitUntil(() -> run.getReport().getPhase("healthy").writes().ok() >= 300);
       run.stop();
@@ -42,7 +42,7 @@ class WeirStoreTest {
   @Test
   void failsPromise5IfResponsiveNodesNeverAnswerWrites() throws IOException {
     try (DiscardServer server = new DiscardServer(0);
-        Store store = WeirStore.connect(server.getHost(), null)) {
+        BenchmarkTarget store = WeirStore.connect(server.getHost(), null)) {
       Verdict verdict =
           runWithoutReplies(server, store, "KV.PUT"::equals, MissingReplies::countsByRunningNode);
       assertThat(verdict.status()).isEqualTo(Verdict.Status.FAIL);
@@ -53,7 +53,8 @@ class WeirStoreTest {
   @Test
   void failsPromise5IfNodesHangWithoutInjectedOutage() throws IOException {
     try (DiscardServer server = new DiscardServer(0);
-        Store store = WeirStore.connectWithKnownOutages(server.getHost(), new Outages())) {
+        BenchmarkTarget store =
+            WeirStore.connectWithKnownOutages(server.getHost(), new Outages())) {
       Verdict verdict =
           runWithoutReplies(server, store, name -> true, MissingReplies::countsByRunningNode);
       assertThat(verdict.status()).isEqualTo(Verdict.Status.FAIL);
@@ -64,7 +65,7 @@ class WeirStoreTest {
   /** Runs until {@code counts} names the first node, and returns the verdict on promise 5. */
   private static Verdict runWithoutReplies(
       DiscardServer server,
-      Store store,
+      BenchmarkTarget store,
       Predicate<String> ignoredCommands,
       Function<MissingReplies, Map<String, Long>> counts) {
     try (BenchRun run = BenchRun.start(createConfig(), store, "healthy", progress -> {})) {

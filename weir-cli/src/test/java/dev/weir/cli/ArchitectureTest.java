@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,11 +73,11 @@ class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "migration, clock runtime version",
-    "migration.cluster, clock codec context net repair.sync ring runtime scheduler store tree version",
+    "migration.cluster, clock codec context net replication.pull replication.scheduler ring runtime store store.tree version",
     "version, codec net runtime",
-    "restore, codec migration store version",
+    "request.restore, codec migration store version",
     "clock, codec net runtime store version",
-    "durability, clock codec context net repair.sync ring runtime scheduler store version"
+    "replication.catchup, clock codec context net replication.pull replication.scheduler ring runtime store version"
   })
   void corePackageUsesOnlyAllowedPackages(String name, String allowedNames) {
     String[] allowedPackages =
@@ -95,6 +96,17 @@ class ArchitectureTest {
   @Test
   void packagesHaveNoDependencyCycle() {
     slices().matching("dev.weir.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** A slice includes its subpackages here, so a subpackage cannot hide a cycle. */
+  @Test
+  void topLevelPackagesHaveNoDependencyCycle() {
+    slices()
+        .matching("dev.weir.(*).(*)..")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(nameMatching(".*\\.HolderCheck.*"), resideInAPackage("..request.."))
+        .check(CLASSES);
   }
 
   @Test

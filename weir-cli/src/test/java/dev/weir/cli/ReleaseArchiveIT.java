@@ -19,7 +19,7 @@ import dev.weir.core.store.StoreStatus;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -19,7 +19,7 @@ final class Authentication {
 
   private final ClientCredentials credentials;
   private @Nullable String sentPassword;
-  private @Nullable Operation<String> renewal;
+  private @Nullable ClientOperation<String> renewal;
   private long retryNanos;
 
   Authentication(ClientCredentials credentials, long nowNanos) {
@@ -28,7 +28,7 @@ final class Authentication {
   }
 
   /** Returns the {@code AUTH} that the caller must send, or null if none is needed. */
-  @Nullable Command<String> pollCommand() {
+  @Nullable ClientCommand<String> pollCommand() {
     String password = credentials.getPassword();
     if (password == null || password.equals(sentPassword)) {
       return null;
@@ -38,18 +38,19 @@ final class Authentication {
   }
 
   /** Like {@link #pollCommand}, for a connection whose handshake has ended. */
-  @Nullable Operation<String> pollRenewal(long nowNanos) {
-    Command<String> command = renewal == null && nowNanos - retryNanos >= 0 ? pollCommand() : null;
+  @Nullable ClientOperation<String> pollRenewal(long nowNanos) {
+    ClientCommand<String> command =
+        renewal == null && nowNanos - retryNanos >= 0 ? pollCommand() : null;
     if (command == null) {
       return null;
     }
-    renewal = new Operation<>(command, Operation.NO_SLOT, List.of());
+    renewal = new ClientOperation<>(command, ClientOperation.NO_SLOT, List.of());
     renewal.done = true; // It must never move to another connection.
     return renewal;
   }
 
   /** Ignores the reply to any operation but the pending renewal. */
-  void handleReply(Operation<?> operation, Node node, Reply reply, long nowNanos) {
+  void handleReply(ClientOperation<?> operation, ServerNode node, Reply reply, long nowNanos) {
     if (operation != renewal) {
       return;
     }

@@ -74,7 +74,7 @@ public final class ChangeQuery {
   }
 
   CompletableFuture<ChangePage> awaitPage(
-      Function<Command<RangePage>, CompletableFuture<RangePage>> sender) {
+      Function<ClientCommand<RangePage>, CompletableFuture<RangePage>> sender) {
     return new ChangePoller<ChangePage>(blockMs, System::nanoTime, ChangeQuery::delayMillis) {
       @Override
       protected CompletableFuture<ChangePage> readPage(@Nullable ChangePage previous) {

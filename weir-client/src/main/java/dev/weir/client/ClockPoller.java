@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class ClockPoller implements OutboundRequest {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-  private static final Command<ClockSample> COMMAND =
+  private static final ClientCommand<ClockSample> COMMAND =
       QueryCommand.create(Replies::parseClockSample, "DIRECT.CLOCK");
 
   final NodeClock clock = new NodeClock();

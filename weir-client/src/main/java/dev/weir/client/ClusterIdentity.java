@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * over an address. Every connection is checked before it carries a request. Thread-safe.
  */
 final class ClusterIdentity {
-  static final Command<String> QUERY = QueryCommand.create(Replies::getText, "CLUSTER", "INFO");
+  static final ClientCommand<String> QUERY =
+      QueryCommand.create(Replies::getText, "CLUSTER", "INFO");
 
   /** Gets the fingerprint from a node of release 0.2.0. */
-  static final Command<String> CONTEXT_QUERY =
+  static final ClientCommand<String> CONTEXT_QUERY =
       QueryCommand.create(
           reply -> Replies.parseReadResult(reply).context(), "KV.LOCAL", ClusterFingerprint.KEY);
 

@@ -18,9 +18,9 @@ final class CongestionSampler {
     this.congestion = congestion;
   }
 
-  void runTick(List<Node> nodes, long nowNanos) {
+  void runTick(List<ServerNode> nodes, long nowNanos) {
     int activeCount = 0;
-    for (Node node : nodes) {
+    for (ServerNode node : nodes) {
       Connection connection = node.getConnection();
       activeCount +=
           connection != null && connection.wasUsedWithin(ACTIVITY_NANOS, nowNanos) ? 1 : 0;

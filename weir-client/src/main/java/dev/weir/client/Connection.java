@@ -24,16 +24,16 @@ import org.jspecify.annotations.Nullable;
  * node. Event loop only.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
-  private static final Command<String> UNORDERED =
+  private static final ClientCommand<String> UNORDERED =
       QueryCommand.create(Replies::getText, "KV.UNORDERED");
-  private static final Command<String> RETRIES_KEYS =
+  private static final ClientCommand<String> RETRIES_KEYS =
       QueryCommand.create(
           Replies::getText, "CLIENT", "SETINFO", RetryAdvice.RETRIES_KEYS_FIELD, "1");
-  private static final Command<String> ACCEPTS_NOTICES =
+  private static final ClientCommand<String> ACCEPTS_NOTICES =
       QueryCommand.create(Replies::getText, "CLIENT", "SETINFO", RoutingNotice.CLIENT_FIELD, "1");
-  private static final Command<String> SENDS_HEARTBEATS =
+  private static final ClientCommand<String> SENDS_HEARTBEATS =
       QueryCommand.create(Replies::getText, "CLIENT", "SETINFO", Heartbeats.CLIENT_FIELD, "1");
-  private static final Command<String> PING = QueryCommand.create(Replies::getText, "PING");
+  private static final ClientCommand<String> PING = QueryCommand.create(Replies::getText, "PING");
 
   /** A live server answers every request within 2 s. */
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -79,11 +79,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The next command index to consider for failover. */
   long failoverCursor;
 
-  final Node node;
-  private final Dispatcher dispatcher;
-  private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
-  private final Operation<String> fingerprintQuery =
-      new Operation<>(ClusterIdentity.CONTEXT_QUERY, Operation.NO_SLOT, List.of());
+  final ServerNode node;
+  private final OperationDispatcher dispatcher;
+  private final ClientOperation<String> ping =
+      new ClientOperation<>(PING, ClientOperation.NO_SLOT, List.of());
+  private final ClientOperation<String> fingerprintQuery =
+      new ClientOperation<>(ClusterIdentity.CONTEXT_QUERY, ClientOperation.NO_SLOT, List.of());
   private final SendWindow window;
   private final SendQueue unsentBatches;
   private final Authentication authentication;
@@ -118,7 +119,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Why this connection closed. Its node learns that in a later task. */
   @Nullable RefusedException closeFailure;
 
-  Connection(Node node, Dispatcher dispatcher, long nowNanos) {
+  Connection(ServerNode node, OperationDispatcher dispatcher, long nowNanos) {
     this.node = node;
     this.dispatcher = dispatcher;
     openNanos = nowNanos - dispatcher.getBlockedNanos();
@@ -235,7 +236,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void moveUnsentOperations(Connection replacement, long nowNanos) {
     for (SendQueue queue : sendQueues) {
-      for (Operation<?> operation; (operation = queue.poll()) != null; ) {
+      for (ClientOperation<?> operation; (operation = queue.poll()) != null; ) {
         if (!operation.done) {
           replacement.send(operation, nowNanos);
         }
@@ -243,7 +244,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void send(Operation<?> operation, long nowNanos) {
+  void send(ClientOperation<?> operation, long nowNanos) {
     SendQueue queue = operation.command.getBatchKeyCount() == 0 ? unsentOperations : unsentBatches;
     if (!trySend(operation, /* isNext= */ queue.isEmpty(), nowNanos)) {
       queue.add(operation, nowNanos);
@@ -253,7 +254,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void sendQueued(long nowNanos) {
     for (SendQueue queue : sendQueues) {
-      Operation<?> operation;
+      ClientOperation<?> operation;
       while (!closed
           && isReady()
           && (operation = queue.peek()) != null
@@ -265,7 +266,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** An operation that is not the next in the queue can pass it only as a direct attempt. */
-  private boolean trySend(Operation<?> operation, boolean isNext, long nowNanos) {
+  private boolean trySend(ClientOperation<?> operation, boolean isNext, long nowNanos) {
     if (dispatcher.isExpired(operation, nowNanos)) {
       return false; // After a pause, input can precede the tick that fails the operation.
     }
@@ -313,7 +314,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
    * missed heartbeats.
    */
   private boolean mayBeTooOld(long sinceNanos, long nowNanos) {
-    SuspensionDetector suspensions = dispatcher.suspensionDetector;
+    ClientSuspensionDetector suspensions = dispatcher.suspensionDetector;
     return nowNanos - sinceNanos >= dispatcher.maxWriteAgeNanos
         || (suspensions.wasSuspendedAfter(sinceNanos)
             && (!isReady() || !suspensions.wasSuspendedAfter(handshakeStartNanos)));
@@ -404,12 +405,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     // What is sent has half of its timeout left, so that the node's work is not wasted.
     long maxWaitNanos = dispatcher.config.timeoutNanos() / (isReady() ? 2 : 1);
     for (SendQueue queue : sendQueues) {
-      Operation<?> expired;
+      ClientOperation<?> expired;
       while ((expired = queue.pollExpired(maxWaitNanos, nowNanos)) != null) {
         dispatcher.refuseUnsent(expired, node.overloadRefusal);
       }
     }
-    Operation<String> renewal = isReady() && !closed ? authentication.pollRenewal(nowNanos) : null;
+    ClientOperation<String> renewal =
+        isReady() && !closed ? authentication.pollRenewal(nowNanos) : null;
     if (renewal != null) {
       writeRequest(renewal, Urgency.IMMEDIATE, nowNanos);
     }
@@ -439,8 +441,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean isNeeded = false;
     for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
       OutboundRequest request = inFlight.get(index);
-      Operation<?> operation =
-          Dispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
+      ClientOperation<?> operation =
+          OperationDispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
       if (operation == null || operation == ping) {
         continue;
       }
@@ -478,7 +480,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     handshakeStartNanos = System.nanoTime();
     lastRequestNanos = handshakeStartNanos;
     ByteBuf output = context.alloc().ioBuffer();
-    Command<String> authCommand = authentication.pollCommand();
+    ClientCommand<String> authCommand = authentication.pollCommand();
     if (authCommand != null) {
       authCommand.encode(output);
       handshakeReplyCount++;
@@ -592,16 +594,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     overdueDetector.recordReply(index.value());
     node.health.recordLatency(latencyNanos);
-    if (request instanceof Operation<?> answered) {
+    if (request instanceof ClientOperation<?> answered) {
       inFlightBatchKeyCount -= answered.command.getBatchKeyCount();
-      if (answered.slot != Operation.NO_SLOT && !(reply instanceof Reply.SimpleError)) {
+      if (answered.slot != ClientOperation.NO_SLOT && !(reply instanceof Reply.SimpleError)) {
         lastResultNanos = nowNanos;
       }
     }
     if (request instanceof DirectAttempt.Copy copy) {
       pendingReadCount -= copy.isRead() ? 1 : 0;
       copy.handleReply(this, reply, nowNanos);
-    } else if (!(request instanceof Operation<?> operation)) {
+    } else if (!(request instanceof ClientOperation<?> operation)) {
       handleClockReply(reply, latencyNanos, nowNanos);
     } else if (operation == fingerprintQuery) {
       handleHandshakeReply(reply, nowNanos);

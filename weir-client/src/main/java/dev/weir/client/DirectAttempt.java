@@ -12,7 +12,7 @@ import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.NodeClock;
 import dev.weir.protocol.direct.Recipients;
-import dev.weir.protocol.direct.Vote;
+import dev.weir.protocol.direct.ReplicaAck;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ final class DirectAttempt<T> {
       this.role = role;
     }
 
-    Operation<?> getOperation() {
+    ClientOperation<?> getOperation() {
       return attempt.operation;
     }
 
@@ -94,8 +94,8 @@ final class DirectAttempt<T> {
     }
   }
 
-  private final Dispatcher dispatcher;
-  private final Operation<T> operation;
+  private final OperationDispatcher dispatcher;
+  private final ClientOperation<T> operation;
   private final List<Connection> replicas;
   private final @Nullable Connection fallback;
   private final Recipients recipients;
@@ -117,12 +117,12 @@ final class DirectAttempt<T> {
   private boolean hasRetry;
   private boolean areRefusalsPermanent = true;
 
-  /** This attempt's part of {@link Operation#possiblyStoredCount}. */
+  /** This attempt's part of {@link ClientOperation#possiblyStoredCount}. */
   private int possiblyStoredCount;
 
   DirectAttempt(
-      Dispatcher dispatcher,
-      Operation<T> operation,
+      OperationDispatcher dispatcher,
+      ClientOperation<T> operation,
       List<Connection> replicas,
       @Nullable Connection fallback,
       long nowNanos) {
@@ -211,7 +211,7 @@ final class DirectAttempt<T> {
 
   private Decision recordFailure(Copy copy, long nowNanos) {
     return copy.role == DirectRole.FALLBACK
-        ? quorum.recordReceipt(Vote.NONE, nowNanos)
+        ? quorum.recordReceipt(ReplicaAck.NONE, nowNanos)
         : quorum.recordFailure();
   }
 
@@ -261,11 +261,11 @@ final class DirectAttempt<T> {
       }
       return;
     }
-    connection.isVoting = Vote.isFull(parsed.vote());
+    connection.isVoting = ReplicaAck.isFull(parsed.vote());
     if (isWrite()) {
-      connection.isStoringCopies = parsed.vote() != Vote.NONE;
+      connection.isStoringCopies = parsed.vote() != ReplicaAck.NONE;
     }
-    lacksVote |= parsed.vote() == Vote.NONE;
+    lacksVote |= parsed.vote() == ReplicaAck.NONE;
     if (tryFinishCopy(copy)) {
       long replyBytes = connection.replyReader.takeReservedBytes();
       reservedBytes += replyBytes;

@@ -8,7 +8,7 @@ import dev.weir.protocol.direct.Recipients;
 import io.netty.buffer.ByteBuf;
 
 /** A command that has a second form, which the client sends to each replica itself. */
-interface DirectCommand<T> extends Command<T> {
+interface DirectCommand<T> extends ClientCommand<T> {
   boolean allowsDirect();
 
   void encodeDirect(ByteBuf output, DirectRole role, DirectTime time, Recipients recipients);

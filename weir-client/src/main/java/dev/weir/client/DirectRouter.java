@@ -45,14 +45,16 @@ final class DirectRouter {
    */
   final ResendBudget fallBackBudget = new ResendBudget();
 
-  private final Dispatcher dispatcher;
-  private final Router router;
+  private final OperationDispatcher dispatcher;
+  private final CoordinatorRouter router;
 
   /** By the replicas of a slot range, the time until which its writes use coordinators. */
-  private final IdentityHashMap<Node[], Long> writeSuspensionEndNanos = new IdentityHashMap<>();
+  private final IdentityHashMap<ServerNode[], Long> writeSuspensionEndNanos =
+      new IdentityHashMap<>();
 
   /** The same for reads, which need caught-up replicas. */
-  private final IdentityHashMap<Node[], Long> readSuspensionEndNanos = new IdentityHashMap<>();
+  private final IdentityHashMap<ServerNode[], Long> readSuspensionEndNanos =
+      new IdentityHashMap<>();
 
   /** In the order of their start, until their quorum is late. */
   private final ArrayDeque<DirectAttempt<?>> attemptsWithFallback = new ArrayDeque<>();
@@ -62,7 +64,7 @@ final class DirectRouter {
   private long smoothedLatencyNanos = MIN_LATE_NANOS;
   private long lateNanos = MAX_LATE_NANOS;
 
-  DirectRouter(Dispatcher dispatcher, Router router) {
+  DirectRouter(OperationDispatcher dispatcher, CoordinatorRouter router) {
     this.dispatcher = dispatcher;
     this.router = router;
   }
@@ -71,12 +73,12 @@ final class DirectRouter {
    * Replaces the first attempt of {@code operation} on {@code selected} with a direct one if
    * possible. It waits for room on any two recipients, which need not include {@code selected}.
    */
-  <T> Result tryStartAttempt(Operation<T> operation, Node selected, long nowNanos) {
+  <T> Result tryStartAttempt(ClientOperation<T> operation, ServerNode selected, long nowNanos) {
     if (!isEligible(operation, selected, nowNanos)) {
       return Result.NEEDS_COORDINATOR;
     }
     boolean isWrite = operation.command instanceof WriteCommand;
-    Node[] replicas = router.getReplicas(operation.slot);
+    ServerNode[] replicas = router.getReplicas(operation.slot);
     List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
     int reliableCount = 0;
     int storingCount = 0;
@@ -141,7 +143,7 @@ final class DirectRouter {
    * In a sustained overload, direct attempts turn refusals into unknown outcomes, and gain no
    * throughput (journal/client-stalls.md).
    */
-  private boolean isEligible(Operation<?> operation, Node selected, long nowNanos) {
+  private boolean isEligible(ClientOperation<?> operation, ServerNode selected, long nowNanos) {
     return dispatcher.config.directRequests()
         && operation.getSendCount() == 0
         && nowNanos - budgetSuspensionEndNanos >= 0
@@ -152,7 +154,7 @@ final class DirectRouter {
   }
 
   /** Includes a cooling node, since a late third reply delays nothing. */
-  private static @Nullable Connection findAvailable(Node node, long nowNanos) {
+  private static @Nullable Connection findAvailable(ServerNode node, long nowNanos) {
     Connection connection = node.getConnection();
     return connection != null
             && node.health.getState() != NodeHealth.State.UNRESPONSIVE
@@ -163,7 +165,7 @@ final class DirectRouter {
   }
 
   /** Returns whether a coordinator would probably wait for {@code node} too. */
-  private static boolean isStalled(Node node, long nowNanos) {
+  private static boolean isStalled(ServerNode node, long nowNanos) {
     Connection connection = node.getConnection();
     return connection != null
         && (node.health.getState() == NodeHealth.State.UNRESPONSIVE
@@ -212,7 +214,7 @@ final class DirectRouter {
   }
 
   /** The primary is {@code selected} if that node is likely to give a result. */
-  private void movePrimaryFirst(List<Connection> recipients, Node selected, long nowNanos) {
+  private void movePrimaryFirst(List<Connection> recipients, ServerNode selected, long nowNanos) {
     for (int index = 1; index < recipients.size(); index++) {
       Connection connection = recipients.get(index);
       if (canBePrimary(connection, nowNanos)
@@ -230,7 +232,7 @@ final class DirectRouter {
   @Nullable Connection findFallback(int slot, long nowNanos) {
     List<Endpoint> fallbacks = router.getFallbacks(slot);
     for (int offset = 0; offset < fallbacks.size(); offset++) {
-      Node node = router.findNode(fallbacks.get((slot + offset) % fallbacks.size()));
+      ServerNode node = router.findNode(fallbacks.get((slot + offset) % fallbacks.size()));
       Connection connection = node == null ? null : findAvailable(node, nowNanos);
       if (connection != null && connection.hasRoomForCopy() && canBePrimary(connection, nowNanos)) {
         return connection;
@@ -246,19 +248,19 @@ final class DirectRouter {
   }
 
   /** Stops all direct attempts if too many of them are repeated through a coordinator. */
-  void recordFallBack(Operation<?> operation, long nowNanos) {
+  void recordFallBack(ClientOperation<?> operation, long nowNanos) {
     if (!fallBackBudget.tryReserveFailover(operation)) {
       budgetSuspensionEndNanos = nowNanos + BUDGET_SUSPENSION_NANOS;
     }
   }
 
   /** A missing vote may also mean that the partition has moved. */
-  void suspendRange(Operation<?> operation, long nowNanos) {
+  void suspendRange(ClientOperation<?> operation, long nowNanos) {
     dispatcher.refreshRequester.run();
     getSuspensions(operation).put(router.getReplicas(operation.slot), nowNanos + SUSPENSION_NANOS);
   }
 
-  private IdentityHashMap<Node[], Long> getSuspensions(Operation<?> operation) {
+  private IdentityHashMap<ServerNode[], Long> getSuspensions(ClientOperation<?> operation) {
     return operation.command instanceof WriteCommand
         ? writeSuspensionEndNanos
         : readSuspensionEndNanos;
@@ -277,7 +279,7 @@ final class DirectRouter {
   }
 
   private static void endSuspensions(
-      IdentityHashMap<Node[], Long> suspensionEndNanos, long nowNanos) {
+      IdentityHashMap<ServerNode[], Long> suspensionEndNanos, long nowNanos) {
     if (!suspensionEndNanos.isEmpty()) {
       suspensionEndNanos.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     }

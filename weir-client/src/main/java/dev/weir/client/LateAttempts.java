@@ -5,24 +5,24 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hedges the late attempts of a {@link Dispatcher}, and fails over those of cooled nodes. Thread
- * ownership: its event loop.
+ * Hedges the late attempts of a {@link OperationDispatcher}, and fails over those of cooled nodes.
+ * Thread ownership: its event loop.
  */
 final class LateAttempts {
-  private final Dispatcher dispatcher;
+  private final OperationDispatcher dispatcher;
 
-  LateAttempts(Dispatcher dispatcher) {
+  LateAttempts(OperationDispatcher dispatcher) {
     this.dispatcher = dispatcher;
   }
 
-  void resendOperations(List<Node> nodes, @Nullable Node healthiest, long nowNanos) {
+  void resendOperations(List<ServerNode> nodes, @Nullable ServerNode healthiest, long nowNanos) {
     for (int index = 0; index < nodes.size(); index++) {
-      Node node = nodes.get(index);
+      ServerNode node = nodes.get(index);
       Connection connection = node.getConnection();
       if (connection == null) {
         continue;
       }
-      if ((healthiest != null && Dispatcher.isHealthier(healthiest, node))
+      if ((healthiest != null && OperationDispatcher.isHealthier(healthiest, node))
           || (node.health.getState() != NodeHealth.State.UNRESPONSIVE
               && connection.hasLostRequest(nowNanos))) {
         failOver(node, connection, nowNanos);
@@ -51,7 +51,8 @@ final class LateAttempts {
     for (;
         index < inFlight.getNextIndex() && maxSendNanos - inFlight.getSendNanos(index) >= 0;
         index++) {
-      Operation<?> operation = Dispatcher.findOperation(inFlight.get(index), isDirect);
+      ClientOperation<?> operation =
+          OperationDispatcher.findOperation(inFlight.get(index), isDirect);
       if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
         continue;
       }
@@ -64,7 +65,7 @@ final class LateAttempts {
           && copy.tryRetryWithFallback(nowNanos)) {
         continue;
       }
-      Node next = dispatcher.selectNextNode(operation, nowNanos);
+      ServerNode next = dispatcher.selectNextNode(operation, nowNanos);
       if (next != null
           && next.health.getState() == NodeHealth.State.HEALTHY
           && !next.isBacklogged()) {
@@ -72,14 +73,14 @@ final class LateAttempts {
           break;
         }
         dispatcher.counters.hedges.increment();
-        Dispatcher.startAttempt(operation, next, nowNanos);
+        OperationDispatcher.startAttempt(operation, next, nowNanos);
       }
     }
     return Math.min(index, firstDeferredIndex);
   }
 
   /** A second copy of the reply would share the link. A batch keeps time for one failover. */
-  private boolean mayBeReceivingReply(Operation<?> operation, long nowNanos) {
+  private boolean mayBeReceivingReply(ClientOperation<?> operation, long nowNanos) {
     return nowNanos - operation.replyTransferEndNanos < 0
         || (operation.command.getBatchKeyCount() > 0
             && dispatcher.slowReplies.isArriving(nowNanos)
@@ -87,7 +88,7 @@ final class LateAttempts {
   }
 
   /** A node is silent while it receives a request, and a second copy would share the link. */
-  private boolean mayBeInTransit(Operation<?> operation, long nowNanos) {
+  private boolean mayBeInTransit(ClientOperation<?> operation, long nowNanos) {
     return nowNanos - operation.lastSendNanos < dispatcher.getTransferNanos(operation);
   }
 
@@ -95,15 +96,15 @@ final class LateAttempts {
    * Sends a cooled node's operations to healthier nodes. Each is visited at every tick until it
    * completes, because the budget, the nodes' health and its other attempts change.
    */
-  private void failOver(Node node, Connection connection, long nowNanos) {
+  private void failOver(ServerNode node, Connection connection, long nowNanos) {
     InFlightTable inFlight = connection.inFlight;
     long firstPendingIndex = inFlight.getNextIndex();
     for (long index = Math.max(connection.failoverCursor, inFlight.getOldestIndex());
         index < inFlight.getNextIndex();
         index++) {
       OutboundRequest request = inFlight.get(index);
-      Operation<?> operation =
-          Dispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
+      ClientOperation<?> operation =
+          OperationDispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
       if (operation == null || operation.done) {
         continue;
       }
@@ -117,7 +118,7 @@ final class LateAttempts {
         }
       } else if (!operation.hasLaterAttempt(node) && !mayBeInTransit(operation, nowNanos)) {
         boolean isLost = connection.isRequestLost(index, nowNanos);
-        Node next = selectHealthierNode(operation, node, nowNanos);
+        ServerNode next = selectHealthierNode(operation, node, nowNanos);
         if (next == null && isLost && operation.command.isHedged()) {
           next = selectWorkingNode(operation, inFlight.getSendNanos(index), connection, nowNanos);
         }
@@ -131,10 +132,10 @@ final class LateAttempts {
     connection.sendQueues.forEach(queue -> moveUnsentOperations(node, queue, nowNanos));
   }
 
-  private void moveUnsentOperations(Node node, SendQueue queue, long nowNanos) {
+  private void moveUnsentOperations(ServerNode node, SendQueue queue, long nowNanos) {
     for (int count = queue.getCount(); count > 0; count--) {
-      Operation<?> operation = Objects.requireNonNull(queue.poll());
-      Node next = selectHealthierNode(operation, node, nowNanos);
+      ClientOperation<?> operation = Objects.requireNonNull(queue.poll());
+      ServerNode next = selectHealthierNode(operation, node, nowNanos);
       if (next != null) {
         dispatcher.startRetry(operation, next, nowNanos);
         operation.cancelAttempt(node);
@@ -144,17 +145,18 @@ final class LateAttempts {
     }
   }
 
-  private @Nullable Node selectHealthierNode(Operation<?> operation, Node node, long nowNanos) {
-    Node next = dispatcher.selectNextNode(operation, nowNanos);
+  private @Nullable ServerNode selectHealthierNode(
+      ClientOperation<?> operation, ServerNode node, long nowNanos) {
+    ServerNode next = dispatcher.selectNextNode(operation, nowNanos);
     return next != null && next.getState(operation).isBetterThan(node.getState(operation))
         ? next
         : null;
   }
 
   /** A reply to PING makes a node healthy, but only a result shows that it works. */
-  private @Nullable Node selectWorkingNode(
-      Operation<?> operation, long sendNanos, Connection stalled, long nowNanos) {
-    Node next = dispatcher.selectNextNode(operation, nowNanos);
+  private @Nullable ServerNode selectWorkingNode(
+      ClientOperation<?> operation, long sendNanos, Connection stalled, long nowNanos) {
+    ServerNode next = dispatcher.selectNextNode(operation, nowNanos);
     return next != null
             && next.getState(operation) != NodeHealth.State.UNRESPONSIVE
             && stalled.isOvertakenBy(next.getConnection(), sendNanos)

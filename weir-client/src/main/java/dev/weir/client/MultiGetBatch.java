@@ -28,7 +28,7 @@ final class MultiGetBatch {
   private final int maxKeyCount;
 
   /** The nodes that have already failed these keys. */
-  private final List<Node> triedNodes;
+  private final List<ServerNode> triedNodes;
 
   private final List<byte[]> arguments = new ArrayList<>();
   private final List<CompletableFuture<ReadResult>> futures = new ArrayList<>();
@@ -37,7 +37,8 @@ final class MultiGetBatch {
     this(allowsStale ? STALE_NAME : NAME, firstSlot, MAX_KEY_COUNT, List.of());
   }
 
-  private MultiGetBatch(byte[] commandName, int firstSlot, int maxKeyCount, List<Node> triedNodes) {
+  private MultiGetBatch(
+      byte[] commandName, int firstSlot, int maxKeyCount, List<ServerNode> triedNodes) {
     arguments.add(commandName);
     this.maxKeyCount = maxKeyCount;
     this.triedNodes = triedNodes;
@@ -59,7 +60,7 @@ final class MultiGetBatch {
     return future;
   }
 
-  Command<Results> createCommand() {
+  ClientCommand<Results> createCommand() {
     return new QueryCommand<>(arguments, Results::new, /* isHedged= */ true, futures.size());
   }
 
@@ -120,12 +121,12 @@ final class MultiGetBatch {
               .allMatch(failure -> failure.getCode() == ErrorCode.UNAVAILABLE);
     }
 
-    boolean hasTried(Node node) {
+    boolean hasTried(ServerNode node) {
       return triedNodes.contains(node);
     }
 
     /** Returns a batch of at most half the size, for keys that {@code failedNodes} have failed. */
-    MultiGetBatch createRetry(int slot, List<Node> failedNodes) {
+    MultiGetBatch createRetry(int slot, List<ServerNode> failedNodes) {
       long bytesPerKey = 1 + valueBytes / Math.max(1, reads.size() - failuresByIndex.size());
       int keyCount = (int) Math.max(1, Math.min(reads.size() / 2, RETRY_VALUE_BYTES / bytesPerKey));
       return new MultiGetBatch(

@@ -3,7 +3,7 @@ package dev.weir.client;
 import io.netty.buffer.ByteBuf;
 
 /** What a connection sends as one command, and matches with one reply. */
-sealed interface OutboundRequest permits Operation, DirectAttempt.Copy, ClockPoller {
+sealed interface OutboundRequest permits ClientOperation, DirectAttempt.Copy, ClockPoller {
   /** The fixed cost of a request, as the number of value bytes that cost about as much memory. */
   int OVERHEAD_BYTES = 256;
 

@@ -41,7 +41,7 @@ record PageOptions(Map<String, List<byte[]>> valuesByName) {
   }
 
   /** {@code firstArguments} starts with the command name. */
-  Command<RangePage> createCommand(byte[]... firstArguments) {
+  ClientCommand<RangePage> createCommand(byte[]... firstArguments) {
     List<byte[]> arguments = new ArrayList<>(List.of(firstArguments));
     valuesByName.forEach(
         (name, values) -> {

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
  * timeout, so the head has the earliest deadline and no operation needs a timer.
  */
 final class PendingOperations {
-  private @Nullable Operation<?> head;
-  private @Nullable Operation<?> tail;
+  private @Nullable ClientOperation<?> head;
+  private @Nullable ClientOperation<?> tail;
 
-  @Nullable Operation<?> getOldest() {
+  @Nullable ClientOperation<?> getOldest() {
     return head;
   }
 
-  void add(Operation<?> operation) {
+  void add(ClientOperation<?> operation) {
     operation.previous = tail;
     if (tail == null) {
       head = operation;
@@ -25,8 +25,8 @@ final class PendingOperations {
   }
 
   /** Adds an operation that has the deadline of {@code predecessor}. */
-  void addAfter(Operation<?> predecessor, Operation<?> operation) {
-    Operation<?> successor = predecessor.next;
+  void addAfter(ClientOperation<?> predecessor, ClientOperation<?> operation) {
+    ClientOperation<?> successor = predecessor.next;
     if (successor == null) {
       add(operation);
       return;
@@ -37,7 +37,7 @@ final class PendingOperations {
     successor.previous = operation;
   }
 
-  void remove(Operation<?> operation) {
+  void remove(ClientOperation<?> operation) {
     if (operation.previous == null) {
       head = operation.next;
     } else {

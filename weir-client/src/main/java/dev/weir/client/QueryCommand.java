@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** A command that changes no data. {@code arguments} starts with the command name. */
 record QueryCommand<T>(
     List<byte[]> arguments, Function<Reply, T> parser, boolean isHedged, int batchKeyCount)
-    implements Command<T> {
+    implements ClientCommand<T> {
   private static final int FRAMING_BYTES_PER_ARGUMENT = 16;
 
   QueryCommand(List<byte[]> arguments, Function<Reply, T> parser) {
@@ -38,7 +38,7 @@ record QueryCommand<T>(
 
   /** The parser of a batch refers to the futures of its keys. */
   @Override
-  public Command<T> withoutPayload() {
+  public ClientCommand<T> withoutPayload() {
     return new QueryCommand<>(
         List.of(),
         reply -> {

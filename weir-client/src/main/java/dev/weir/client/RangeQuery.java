@@ -79,7 +79,7 @@ public final class RangeQuery {
     return new RangeQuery(tag, options.withOption(name, value));
   }
 
-  Command<RangePage> createCommand() {
+  ClientCommand<RangePage> createCommand() {
     return options.createCommand(NAME, tag);
   }
 }

@@ -34,8 +34,8 @@ final class ReadRecipients {
    * Returns the node that will probably answer first, or {@code selected} in a tie. If the primary
    * answers last, its values are fetched again.
    */
-  static Node findFastest(List<Connection> recipients, Node selected, long nowNanos) {
-    Node fastest = selected;
+  static ServerNode findFastest(List<Connection> recipients, ServerNode selected, long nowNanos) {
+    ServerNode fastest = selected;
     long minDelayNanos = Long.MAX_VALUE;
     for (Connection connection : recipients) {
       long delayNanos =

@@ -46,7 +46,7 @@ final class ReplyReader {
         firstElement instanceof Reply.Int index ? inFlight.get(index.value()) : null;
     return request instanceof DirectAttempt.Copy copy
         ? copy.needsResult()
-        : request instanceof Operation<?> operation && !operation.done;
+        : request instanceof ClientOperation<?> operation && !operation.done;
   }
 
   /** Returns the bytes of the current reply, which the caller must release from the budget. */

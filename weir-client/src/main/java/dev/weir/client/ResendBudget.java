@@ -18,21 +18,21 @@ final class ResendBudget {
   /** A second burst, which only failover may spend. The overflow of the first refills it. */
   private int reservedTokenCount = MAX_TOKEN_COUNT;
 
-  void recordOperation(Operation<?> operation) {
+  void recordOperation(ClientOperation<?> operation) {
     addTokens(getCost(operation) / TOKENS_PER_ATTEMPT);
   }
 
-  boolean tryReserveAttempt(Operation<?> operation) {
+  boolean tryReserveAttempt(ClientOperation<?> operation) {
     return tokenCount >= getCost(operation) && tryRemoveTokens(operation);
   }
 
   /** Like {@link #tryReserveAttempt}, but may spend the reserved tokens, and can be refunded. */
-  boolean tryReserveFailover(Operation<?> operation) {
+  boolean tryReserveFailover(ClientOperation<?> operation) {
     operation.isRefundable = true;
     return tryRemoveTokens(operation);
   }
 
-  private boolean tryRemoveTokens(Operation<?> operation) {
+  private boolean tryRemoveTokens(ClientOperation<?> operation) {
     int shortfall = Math.max(0, getCost(operation) - tokenCount);
     if (shortfall > reservedTokenCount) {
       return false;
@@ -43,7 +43,7 @@ final class ResendBudget {
   }
 
   /** Returns the cost of an extra attempt that succeeded promptly, and so met no overload. */
-  void refundAttempt(Operation<?> operation) {
+  void refundAttempt(ClientOperation<?> operation) {
     addTokens(getCost(operation));
   }
 
@@ -53,7 +53,7 @@ final class ResendBudget {
     reservedTokenCount = Math.min(reservedTokenCount + overflowCount, MAX_TOKEN_COUNT);
   }
 
-  private static int getCost(Operation<?> operation) {
+  private static int getCost(ClientOperation<?> operation) {
     return TOKENS_PER_ATTEMPT * (1 + operation.weightBytes / BYTES_PER_TOKEN);
   }
 }

@@ -8,7 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class ResultBudget {
   /**
-   * The first bytes of a reply are a fixed cost of its operation, which {@link Admission} limits.
+   * The first bytes of a reply are a fixed cost of its operation, which {@link ClientAdmission}
+   * limits.
    */
   static final int UNCOUNTED_BYTES = 2 << 10;
 

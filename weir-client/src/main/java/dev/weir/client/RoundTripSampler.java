@@ -18,13 +18,13 @@ final class RoundTripSampler {
     intervalStartNanos = nowNanos;
   }
 
-  void runTick(List<Node> nodes, long nowNanos) {
+  void runTick(List<ServerNode> nodes, long nowNanos) {
     if (nowNanos - intervalStartNanos >= PathDelay.INTERVAL_NANOS) {
       intervalStartNanos = nowNanos;
       finishInterval(nodes, nowNanos);
     }
     long fastestNanos = NodeHealth.NO_LATENCY;
-    for (Node node : nodes) {
+    for (ServerNode node : nodes) {
       fastestNanos = Math.min(fastestNanos, node.health.getLowestLatencyNanos());
     }
     if (fastestNanos != NodeHealth.NO_LATENCY) {
@@ -34,11 +34,11 @@ final class RoundTripSampler {
     }
   }
 
-  private void finishInterval(List<Node> nodes, long nowNanos) {
+  private void finishInterval(List<ServerNode> nodes, long nowNanos) {
     long lowestNanos = NodeHealth.NO_LATENCY;
     boolean areAllLate = true;
     boolean hasIdleNode = false;
-    for (Node node : nodes) {
+    for (ServerNode node : nodes) {
       long latencyNanos = node.health.takeIntervalLatencyNanos();
       lowestNanos = Math.min(lowestNanos, latencyNanos);
       areAllLate &= !node.health.isInTime(latencyNanos);
@@ -53,7 +53,7 @@ final class RoundTripSampler {
     pathDelay.recordInterval(lowestNanos, areAllLate && !hasIdleNode);
     if (areAllLate && hasIdleNode) {
       // The nodes in use may be the only slow ones.
-      for (Node node : nodes) {
+      for (ServerNode node : nodes) {
         Connection connection = node.getConnection();
         if (connection != null) {
           connection.sendPing(nowNanos);

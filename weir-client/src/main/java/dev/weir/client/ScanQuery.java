@@ -51,7 +51,7 @@ public final class ScanQuery {
     return new ScanQuery(options.withOption("CURSOR", cursor.getBytes(UTF_8)));
   }
 
-  Command<RangePage> createCommand() {
+  ClientCommand<RangePage> createCommand() {
     return options.createCommand(NAME);
   }
 }

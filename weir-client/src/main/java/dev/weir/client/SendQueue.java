@@ -17,7 +17,7 @@ final class SendQueue {
   /** The queue is long again after this time without an overflow. */
   static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final ArrayDeque<Operation<?>> operations = new ArrayDeque<>();
+  private final ArrayDeque<ClientOperation<?>> operations = new ArrayDeque<>();
   private final SendWindow window;
   private long queuedBytes;
   private long overflowNanos;
@@ -43,7 +43,7 @@ final class SendQueue {
     return operations.size();
   }
 
-  void add(Operation<?> operation, long nowNanos) {
+  void add(ClientOperation<?> operation, long nowNanos) {
     operations.add(operation);
     queuedBytes += operation.weightBytes;
     if (isFull(nowNanos)) {
@@ -51,12 +51,12 @@ final class SendQueue {
     }
   }
 
-  @Nullable Operation<?> peek() {
+  @Nullable ClientOperation<?> peek() {
     return operations.peek();
   }
 
-  @Nullable Operation<?> poll() {
-    Operation<?> operation = operations.poll();
+  @Nullable ClientOperation<?> poll() {
+    ClientOperation<?> operation = operations.poll();
     if (operation != null) {
       queuedBytes -= operation.weightBytes;
     }
@@ -68,8 +68,8 @@ final class SendQueue {
    * earlier. A resend stays until its deadline: it has spent that time waiting for another node,
    * which shows no overload of this one, and it can no longer be refused.
    */
-  @Nullable Operation<?> pollExpired(long maxAgeNanos, long nowNanos) {
-    Operation<?> first = operations.peek();
+  @Nullable ClientOperation<?> pollExpired(long maxAgeNanos, long nowNanos) {
+    ClientOperation<?> first = operations.peek();
     if (first == null
         || (!first.done
             && (first.getSendCount() > 0 || nowNanos - first.startNanos < maxAgeNanos))) {

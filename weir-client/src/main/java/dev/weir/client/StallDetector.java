@@ -29,7 +29,7 @@ final class StallDetector {
   }
 
   /** Returns whether the path was stalled since the previous tick. */
-  boolean runTick(List<Node> nodes, long nowNanos) {
+  boolean runTick(List<ServerNode> nodes, long nowNanos) {
     stallTickCount = hasInput ? 0 : stallTickCount;
     boolean isStalled =
         !hasInput && stallTickCount < MAX_STALL_TICK_COUNT && areMostNodesAwaited(nodes, nowNanos);
@@ -46,10 +46,10 @@ final class StallDetector {
   }
 
   /** The silence of one partition's replicas is no evidence against the path. */
-  private static boolean areMostNodesAwaited(List<Node> nodes, long nowNanos) {
+  private static boolean areMostNodesAwaited(List<ServerNode> nodes, long nowNanos) {
     int usedCount = 0;
     int awaitedCount = 0;
-    for (Node node : nodes) {
+    for (ServerNode node : nodes) {
       Connection connection = node.getConnection();
       if (connection != null
           && node.health.getState() != NodeHealth.State.UNRESPONSIVE

@@ -10,7 +10,7 @@ import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.SlotTable;
 import dev.weir.protocol.Slots;
-import dev.weir.protocol.direct.Vote;
+import dev.weir.protocol.direct.ReplicaAck;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -39,7 +39,7 @@ final class StubNode extends SimpleChannelInboundHandler<ByteBuf> {
   private long commandIndex;
 
   StubNode(InetSocketAddress address) {
-    vote = Vote.createVote(1, 1, 1 << ADDRESSES.indexOf(address));
+    vote = ReplicaAck.createVote(1, 1, 1 << ADDRESSES.indexOf(address));
   }
 
   @Override

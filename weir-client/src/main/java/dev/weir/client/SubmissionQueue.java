@@ -21,12 +21,12 @@ final class SubmissionQueue {
   private static final int MAX_LAG_DIVISOR = 8;
 
   private final SingleThreadEventLoop eventLoop;
-  private final Admission admission;
+  private final ClientAdmission admission;
   private final ClientConfig config;
-  private final ObjLongConsumer<Operation<?>> consumer;
+  private final ObjLongConsumer<ClientOperation<?>> consumer;
 
-  /** Bounded by {@link Admission}. */
-  private final Queue<Operation<?>> submitted =
+  /** Bounded by {@link ClientAdmission}. */
+  private final Queue<ClientOperation<?>> submitted =
       new MpscUnboundedAtomicArrayQueue<>(MAX_DRAIN_COUNT);
 
   private final AtomicBoolean drainQueued = new AtomicBoolean();
@@ -43,16 +43,16 @@ final class SubmissionQueue {
   /** {@code consumer} gets each admitted operation, with the time of its drain in nanoseconds. */
   SubmissionQueue(
       SingleThreadEventLoop eventLoop,
-      Admission admission,
+      ClientAdmission admission,
       ClientConfig config,
-      ObjLongConsumer<Operation<?>> consumer) {
+      ObjLongConsumer<ClientOperation<?>> consumer) {
     this.eventLoop = eventLoop;
     this.admission = admission;
     this.config = config;
     this.consumer = consumer;
   }
 
-  <T> CompletableFuture<T> submit(Operation<T> operation) {
+  <T> CompletableFuture<T> submit(ClientOperation<T> operation) {
     RefusedException refusal =
         isLagging ? lagRefusal : admission.reserve(operation.command.getSizeBytes());
     if (refusal != null) {
@@ -77,13 +77,13 @@ final class SubmissionQueue {
   private void drainSubmitted() {
     eventLoop.executeAfterEventLoopIteration(endDrainTask);
     long nowNanos = System.nanoTime();
-    Operation<?> operation;
+    ClientOperation<?> operation;
     for (int count = 0;
         count < MAX_DRAIN_COUNT && (operation = submitted.poll()) != null;
         count++) {
       consumer.accept(operation, nowNanos);
     }
-    Operation<?> oldest = submitted.peek();
+    ClientOperation<?> oldest = submitted.peek();
     isLagging =
         oldest != null && nowNanos - oldest.startNanos > config.timeoutNanos() / MAX_LAG_DIVISOR;
   }

@@ -39,32 +39,32 @@ final class TopologyRefresher implements AutoCloseable {
   /** Merges the requests of one incident, and lets the servers notice the failure first. */
   private static final long REQUEST_DELAY_MS = 500;
 
-  private static final Command<Reply> SLOT_TABLE =
+  private static final ClientCommand<Reply> SLOT_TABLE =
       QueryCommand.create(Function.identity(), "CLUSTER", "SLOTTABLE");
 
   private final List<InetSocketAddress> seeds;
   private final HostResolver resolver;
-  private final Function<Operation<Reply>, CompletableFuture<Reply>> submitter;
-  private final Consumer<Topology> listener;
+  private final Function<ClientOperation<Reply>, CompletableFuture<Reply>> submitter;
+  private final Consumer<ClientTopology> listener;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("weir-client-topology", true));
   private final AtomicBoolean refreshQueued = new AtomicBoolean();
-  private volatile Topology topology;
+  private volatile ClientTopology topology;
 
   TopologyRefresher(
       List<InetSocketAddress> seeds,
       HostResolver.Lookup lookup,
-      Function<Operation<Reply>, CompletableFuture<Reply>> submitter,
-      Consumer<Topology> listener) {
+      Function<ClientOperation<Reply>, CompletableFuture<Reply>> submitter,
+      Consumer<ClientTopology> listener) {
     this.seeds = seeds;
     resolver = new HostResolver(lookup);
     this.submitter = submitter;
     this.listener = listener;
-    topology = Topology.createFromSeeds(resolveSeeds());
+    topology = ClientTopology.createFromSeeds(resolveSeeds());
   }
 
-  Topology getTopology() {
+  ClientTopology getTopology() {
     return topology;
   }
 
@@ -103,7 +103,10 @@ final class TopologyRefresher implements AutoCloseable {
     Collections.shuffle(targets);
     targets.addAll(resolvedSeeds);
     try {
-      Reply reply = submitter.apply(new Operation<>(SLOT_TABLE, Operation.NO_SLOT, targets)).join();
+      Reply reply =
+          submitter
+              .apply(new ClientOperation<>(SLOT_TABLE, ClientOperation.NO_SLOT, targets))
+              .join();
       SlotTable table = SlotTable.decode(Replies.getBytes(reply));
       Map<InetSocketAddress, List<Endpoint>> endpoints =
           resolveAddresses(

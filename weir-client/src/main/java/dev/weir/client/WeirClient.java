@@ -61,8 +61,8 @@ public final class WeirClient implements AutoCloseable {
   private static final Set<String> QUERY_NAMES =
       Set.of("KV.RANGE", "KV.REPLICAS", "KV.SCAN", "KV.CHANGES");
 
-  private final Counters counters = new Counters();
-  private final Admission admission;
+  private final ClientCounters counters = new ClientCounters();
+  private final ClientAdmission admission;
   private final ClientCredentials credentials;
   private final TopologyRefresher refresher;
   final EventLoopGroup eventLoops;
@@ -71,18 +71,18 @@ public final class WeirClient implements AutoCloseable {
    * Writes have their own connections. On a shared one, their replies would wait behind large
    * results, and a node would hold each read until another caller's write of its key has ended.
    */
-  final Dispatcher[] writeDispatchers;
+  final OperationDispatcher[] writeDispatchers;
 
-  final Dispatcher[] readDispatchers;
-  private final List<Dispatcher> dispatchers;
+  final OperationDispatcher[] readDispatchers;
+  private final List<OperationDispatcher> dispatchers;
   private final boolean directRequests;
 
   WeirClient(ClientConfig config) {
-    admission = new Admission(config);
+    admission = new ClientAdmission(config);
     directRequests = config.directRequests();
     credentials = config.credentials();
-    writeDispatchers = new Dispatcher[config.eventLoopThreadCount()];
-    readDispatchers = new Dispatcher[config.eventLoopThreadCount()];
+    writeDispatchers = new OperationDispatcher[config.eventLoopThreadCount()];
+    readDispatchers = new OperationDispatcher[config.eventLoopThreadCount()];
     refresher =
         new TopologyRefresher(
             config.seeds(),
@@ -93,15 +93,15 @@ public final class WeirClient implements AutoCloseable {
     var slowReplies = new SlowReplies();
     for (int index = 0; index < config.eventLoopThreadCount(); index++) {
       var loop = (SingleThreadEventLoop) eventLoops.next();
-      for (Dispatcher[] group : List.of(writeDispatchers, readDispatchers)) {
+      for (OperationDispatcher[] group : List.of(writeDispatchers, readDispatchers)) {
         group[index] =
-            new Dispatcher(
+            new OperationDispatcher(
                 loop, config, counters, admission, slowReplies, refresher::requestRefresh);
       }
       writeDispatchers[index].pairWith(readDispatchers[index]);
     }
     dispatchers = Stream.of(writeDispatchers, readDispatchers).flatMap(Stream::of).toList();
-    dispatchers.forEach(Dispatcher::startTimer);
+    dispatchers.forEach(OperationDispatcher::startTimer);
   }
 
   /** Returns a builder with the default settings. */
@@ -134,7 +134,10 @@ public final class WeirClient implements AutoCloseable {
       } catch (WeirException failure) {
         long elapsedNanos = System.nanoTime() - startNanos;
         long blockedNanos =
-            dispatchers.stream().mapToLong(Dispatcher::getBlockedNanos).max().orElseThrow();
+            dispatchers.stream()
+                .mapToLong(OperationDispatcher::getBlockedNanos)
+                .max()
+                .orElseThrow();
         long timeoutNanos = dispatchers.get(0).config.timeoutNanos();
         boolean isTimeout = counters.timeouts.sumThenReset() > 0;
         if (!isTimeout
@@ -197,7 +200,7 @@ public final class WeirClient implements AutoCloseable {
           .map(key -> allowsStale ? getStale(key) : get(key))
           .collect(Collectors.toCollection(ArrayList::new));
     }
-    Topology topology = refresher.getTopology();
+    ClientTopology topology = refresher.getTopology();
     List<CompletableFuture<ReadResult>> futures = new ArrayList<>(keys.size());
     Map<Integer, MultiGetBatch> batchesByNodeIndex = new HashMap<>();
     for (byte[] key : keys) {
@@ -362,45 +365,47 @@ public final class WeirClient implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> submitByKey(
-      byte[] key, Function<byte[], Command<T>> commandFactory) {
+      byte[] key, Function<byte[], ClientCommand<T>> commandFactory) {
     if (key.length > Limits.MAX_KEY_BYTES) {
       return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
     }
     return submitBySlot(Slots.getSlot(key), commandFactory.apply(key.clone()));
   }
 
-  private <T> CompletableFuture<T> submitBySlot(int slot, Command<T> command) {
-    Dispatcher[] group = command instanceof WriteCommand ? writeDispatchers : readDispatchers;
+  private <T> CompletableFuture<T> submitBySlot(int slot, ClientCommand<T> command) {
+    OperationDispatcher[] group =
+        command instanceof WriteCommand ? writeDispatchers : readDispatchers;
     int index = refresher.getTopology().getEventLoopIndex(slot, group.length);
     Long startNanos = command instanceof WriteCommand write ? write.options().startNanos : null;
     return group[index].submit(
-        new Operation<>(
+        new ClientOperation<>(
             command, slot, List.of(), startNanos == null ? System.nanoTime() : startNanos));
   }
 
-  private <T> CompletableFuture<T> submitToNode(InetSocketAddress node, Command<T> command) {
+  private <T> CompletableFuture<T> submitToNode(InetSocketAddress node, ClientCommand<T> command) {
     return submitToNode(readDispatchers, node, command);
   }
 
   private <T> CompletableFuture<T> submitToNode(
-      Dispatcher[] group, InetSocketAddress node, Command<T> command) {
+      OperationDispatcher[] group, InetSocketAddress node, ClientCommand<T> command) {
     InetSocketAddress resolved =
         node.isUnresolved() ? new InetSocketAddress(node.getHostString(), node.getPort()) : node;
     Endpoint target = refresher.getTopology().findEndpoint(resolved);
-    return submitToTargets(group, new Operation<>(command, Operation.NO_SLOT, List.of(target)));
+    return submitToTargets(
+        group, new ClientOperation<>(command, ClientOperation.NO_SLOT, List.of(target)));
   }
 
-  private <T> CompletableFuture<T> submitToTargets(Operation<T> operation) {
+  private <T> CompletableFuture<T> submitToTargets(ClientOperation<T> operation) {
     return submitToTargets(readDispatchers, operation);
   }
 
   private static <T> CompletableFuture<T> submitToTargets(
-      Dispatcher[] group, Operation<T> operation) {
+      OperationDispatcher[] group, ClientOperation<T> operation) {
     return group[Math.floorMod(operation.targets.get(0).hashCode(), group.length)].submit(
         operation);
   }
 
-  private void installTopology(Topology topology) {
+  private void installTopology(ClientTopology topology) {
     CompletableFuture<?>[] handshakes = new CompletableFuture<?>[dispatchers.size()];
     Arrays.setAll(
         handshakes,

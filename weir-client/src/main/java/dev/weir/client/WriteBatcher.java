@@ -23,7 +23,7 @@ final class WriteBatcher {
 
   private final Channel channel;
   private final CongestionControl congestion;
-  private final Counters counters;
+  private final ClientCounters counters;
   private final Runnable flushTask = this::runFlushTask;
   private final Runnable timerTask = this::runFlushTimer;
   private @Nullable ByteBuf batch;
@@ -34,7 +34,8 @@ final class WriteBatcher {
   private @Nullable Future<?> flushTimer;
   private long flushDeadlineNanos;
 
-  WriteBatcher(Channel channel, CongestionControl congestion, Counters counters, long nowNanos) {
+  WriteBatcher(
+      Channel channel, CongestionControl congestion, ClientCounters counters, long nowNanos) {
     this.channel = channel;
     this.congestion = congestion;
     this.counters = counters;

@@ -35,7 +35,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
       new WriteCommand(new byte[0], null, WriteOptions.NONE);
 
   @Override
-  public Command<WriteOutcome> withoutPayload() {
+  public ClientCommand<WriteOutcome> withoutPayload() {
     return FINISHED;
   }
 

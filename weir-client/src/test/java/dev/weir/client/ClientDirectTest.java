@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
-import dev.weir.protocol.direct.Vote;
+import dev.weir.protocol.direct.ReplicaAck;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +39,7 @@ class ClientDirectTest extends ClientTestBase {
   private void waitUntilWritesAreDirect() {
     cluster.nodes.forEach(node -> node.fixedReply = "+HINTED\r\n");
     for (int index = 0; index < replicas.size(); index++) {
-      replicas.get(index).directReply = ":" + Vote.createVote(1, 1, 1 << index) + "\r\n";
+      replicas.get(index).directReply = ":" + ReplicaAck.createVote(1, 1, 1 << index) + "\r\n";
     }
     waitUntil(
         () ->
@@ -69,9 +69,10 @@ class ClientDirectTest extends ClientTestBase {
   /** A time in the future stands for the further overflows that such a load causes. */
   private void recordLastingOverflow() {
     long overflowNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
-    for (Node node : client.writeDispatchers[0].router.getNodes()) {
+    for (ServerNode node : client.writeDispatchers[0].router.getNodes()) {
       SendQueue queue = node.ensureConnection(System.nanoTime()).unsentOperations;
-      queue.add(new Operation<>(new WriteCommand(key, VALUE, WRITER), 0, List.of()), overflowNanos);
+      queue.add(
+          new ClientOperation<>(new WriteCommand(key, VALUE, WRITER), 0, List.of()), overflowNanos);
       queue.pollExpired(/* maxAgeNanos= */ 0, overflowNanos);
     }
   }
@@ -222,8 +223,9 @@ class ClientDirectTest extends ClientTestBase {
   @Test
   void fallbackCompletesAWriteWhileOneReplicaIsDownAndAnotherIsLate() {
     MockNode fallback = cluster.nodes.get(3);
-    fallback.directReply = ":" + Vote.createReceipt(1, 1) + "\r\n";
-    firstNode.directReply = ":" + Vote.approveFallback(Vote.createVote(1, 1, 1)) + "\r\n";
+    fallback.directReply = ":" + ReplicaAck.createReceipt(1, 1) + "\r\n";
+    firstNode.directReply =
+        ":" + ReplicaAck.approveFallback(ReplicaAck.createVote(1, 1, 1)) + "\r\n";
     replicas.get(2).kill();
     waitUntil(() -> putValue() == WriteOutcome.OK && countDirectWrites(fallback) > 0);
 
@@ -241,8 +243,9 @@ class ClientDirectTest extends ClientTestBase {
   @ValueSource(booleans = {false, true})
   void fallbackCompletesAWriteWhileTwoStoringReplicasAreStarved(boolean areFrozen) {
     MockNode fallback = cluster.nodes.get(3);
-    fallback.directReply = ":" + Vote.createReceipt(1, 1) + "\r\n";
-    firstNode.directReply = ":" + Vote.approveFallback(Vote.createVote(1, 1, 1)) + "\r\n";
+    fallback.directReply = ":" + ReplicaAck.createReceipt(1, 1) + "\r\n";
+    firstNode.directReply =
+        ":" + ReplicaAck.approveFallback(ReplicaAck.createVote(1, 1, 1)) + "\r\n";
     sampleAllClocks();
     dropCoordinatedRequests();
     for (MockNode replica : replicas.subList(1, 3)) {
@@ -271,7 +274,7 @@ class ClientDirectTest extends ClientTestBase {
   private void sampleAllClocks() {
     MockNode fallback = cluster.nodes.get(3);
     String reply = fallback.directReply;
-    fallback.directReply = ":" + Vote.createVote(1, 1, 1) + "\r\n";
+    fallback.directReply = ":" + ReplicaAck.createVote(1, 1, 1) + "\r\n";
     waitUntil(
         () ->
             client.put(cluster.createKey(1, "k"), VALUE, WRITER).join() == WriteOutcome.OK
@@ -465,7 +468,7 @@ class ClientDirectTest extends ClientTestBase {
     replicas.forEach(node -> node.directReply = ":0\r\n");
     client.get(key).exceptionally(failure -> null).join();
     for (int index = 0; index < replicas.size(); index++) {
-      long vote = Vote.makeProvisional(Vote.createVote(1, 1, 1 << index));
+      long vote = ReplicaAck.makeProvisional(ReplicaAck.createVote(1, 1, 1 << index));
       replicas.get(index).directReply = ":" + vote + "\r\n";
     }
     dropCoordinatedRequests();

@@ -557,7 +557,7 @@ class ClientFaultTest extends ClientTestBase {
   @Test
   void reportsBlockedTimeBeforeItsNextTick() {
     client = new WeirClient(createConfig(Duration.ofSeconds(50).toNanos()));
-    Dispatcher dispatcher = client.writeDispatchers[0];
+    OperationDispatcher dispatcher = client.writeDispatchers[0];
 
     long blockedNanos =
         CompletableFuture.supplyAsync(
@@ -677,8 +677,9 @@ class ClientFaultTest extends ClientTestBase {
     connectClient();
     var loop = (SingleThreadEventLoop) client.eventLoops.next();
     var dispatcher =
-        new Dispatcher(loop, createConfig(1), new Counters(), null, new SlowReplies(), () -> {});
-    var node = new Node(firstNode.address, dispatcher);
+        new OperationDispatcher(
+            loop, createConfig(1), new ClientCounters(), null, new SlowReplies(), () -> {});
+    var node = new ServerNode(firstNode.address, dispatcher);
 
     var refusal =
         loop.submit(

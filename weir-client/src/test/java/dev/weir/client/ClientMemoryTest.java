@@ -3,7 +3,7 @@ package dev.weir.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.direct.Vote;
+import dev.weir.protocol.direct.ReplicaAck;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +102,7 @@ class ClientMemoryTest extends ClientTestBase {
 
   private void enableDirectReads() {
     for (int index = 0; index < DirectRouter.REPLICA_COUNT; index++) {
-      cluster.nodes.get(index).directReply = ":" + Vote.createVote(1, 1, 1 << index) + "\r\n";
+      cluster.nodes.get(index).directReply = ":" + ReplicaAck.createVote(1, 1, 1 << index) + "\r\n";
     }
     waitUntil(
         () -> {

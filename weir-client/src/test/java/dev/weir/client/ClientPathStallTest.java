@@ -3,7 +3,7 @@ package dev.weir.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.WriteOutcome;
-import dev.weir.protocol.direct.Vote;
+import dev.weir.protocol.direct.ReplicaAck;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -24,7 +24,8 @@ class ClientPathStallTest extends ClientTestBase {
   void connectAndSampleClocks() {
     connectClient(builder -> builder.eventLoopThreadCount(1));
     for (int index = 0; index < usedNodes.size(); index++) {
-      usedNodes.get(index).directReply = ":" + Vote.createVote(1, 1, 1 << (index % 3)) + "\r\n";
+      usedNodes.get(index).directReply =
+          ":" + ReplicaAck.createVote(1, 1, 1 << (index % 3)) + "\r\n";
     }
     waitUntil(
         () -> {

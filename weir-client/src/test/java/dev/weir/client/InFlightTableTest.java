@@ -12,10 +12,10 @@ class InFlightTableTest {
   @Property(seed = "1", tries = 100)
   void matchesAMapUnderOutOfOrderRemoval(@ForAll Random random) {
     InFlightTable table = new InFlightTable();
-    TreeMap<Long, Operation<?>> expected = new TreeMap<>();
+    TreeMap<Long, ClientOperation<?>> expected = new TreeMap<>();
     for (long index = 0; index < 1000; index++) {
-      Operation<?> operation =
-          new Operation<>(QueryCommand.create(Replies::getText, "PING"), 0, List.of());
+      ClientOperation<?> operation =
+          new ClientOperation<>(QueryCommand.create(Replies::getText, "PING"), 0, List.of());
       table.add(operation, -index);
       expected.put(index, operation);
       if (random.nextInt(5) > 0) {

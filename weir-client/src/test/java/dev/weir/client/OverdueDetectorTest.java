@@ -45,7 +45,7 @@ class OverdueDetectorTest {
 
   private long sendRequest() {
     var command = QueryCommand.create(Replies::getText, "PING");
-    inFlight.add(new Operation<>(command, Operation.NO_SLOT, List.of()), nowNanos);
+    inFlight.add(new ClientOperation<>(command, ClientOperation.NO_SLOT, List.of()), nowNanos);
     return inFlight.getNextIndex() - 1;
   }
 

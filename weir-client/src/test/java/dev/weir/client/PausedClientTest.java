@@ -58,7 +58,7 @@ class PausedClientTest extends ClientTestBase {
     cluster.nodes.subList(1, 3).forEach(MockNode::kill);
     CompletableFuture<WriteOutcome> write = client.put(key, VALUE, WRITER);
     waitUntil(() -> !firstNode.commands.isEmpty());
-    SuspensionDetector detector = client.writeDispatchers[0].suspensionDetector;
+    ClientSuspensionDetector detector = client.writeDispatchers[0].suspensionDetector;
     client
         .eventLoops
         .submit(() -> detector.recordClocks(System.currentTimeMillis() + 60_000, System.nanoTime()))
@@ -105,7 +105,7 @@ class PausedClientTest extends ClientTestBase {
             () -> {
               // Its task precedes those in which the nodes handle the closes.
               CompletableFuture<WriteOutcome> result = client.put(key, VALUE, WriteOptions.NONE);
-              for (Node node : client.writeDispatchers[0].router.getNodes()) {
+              for (ServerNode node : client.writeDispatchers[0].router.getNodes()) {
                 node.getConnection().close("connection closed by the peer");
               }
               return result;
@@ -199,7 +199,8 @@ class PausedClientTest extends ClientTestBase {
 
   /** Moves the client's latest clock readings into the past. Event loop only. */
   private void recordPause(long wallPauseMs, long monotonicPauseMs) {
-    for (Dispatcher dispatcher : List.of(client.writeDispatchers[0], client.readDispatchers[0])) {
+    for (OperationDispatcher dispatcher :
+        List.of(client.writeDispatchers[0], client.readDispatchers[0])) {
       dispatcher.suspensionDetector.recordClocks(
           System.currentTimeMillis() - wallPauseMs,
           System.nanoTime() - MILLISECONDS.toNanos(monotonicPauseMs));

@@ -8,10 +8,10 @@ import org.junit.jupiter.api.Test;
 
 class ResendBudgetTest {
   private final ResendBudget budget = new ResendBudget();
-  private final Operation<?> operation =
-      new Operation<>(QueryCommand.create(Replies::getText, "PING"), 0, List.of());
+  private final ClientOperation<?> operation =
+      new ClientOperation<>(QueryCommand.create(Replies::getText, "PING"), 0, List.of());
 
-  private int countAttempts(Predicate<Operation<?>> reservation) {
+  private int countAttempts(Predicate<ClientOperation<?>> reservation) {
     int attemptCount = 0;
     while (reservation.test(operation)) {
       attemptCount++;

@@ -9,17 +9,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RoundTripSamplerTest {
-  private final Dispatcher dispatcher =
-      new Dispatcher(
+  private final OperationDispatcher dispatcher =
+      new OperationDispatcher(
           null,
           WeirClient.builder().createConfig(/* isInProcess= */ false),
-          new Counters(),
+          new ClientCounters(),
           null,
           new SlowReplies(),
           () -> {});
-  private final List<Node> nodes =
+  private final List<ServerNode> nodes =
       IntStream.range(0, 3)
-          .mapToObj(port -> new Node(InetSocketAddress.createUnresolved("node", port), dispatcher))
+          .mapToObj(
+              port -> new ServerNode(InetSocketAddress.createUnresolved("node", port), dispatcher))
           .toList();
   private final RoundTripSampler sampler = new RoundTripSampler(0);
   private long nowNanos;

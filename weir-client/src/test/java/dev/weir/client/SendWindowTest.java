@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 class SendWindowTest {
   private final InFlightTable inFlight = new InFlightTable();
   private final SendWindow window = new SendWindow(inFlight, 0);
-  private final Operation<?> operation =
-      new Operation<>(
+  private final ClientOperation<?> operation =
+      new ClientOperation<>(
           new WriteCommand(new byte[1], new byte[1 << 20], WriteOptions.NONE), 0, List.of());
 
   private void exchangeRequest(boolean isOverloaded) {

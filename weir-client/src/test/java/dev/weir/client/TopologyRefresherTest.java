@@ -27,8 +27,9 @@ class TopologyRefresherTest {
       Map.of("seed", List.of(1, 2), "a", List.of(1), "b", List.of(2));
 
   private volatile List<Endpoint> targets;
-  private final BlockingQueue<Topology> topologies = new LinkedBlockingQueue<>();
-  private final Router router = new Router(address -> new Node(address, null));
+  private final BlockingQueue<ClientTopology> topologies = new LinkedBlockingQueue<>();
+  private final CoordinatorRouter router =
+      new CoordinatorRouter(address -> new ServerNode(address, null));
   private final TopologyRefresher refresher =
       new TopologyRefresher(
           createAddresses("seed"), this::findAddresses, this::answerQuery, topologies::add);
@@ -50,7 +51,7 @@ class TopologyRefresherTest {
     return addresses;
   }
 
-  private CompletableFuture<Reply> answerQuery(Operation<Reply> query) {
+  private CompletableFuture<Reply> answerQuery(ClientOperation<Reply> query) {
     targets = query.targets;
     var range = new SlotTable.Range(0, Slots.SLOT_COUNT - 1, createAddresses("a", "b"));
     return CompletableFuture.completedFuture(

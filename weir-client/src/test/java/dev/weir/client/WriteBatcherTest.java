@@ -19,7 +19,7 @@ class WriteBatcherTest {
   private void createBatcher(long intervalNanos) {
     channel.freezeTime();
     congestion = new CongestionControl(intervalNanos, System.nanoTime());
-    batcher = new WriteBatcher(channel, congestion, new Counters(), System.nanoTime());
+    batcher = new WriteBatcher(channel, congestion, new ClientCounters(), System.nanoTime());
   }
 
   /** Returns the number of socket writes so far. */

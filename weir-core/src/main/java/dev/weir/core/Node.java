@@ -1,50 +1,50 @@
 package dev.weir.core;
 
-import dev.weir.core.absence.PartitionSizeMeter;
 import dev.weir.core.admin.ActivityMonitor;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.LossEpochRaiser;
 import dev.weir.core.admin.MemberPoller;
-import dev.weir.core.backup.BackupCoordinator;
-import dev.weir.core.backup.BackupReplica;
-import dev.weir.core.backup.DeliveryCheck;
-import dev.weir.core.clock.sync.ClockSampler;
-import dev.weir.core.clock.sync.ExpiryClock;
-import dev.weir.core.clock.sync.StampTrailer;
+import dev.weir.core.cluster.absence.PartitionSizeMeter;
+import dev.weir.core.cluster.dataloss.HolderReporter;
+import dev.weir.core.cluster.dataloss.IntactCopyCheck;
+import dev.weir.core.cluster.dataloss.LastCopyTracker;
+import dev.weir.core.cluster.health.PeerHealth;
+import dev.weir.core.cluster.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.Membership;
+import dev.weir.core.cluster.relay.FanOut;
+import dev.weir.core.cluster.time.ClockSampler;
+import dev.weir.core.cluster.time.ExpiryClock;
+import dev.weir.core.cluster.time.StampTrailer;
+import dev.weir.core.cluster.transfer.TransferExecutor;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.coordinator.Coordinator;
-import dev.weir.core.coordinator.DirectService;
-import dev.weir.core.durability.LossRecords;
-import dev.weir.core.durability.copies.HolderReporter;
-import dev.weir.core.durability.copies.IntactCopyCheck;
-import dev.weir.core.durability.copies.LastCopyTracker;
-import dev.weir.core.feed.ChangeCoordinator;
-import dev.weir.core.feed.ChangeSource;
-import dev.weir.core.health.PeerHealth;
-import dev.weir.core.hint.DisplacedHandoff;
-import dev.weir.core.hint.Handoff;
-import dev.weir.core.hint.HintReceiver;
-import dev.weir.core.hint.TargetDelivery;
-import dev.weir.core.membership.ClusterOperations;
-import dev.weir.core.membership.Membership;
 import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.migration.cluster.Format1Resync;
-import dev.weir.core.range.RangeCoordinator;
-import dev.weir.core.range.RangeReplica;
-import dev.weir.core.relay.FanOut;
-import dev.weir.core.repair.ArrivalForwarder;
-import dev.weir.core.repair.Repair;
-import dev.weir.core.replica.CopyGuard;
-import dev.weir.core.replica.Replica;
-import dev.weir.core.replica.SequenceCheckService;
+import dev.weir.core.replication.ArrivalForwarder;
+import dev.weir.core.replication.Repair;
+import dev.weir.core.replication.catchup.LossRecords;
+import dev.weir.core.replication.hint.DisplacedHandoff;
+import dev.weir.core.replication.hint.Handoff;
+import dev.weir.core.replication.hint.HintReceiver;
+import dev.weir.core.replication.hint.TargetDelivery;
+import dev.weir.core.replication.scheduler.QuorumRole;
+import dev.weir.core.replication.scheduler.Scheduler;
+import dev.weir.core.replication.scheduler.WorkClass;
+import dev.weir.core.request.backup.BackupCoordinator;
+import dev.weir.core.request.backup.BackupReplica;
+import dev.weir.core.request.backup.DeliveryCheck;
+import dev.weir.core.request.coordinator.Coordinator;
+import dev.weir.core.request.coordinator.DirectService;
+import dev.weir.core.request.feed.ChangeCoordinator;
+import dev.weir.core.request.feed.ChangeSource;
+import dev.weir.core.request.range.RangeCoordinator;
+import dev.weir.core.request.range.RangeReplica;
+import dev.weir.core.request.replica.QuorumEligibilityCheck;
+import dev.weir.core.request.replica.Replica;
+import dev.weir.core.request.replica.SequenceCheckService;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
-import dev.weir.core.scheduler.QuorumRole;
-import dev.weir.core.scheduler.Scheduler;
-import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ChangeLog;
-import dev.weir.core.transfer.TransferExecutor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -119,17 +119,16 @@ public final class Node {
         new HintReceiver(
             context,
             topology,
-            repair.getPartitionSync()::isRecoveringWithoutFailures,
+            repair.getPuller()::isRecoveringWithoutFailures,
             () ->
-                !repair.getPartitionSync().hasRecentInterruption()
-                    && repair.getCatchUp().isCatchingUp());
+                !repair.getPuller().hasRecentInterruption() && repair.getCatchUp().isCatchingUp());
     replica =
         new Replica(
             context,
             topology,
             scheduler,
             handoff,
-            repair.getCatchUp()::countsForQuorum,
+            repair.getCatchUp()::isQuorumEligible,
             repair::countsWithAllReplicas,
             repair::hasPendingBackfill,
             repair::getCompleteTimeMs,
@@ -141,7 +140,8 @@ public final class Node {
     LossRecords losses = repair.getCatchUp().getLossRecords();
     lossEpochs = new LossEpochRaiser(context, topology, operations, losses);
     backupReplica =
-        new BackupReplica(context, createCopyGuard(), scheduler, handoff, losses::listLossPeriods);
+        new BackupReplica(
+            context, createEligibilityCheck(), scheduler, handoff, losses::listLossPeriods);
     backup = new BackupCoordinator(context, topology, scheduler, health::isUsable);
     deliveryCheck =
         new DeliveryCheck(
@@ -164,7 +164,7 @@ public final class Node {
     operations.start();
     scheduler.start(this::getQuorumRole, health::getSlowLatencyNanos);
     health.start();
-    var resync = new Format1Resync(context, topology, repair.getPartitionSync());
+    var resync = new Format1Resync(context, topology, repair.getPuller());
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();
     repair.start();
@@ -174,10 +174,10 @@ public final class Node {
     hintReceiver.start(
         (partitionIndex, source, entries) ->
             repair
-                .getPartitionSync()
+                .getPuller()
                 .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF)
                 .thenRun(() -> arrivals.recordHints(partitionIndex, entries)),
-        repair.getPartitionSync()::fetchDisplaced);
+        repair.getPuller()::fetchDisplaced);
     Futures.detachFuture(
         context.loop(),
         clockSampler
@@ -187,10 +187,10 @@ public final class Node {
         context.loop(),
         clockSampler
             .awaitDirectoryCheck()
-            .thenRun(() -> handoff.start(repair.getPartitionSync()::lookUpHints)));
+            .thenRun(() -> handoff.start(repair.getPuller()::lookUpHints)));
     Futures.detachFuture(context.loop(), clockSampler.awaitDirectoryCheck().thenRun(resync::start));
     replica.start();
-    new SequenceCheckService(context, createCopyGuard()).start();
+    new SequenceCheckService(context, createEligibilityCheck()).start();
     coordinator.start();
     admin.start();
     activity.start();
@@ -200,10 +200,10 @@ public final class Node {
     context.store().setValueSource(backup::readPart);
     context.store().setLossRisks(this::listOwnLossRisks);
     intactCopies.start();
-    new RangeReplica(context, createCopyGuard()).start();
+    new RangeReplica(context, createEligibilityCheck()).start();
     new ChangeSource(
             context,
-            createCopyGuard(),
+            createEligibilityCheck(),
             repair.getCatchUp().getLossRecords()::listLossPeriods,
             repair.getCatchUp()::checkPosition,
             repair.getCatchUp()::listPeerPositions)
@@ -212,8 +212,8 @@ public final class Node {
   }
 
   /** Release 0.3.0 cannot decode the reply of a copy that needs all replicas. */
-  private CopyGuard createCopyGuard() {
-    return new CopyGuard(
+  private QuorumEligibilityCheck createEligibilityCheck() {
+    return new QuorumEligibilityCheck(
         context.selfId(),
         topology,
         replica,

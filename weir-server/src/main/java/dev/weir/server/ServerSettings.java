@@ -9,7 +9,7 @@ import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.process.ThreadPolicies;
 import dev.weir.server.resp.RespServer;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.event.Level;

@@ -3,12 +3,12 @@ package dev.weir.server;
 import dev.weir.core.Node;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.NodeReport;
-import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.runtime.Settings;
-import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.DirectoryEpoch;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.HostResolver;
 import dev.weir.server.admin.ProcessRoutes;
@@ -27,10 +27,10 @@ import dev.weir.server.loop.StaleInputGuard;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.process.ThreadPolicies;
 import dev.weir.storage.DataDirectory;
+import dev.weir.storage.DirectoryFingerprint;
 import dev.weir.storage.DirectoryMonitor;
-import dev.weir.storage.DiskEvidence;
-import dev.weir.storage.EvidenceFile;
 import dev.weir.storage.FileBlobStore;
+import dev.weir.storage.FingerprintFile;
 import dev.weir.storage.LogStore;
 import dev.weir.storage.io.DiskFaults;
 import io.netty.channel.EventLoopGroup;
@@ -92,7 +92,7 @@ public final class WeirServer implements AutoCloseable {
     var diskFaults = new DiskFaults();
     FileBlobStore blobs =
         addResource(FileBlobStore.open(directory.getBlobDirectory(), loop, diskFaults));
-    var evidenceFile = new EvidenceFile(options.dataDirectory, self);
+    var evidenceFile = new FingerprintFile(options.dataDirectory, self);
     LogStore store =
         addResource(
             LogStore.open(
@@ -100,10 +100,10 @@ public final class WeirServer implements AutoCloseable {
                 settings,
                 loop,
                 diskFaults,
-                start -> DiskEvidence.announceStart(evidenceFile, start)));
+                start -> DirectoryFingerprint.announceStart(evidenceFile, start)));
     resources.push(loop); // Again, because the loop must stop before the stores close.
     resources.push(new DirectoryMonitor(options.dataDirectory, loop::fail));
-    DiskLineage lineage = DiskEvidence.startRecording(evidenceFile, store, blobs);
+    DirectoryEpoch lineage = DirectoryFingerprint.startRecording(evidenceFile, store, blobs);
     EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
     preload.join();
 
@@ -143,7 +143,7 @@ public final class WeirServer implements AutoCloseable {
     var clientListener =
         new Listener("client", clientAddress, loop.getGroup(), clientTls, loop.getFailure());
     var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls, loop.getFailure());
-    long graceMs = settings.get(StampClock.GRACE);
+    long graceMs = settings.get(ClusterMonotonicClock.GRACE);
     clientListener.startAccepting(
         new StaleInputGuard(loop.getGroup(), graceMs, services.respServer::acceptChannel)
             ::acceptChannel);

@@ -3,9 +3,9 @@ package dev.weir.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.range.RangeQuery;
-import dev.weir.core.range.RangeResult;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.range.RangeQuery;
+import dev.weir.core.request.range.RangeResult;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.server.data.RangeArguments;
 import dev.weir.server.resp.SimulatedClientPort;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.Recipients;
-import dev.weir.protocol.direct.Vote;
+import dev.weir.protocol.direct.ReplicaAck;
 import dev.weir.protocol.direct.WriteHeader;
 import java.io.IOException;
 import java.util.List;
@@ -25,7 +25,7 @@ class DirectCommandsTest extends SharedCluster {
   }
 
   private long readClockPeriod() throws IOException {
-    return (Long) client.callForList("DIRECT.CLOCK").get(1) / StampClock.FLOOR_LAG_MS;
+    return (Long) client.callForList("DIRECT.CLOCK").get(1) / ClusterMonotonicClock.FLOOR_LAG_MS;
   }
 
   private String createHeader(long sequence, long ttlSeconds) throws IOException {
@@ -51,7 +51,8 @@ class DirectCommandsTest extends SharedCluster {
     Object[] readVotes =
         LongStream.rangeClosed(firstPeriod, readClockPeriod())
             .mapToObj(
-                period -> Vote.bindToPeriod((Long) vote, Hashing.xxh3_64().hashLongToLong(period)))
+                period ->
+                    ReplicaAck.bindToPeriod((Long) vote, Hashing.xxh3_64().hashLongToLong(period)))
             .toArray();
 
     assertThat(vote).isNotEqualTo(0L);

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Node;
 import dev.weir.core.codec.Codec;
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import java.util.List;

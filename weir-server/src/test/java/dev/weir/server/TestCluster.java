@@ -1,9 +1,9 @@
 package dev.weir.server;
 
 import dev.weir.core.Node;
-import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.request.replica.ReplicaProtocol;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.weir.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.health.Peer;
+import dev.weir.core.cluster.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.resp.SimulatedClientPort;

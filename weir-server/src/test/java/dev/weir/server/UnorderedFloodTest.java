@@ -2,7 +2,7 @@ package dev.weir.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.server.resp.SimulatedClientPort;
 import dev.weir.sim.SimulatedCluster;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.weir.sim;
 
-import dev.weir.core.coordinator.DirectService;
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.DirectService;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
@@ -15,7 +15,7 @@ import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.NodeClock;
 import dev.weir.protocol.direct.Recipients;
-import dev.weir.protocol.direct.Vote;
+import dev.weir.protocol.direct.ReplicaAck;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.util.ArrayList;
@@ -166,7 +166,8 @@ public final class DirectClient {
           link,
           onReply -> call.run(link, DirectRole.FALLBACK, onReply),
           reply -> {
-            long receipt = reply.isSuccess() ? parser.apply(reply.getResult()).vote() : Vote.NONE;
+            long receipt =
+                reply.isSuccess() ? parser.apply(reply.getResult()).vote() : ReplicaAck.NONE;
             applyDecision(quorum.recordReceipt(receipt, simulator.getNanos()));
           });
       simulator.schedule(

@@ -1,7 +1,7 @@
 package dev.weir.sim;
 
-import dev.weir.core.coordinator.RefusalCause;
-import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.RefusalCause;
+import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

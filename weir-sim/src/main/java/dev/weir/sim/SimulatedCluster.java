@@ -3,11 +3,11 @@ package dev.weir.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.Node;
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.VersionRange;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;

@@ -4,7 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
-import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.DirectoryEpoch;
 import dev.weir.sim.disk.MemoryBlobStore;
 import dev.weir.sim.disk.MemoryStore;
 import dev.weir.sim.disk.SimulatedDisk;
@@ -39,7 +39,7 @@ public record SimulatedProcess(
       SimulatedDisk disk,
       List<NodeId> seeds) {
     var store = new MemoryStore(loop, disk);
-    DiskLineage lineage =
+    DirectoryEpoch lineage =
         disk.getEvidence()
             .findLineage(disk.getImage(), store.getRecoveredPosition(), loop.getRandom());
     NodeContext context =

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.state.ReserveFile;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;

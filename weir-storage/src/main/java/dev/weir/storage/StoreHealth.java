@@ -1,6 +1,15 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.StoreStatus;
+import dev.weir.storage.checkpoint.Checkpointer;
+import dev.weir.storage.maintenance.Maintenance;
+import dev.weir.storage.maintenance.SegmentFileCheck;
+import dev.weir.storage.space.DiskSpace;
+import dev.weir.storage.space.SpaceUse;
+import dev.weir.storage.state.DataLossTracker;
+import dev.weir.storage.state.KeyIndex;
+import dev.weir.storage.state.StoreResources;
+import dev.weir.storage.write.DeltaWriter;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

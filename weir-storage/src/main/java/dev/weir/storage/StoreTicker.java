@@ -1,6 +1,19 @@
 package dev.weir.storage;
 
+import dev.weir.storage.checkpoint.Checkpointer;
 import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.maintenance.BadSectorCheck;
+import dev.weir.storage.maintenance.IndexCompactor;
+import dev.weir.storage.maintenance.Maintenance;
+import dev.weir.storage.maintenance.RunCollector;
+import dev.weir.storage.maintenance.SegmentFileCheck;
+import dev.weir.storage.read.UnreadableValues;
+import dev.weir.storage.recovery.DamagedSegmentsFile;
+import dev.weir.storage.space.DiskSpace;
+import dev.weir.storage.state.KeyIndex;
+import dev.weir.storage.state.StorageSettings;
+import dev.weir.storage.state.StoreResources;
+import dev.weir.storage.write.ClientWrites;
 
 /**
  * Starts the work that follows a commit, a timer or a lack of space, and that the scheduler cannot

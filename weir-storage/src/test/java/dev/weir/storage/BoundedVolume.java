@@ -17,22 +17,22 @@ import java.util.concurrent.atomic.LongAccumulator;
  * segment writes that exceed it. RocksDB's writes cannot be failed, so they show in {@link
  * #minFreeBytes}. Thread-safe.
  */
-final class BoundedVolume {
+public final class BoundedVolume {
   private static final int BLOCK_BYTES = 4096;
 
-  final long capacityBytes;
+  public final long capacityBytes;
 
   /** The lowest measurement. It is negative if the files have exceeded the capacity. */
   final LongAccumulator minFreeBytes = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
   private final Path directory;
 
-  BoundedVolume(Path directory, long capacityBytes) {
+  public BoundedVolume(Path directory, long capacityBytes) {
     this.directory = directory;
     this.capacityBytes = capacityBytes;
   }
 
-  long getFreeBytes() {
+  public long getFreeBytes() {
     long freeBytes = capacityBytes - measureUsedBytes();
     minFreeBytes.accumulate(freeBytes);
     return Math.max(0, freeBytes);
@@ -70,7 +70,7 @@ final class BoundedVolume {
   }
 
   /** Takes {@code byteCount} bytes, as another process would. */
-  void writeForeignBytes(long byteCount) {
+  public void writeForeignBytes(long byteCount) {
     try {
       Files.write(directory.resolve("foreign"), new byte[(int) byteCount], CREATE, APPEND);
     } catch (IOException e) {
@@ -78,7 +78,7 @@ final class BoundedVolume {
     }
   }
 
-  void deleteForeignBytes() throws IOException {
+  public void deleteForeignBytes() throws IOException {
     Files.deleteIfExists(directory.resolve("foreign"));
   }
 }

@@ -21,6 +21,8 @@ import dev.weir.storage.index.RowEditor;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentFiles;
+import dev.weir.storage.maintenance.SegmentScan;
+import dev.weir.storage.state.RecordFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -30,14 +30,14 @@ import java.util.function.BooleanSupplier;
  * Segment files on a disk that can fail. A power loss or a failed sync restores the old content of
  * a random subset of the unsynced sectors.
  */
-final class FaultyDisk implements ChannelOpener {
+public final class FaultyDisk implements ChannelOpener {
   private static final int SECTOR_BYTES = 512;
 
   private record UnsyncedWrite(FaultyChannel channel, long position, byte[] oldBytes) {}
 
-  final CompletableFuture<Void> powerLoss = new CompletableFuture<>();
-  volatile boolean isFull;
-  volatile boolean isSyncFailing;
+  public final CompletableFuture<Void> powerLoss = new CompletableFuture<>();
+  public volatile boolean isFull;
+  public volatile boolean isSyncFailing;
   volatile boolean isReadFailing;
 
   /** Runs before each read, and returns whether it fails. */
@@ -49,7 +49,7 @@ final class FaultyDisk implements ChannelOpener {
   final AtomicLong failedDirectorySyncCount = new AtomicLong();
 
   /** The offset of a sector in each file that no read can pass. */
-  final Map<Path, Integer> badSectorOffsets = new ConcurrentHashMap<>();
+  public final Map<Path, Integer> badSectorOffsets = new ConcurrentHashMap<>();
 
   /** The length of the unreadable range at each of {@link #badSectorOffsets}. */
   volatile int badByteCount = 1;
@@ -75,11 +75,11 @@ final class FaultyDisk implements ChannelOpener {
   }
 
   /** Cuts the power in place of the {@code syncCount}th sync from now. */
-  synchronized void schedulePowerLoss(int syncCount) {
+  public synchronized void schedulePowerLoss(int syncCount) {
     syncsUntilPowerLoss = syncCount;
   }
 
-  synchronized void cutPower() throws IOException {
+  public synchronized void cutPower() throws IOException {
     for (UnsyncedWrite write : unsyncedWrites) {
       tearWrite(write);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.Rows;
+import dev.weir.storage.state.StoreResources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -18,8 +18,10 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.Rows;
+import dev.weir.storage.io.CompletionQueue;
 import dev.weir.storage.io.IoExecutor;
-import dev.weir.storage.io.Mailbox;
+import dev.weir.storage.maintenance.TombstoneCollector;
+import dev.weir.storage.state.KeyIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -296,7 +298,7 @@ class ReclamationTest extends StoreTestBase {
     fixture.setWatermarkMs(START_MS + RETENTION_MS);
     TombstoneCollector collector = fixture.store.collector;
     // The read finds no row, and its result stays in this mailbox until after the checkpoint.
-    var mailbox = new Mailbox();
+    var mailbox = new CompletionQueue();
     try (var reader = new IoExecutor("reader", 1, mailbox, fixture.loop::fail)) {
       CompletableFuture<Long> step = fixture.loop.get(() -> collector.runStep(1 << 20, reader));
       CompletableFuture.runAsync(() -> {}, reader::execute).join();

@@ -17,15 +17,15 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Writes tagged history to partition 0, and checks the store against a map. */
-abstract class RunTestBase extends StoreTestBase {
-  static final int VEHICLE_COUNT = 100;
-  static final long TTL_MS = 3_600_000;
+public abstract class RunTestBase extends StoreTestBase {
+  public static final int VEHICLE_COUNT = 100;
+  public static final long TTL_MS = 3_600_000;
 
   /** Reports of the next 8 minutes expire in one window. */
-  static final long FIRST_MS = (Writes.START_MS & -(1 << 19)) - TTL_MS;
+  public static final long FIRST_MS = (Writes.START_MS & -(1 << 19)) - TTL_MS;
 
-  final NavigableMap<Key, KeyState> expected = new TreeMap<>();
-  int reportCount;
+  public final NavigableMap<Key, KeyState> expected = new TreeMap<>();
+  public int reportCount;
 
   @BeforeEach
   void enlargeSegments() throws IOException {
@@ -33,11 +33,11 @@ abstract class RunTestBase extends StoreTestBase {
     fixture.restart();
   }
 
-  static Key getReportKey(int vehicleId, int reportIndex) {
+  public static Key getReportKey(int vehicleId, int reportIndex) {
     return Key.of("vehicle:{%d}:report:%05d".formatted(vehicleId, reportIndex));
   }
 
-  static KeyState createReport(int vehicleId, int reportIndex) {
+  public static KeyState createReport(int vehicleId, int reportIndex) {
     long timeMs = FIRST_MS + 1000L * reportIndex + vehicleId;
     return Writes.createPut(
         Writes.createDot(Writes.VEHICLE_PREFIX + vehicleId, reportIndex + 1),
@@ -56,7 +56,7 @@ abstract class RunTestBase extends StoreTestBase {
     return reports;
   }
 
-  void applyDeltas(Map<Key, KeyState> deltas) {
+  public void applyDeltas(Map<Key, KeyState> deltas) {
     fixture
         .startApplyAtOnce(deltas)
         .values()
@@ -64,7 +64,7 @@ abstract class RunTestBase extends StoreTestBase {
     deltas.forEach((key, delta) -> expected.merge(key, delta, KeyState::merge));
   }
 
-  void flushReports(int flushCount, int reportsPerFlush) {
+  public void flushReports(int flushCount, int reportsPerFlush) {
     for (int i = 0; i < flushCount; i++) {
       for (int j = 0; j < reportsPerFlush; j++) {
         applyDeltas(createReports());
@@ -73,20 +73,20 @@ abstract class RunTestBase extends StoreTestBase {
     }
   }
 
-  void mergeAndFreeRuns() {
+  public void mergeAndFreeRuns() {
     fixture.runMaintenance();
     fixture.writeCheckpoint();
   }
 
-  List<StoredRun> listRuns() {
+  public List<StoredRun> listRuns() {
     return fixture.loop.get(() -> List.copyOf(fixture.store.resources.runs.listRuns()));
   }
 
-  long countRows() {
+  public long countRows() {
     return fixture.loop.get(fixture.store.index::getRowCount);
   }
 
-  long sumRunFileBytes() {
+  public long sumRunFileBytes() {
     File[] files =
         fixture
             .directory
@@ -96,7 +96,7 @@ abstract class RunTestBase extends StoreTestBase {
     return Arrays.stream(files).mapToLong(File::length).sum();
   }
 
-  void verifyStore() {
+  public void verifyStore() {
     assertThat(fixture.scanPartition(0)).isEqualTo(expected);
     fixture.verifySummary(0);
     List<Key> keys = List.copyOf(expected.keySet());
@@ -107,7 +107,7 @@ abstract class RunTestBase extends StoreTestBase {
         .isEqualTo(expected.values().stream().mapToLong(KeyState::getValueBytes).sum());
   }
 
-  void verifyAcrossPowerLoss() throws IOException {
+  public void verifyAcrossPowerLoss() throws IOException {
     verifyStore();
     fixture.restartAfterPowerLoss();
     verifyStore();

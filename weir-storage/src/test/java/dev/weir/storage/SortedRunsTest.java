@@ -10,7 +10,7 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

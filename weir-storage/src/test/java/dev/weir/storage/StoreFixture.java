@@ -11,7 +11,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.SkippedWriteSink;
 import dev.weir.core.store.StoreStatus;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -38,10 +38,10 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** A store with tiny segments and caches, driven from the test thread. Partition 0 by default. */
-final class StoreFixture implements AutoCloseable {
-  final Path directory;
+public final class StoreFixture implements AutoCloseable {
+  public final Path directory;
   final DiskFaults faults = new DiskFaults();
-  final Map<String, String> settings =
+  public final Map<String, String> settings =
       new HashMap<>(
           Map.of(
               "storage.segment_kib", "128",
@@ -54,28 +54,28 @@ final class StoreFixture implements AutoCloseable {
               "storage.read_error_timeout_ms", "0"));
 
   /** Whether the next start takes it as proven that other nodes hold all of the store's writes. */
-  boolean isRedundant = true;
+  public boolean isRedundant = true;
 
-  ThreadLoop loop;
-  BoundedVolume volume;
-  FaultyDisk disk;
-  LogStore store;
+  public ThreadLoop loop;
+  public BoundedVolume volume;
+  public FaultyDisk disk;
+  public LogStore store;
   Consumer<LogStore.Start> startListener = start -> {};
   Consumer<FaultyDisk> diskListener = newDisk -> {};
   SkippedWriteSink skippedWriteSink = this::mergeSkippedWrites;
   private long seed;
 
-  StoreFixture(Path directory, long seed) {
+  public StoreFixture(Path directory, long seed) {
     this.directory = directory;
     this.seed = seed;
   }
 
-  static Key getKey(int number) {
+  public static Key getKey(int number) {
     return Key.of("key-" + number);
   }
 
   /** Opens the store, after closing it as a killed process would. */
-  void restart() throws IOException {
+  public void restart() throws IOException {
     close();
     boolean toleratesRequestFailures = loop != null && loop.toleratesRequestFailures;
     loop = new ThreadLoop();
@@ -115,7 +115,7 @@ final class StoreFixture implements AutoCloseable {
                 disk.badSectorOffsets.put(retainedDirectory.resolve(file.getFileName()), offset));
   }
 
-  void restartAfterPowerLoss() throws IOException {
+  public void restartAfterPowerLoss() throws IOException {
     disk.cutPower();
     restart();
   }
@@ -128,7 +128,7 @@ final class StoreFixture implements AutoCloseable {
     runMaintenance();
   }
 
-  CompletableFuture<ApplyResult> startApply(
+  public CompletableFuture<ApplyResult> startApply(
       int partitionIndex, Key key, KeyState delta, Origin origin) {
     var future = new CompletableFuture<ApplyResult>();
     LogStore target = store;
@@ -136,12 +136,12 @@ final class StoreFixture implements AutoCloseable {
     return future;
   }
 
-  ApplyResult apply(Key key, KeyState delta) {
+  public ApplyResult apply(Key key, KeyState delta) {
     return loop.await(startApply(0, key, delta, Origin.CLIENT));
   }
 
   /** Applies the writes in one task, so that they share large commits. */
-  Map<Key, CompletableFuture<ApplyResult>> startApplyAtOnce(Map<Key, KeyState> deltas) {
+  public Map<Key, CompletableFuture<ApplyResult>> startApplyAtOnce(Map<Key, KeyState> deltas) {
     var results = new HashMap<Key, CompletableFuture<ApplyResult>>();
     deltas.keySet().forEach(key -> results.put(key, new CompletableFuture<>()));
     LogStore target = store;
@@ -154,7 +154,7 @@ final class StoreFixture implements AutoCloseable {
   }
 
   /** As {@link #writeKeys}, in tasks of {@code burstSize} writes that share no commit. */
-  void writeKeysInBursts(int first, int end, int burstSize, IntFunction<KeyState> deltas) {
+  public void writeKeysInBursts(int first, int end, int burstSize, IntFunction<KeyState> deltas) {
     for (int number = first; number < end; ) {
       var burst = new LinkedHashMap<Key, KeyState>();
       for (; number < end && burst.size() < burstSize; number++) {
@@ -166,14 +166,14 @@ final class StoreFixture implements AutoCloseable {
     }
   }
 
-  void awaitAllOrPowerLoss(List<CompletableFuture<?>> operations) {
+  public void awaitAllOrPowerLoss(List<CompletableFuture<?>> operations) {
     loop.await(
         CompletableFuture.anyOf(
             CompletableFuture.allOf(operations.toArray(CompletableFuture[]::new)), disk.powerLoss));
   }
 
   /** Durably writes the keys numbered from {@code first} to {@code end}, exclusive. */
-  void writeKeys(int first, int end, IntFunction<KeyState> deltas) {
+  public void writeKeys(int first, int end, IntFunction<KeyState> deltas) {
     var results = new ArrayList<CompletableFuture<ApplyResult>>();
     for (int number = first; number < end; number++) {
       results.add(startApply(0, getKey(number), deltas.apply(number), Origin.CLIENT));
@@ -182,7 +182,7 @@ final class StoreFixture implements AutoCloseable {
   }
 
   /** Reads as a client, and verifies the bytes of every value. */
-  KeyState read(int partitionIndex, Key key) {
+  public KeyState read(int partitionIndex, Key key) {
     var future = new CompletableFuture<KeyState>();
     loop.execute(() -> store.read(partitionIndex, key, future::complete));
     KeyState state = loop.await(future);
@@ -192,7 +192,7 @@ final class StoreFixture implements AutoCloseable {
     return state;
   }
 
-  static void verifyValues(KeyState state) {
+  public static void verifyValues(KeyState state) {
     for (Version version : state.versions()) {
       if (version.kind() == Version.Kind.VALUE) {
         assertArrayEquals(
@@ -201,7 +201,7 @@ final class StoreFixture implements AutoCloseable {
     }
   }
 
-  void verifyKeys(int first, int end, IntFunction<KeyState> expectedStates) {
+  public void verifyKeys(int first, int end, IntFunction<KeyState> expectedStates) {
     for (int number = first; number < end; number++) {
       assertThat(read(0, getKey(number)))
           .as("key %d", number)
@@ -209,7 +209,7 @@ final class StoreFixture implements AutoCloseable {
     }
   }
 
-  Map<Key, KeyState> collectPages(Function<byte[], CompletableFuture<ScanPage>> scan) {
+  public Map<Key, KeyState> collectPages(Function<byte[], CompletableFuture<ScanPage>> scan) {
     var states = new TreeMap<Key, KeyState>();
     byte[] cursor = null;
     do {
@@ -221,16 +221,16 @@ final class StoreFixture implements AutoCloseable {
     return states;
   }
 
-  Map<Key, KeyState> scanPartition(int partitionIndex) {
+  public Map<Key, KeyState> scanPartition(int partitionIndex) {
     return collectPages(cursor -> store.scanByHash(partitionIndex, 0, -1, cursor, 100));
   }
 
-  Map<Key, KeyState> scanByTime(int partitionIndex, long fromMs, long toMs) {
+  public Map<Key, KeyState> scanByTime(int partitionIndex, long fromMs, long toMs) {
     return collectPages(cursor -> store.scanByTime(partitionIndex, fromMs, toMs, cursor, 100));
   }
 
   /** Checks the tree, the key count and the due counts against the stored keys. */
-  void verifySummary(int partitionIndex) {
+  public void verifySummary(int partitionIndex) {
     Map<Key, KeyState> states = scanPartition(partitionIndex);
     var expected = new PartitionSummary();
     states.forEach((key, state) -> expected.updateKey(key, KeyState.EMPTY, state));
@@ -257,7 +257,7 @@ final class StoreFixture implements AutoCloseable {
   }
 
   /** Counts the keys in a range of numbers that need a lookup, once the filters are loaded. */
-  long countFilterMatches(int first, int end) {
+  public long countFilterMatches(int first, int end) {
     loop.call(() -> store.resources.checkpointThread.run(() -> {}));
     return loop.get(
         () ->
@@ -280,12 +280,12 @@ final class StoreFixture implements AutoCloseable {
     loop.call(() -> store.removeIfUnchanged(0, entries));
   }
 
-  void writeCheckpoint() {
+  public void writeCheckpoint() {
     loop.call(store::writeCheckpoint);
   }
 
   /** Returns the bytes processed until there was nothing to do. */
-  long runMaintenance() {
+  public long runMaintenance() {
     long totalBytes = 0;
     for (long byteCount; (byteCount = loop.call(() -> store.runMaintenance(1 << 20))) > 0; ) {
       totalBytes += byteCount;
@@ -293,11 +293,11 @@ final class StoreFixture implements AutoCloseable {
     return totalBytes;
   }
 
-  void setWatermarkMs(long watermarkMs) {
+  public void setWatermarkMs(long watermarkMs) {
     loop.call(() -> store.setWatermarkMs(0, watermarkMs));
   }
 
-  void advanceExpiryTime(long nowMs) {
+  public void advanceExpiryTime(long nowMs) {
     loop.execute(() -> store.setExpiryTime(createExpiryTime(nowMs, nowMs)));
   }
 
@@ -306,17 +306,17 @@ final class StoreFixture implements AutoCloseable {
     return new ExpiryTime(wallMs, stampMs, 0, (minStampMs, maxStampMs) -> stampMs);
   }
 
-  StoreStatus getStatus() {
+  public StoreStatus getStatus() {
     return loop.get(store::getStatus);
   }
 
-  List<Path> listSegments(String suffix) throws IOException {
+  public List<Path> listSegments(String suffix) throws IOException {
     return DurableFiles.listFiles(directory.resolve("segments")).stream()
         .filter(file -> file.toString().endsWith(suffix))
         .toList();
   }
 
-  static void waitUntil(BooleanSupplier condition) {
+  public static void waitUntil(BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadlineNanos).as("timeout").isNegative();

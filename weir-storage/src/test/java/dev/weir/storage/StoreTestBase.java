@@ -11,10 +11,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test an open, empty store. */
-abstract class StoreTestBase {
-  static final Key KEY = StoreFixture.getKey(0);
+public abstract class StoreTestBase {
+  public static final Key KEY = StoreFixture.getKey(0);
 
-  StoreFixture fixture;
+  public StoreFixture fixture;
 
   @BeforeEach
   void openStore(@TempDir Path directory) throws IOException {
@@ -28,16 +28,16 @@ abstract class StoreTestBase {
   }
 
   /** Returns a write whose value is unique to the key's number. */
-  static KeyState createFirstPut(int keyNumber) {
+  public static KeyState createFirstPut(int keyNumber) {
     return Writes.createPut("writer-" + keyNumber, 1);
   }
 
   /** Occupies every thread of {@code executor} until the result is completed. */
-  static CompletableFuture<Void> blockThreads(IoExecutor executor) {
+  public static CompletableFuture<Void> blockThreads(IoExecutor executor) {
     return blockThreads(executor, 8);
   }
 
-  static CompletableFuture<Void> blockThreads(IoExecutor executor, int threadCount) {
+  public static CompletableFuture<Void> blockThreads(IoExecutor executor, int threadCount) {
     var release = new CompletableFuture<Void>();
     for (int i = 0; i < threadCount; i++) {
       executor.execute(release::join);
@@ -46,13 +46,13 @@ abstract class StoreTestBase {
   }
 
   /** Leaves every key in the database alone. */
-  void emptyCaches() throws IOException {
+  public void emptyCaches() throws IOException {
     fixture.writeCheckpoint();
     fixture.restart();
   }
 
   /** Waits until the log durably holds {@code writeCount} writes that await their lookups. */
-  void waitUntilUnmergedWritesAreDurable(int writeCount) {
+  public void waitUntilUnmergedWritesAreDurable(int writeCount) {
     StoreFixture.waitUntil(
         () ->
             fixture.loop.get(

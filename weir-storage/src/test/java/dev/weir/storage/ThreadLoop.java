@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** An event loop on a real thread. A failure on it fails every later wait. */
-final class ThreadLoop implements EventLoop, AutoCloseable {
+public final class ThreadLoop implements EventLoop, AutoCloseable {
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(
           1, task -> new Thread(task, "loop"), new ThreadPoolExecutor.DiscardPolicy());
@@ -19,21 +19,21 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
   /** A timer that is set meanwhile never fires. */
-  volatile boolean dropsTimers;
+  public volatile boolean dropsTimers;
 
   volatile long passIntervalNanos;
-  volatile boolean toleratesRequestFailures;
+  public volatile boolean toleratesRequestFailures;
 
   ThreadLoop() {
     thread.setRemoveOnCancelPolicy(true);
   }
 
   /** Starts {@code operation} on the loop. */
-  <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> operation) {
+  public <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> operation) {
     return CompletableFuture.supplyAsync(operation, this).thenCompose(future -> future);
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     CompletableFuture.anyOf(future, failure).orTimeout(120, TimeUnit.SECONDS).join();
     if (failure.isDone()) {
       throw new AssertionError("the event loop failed", failure.join());
@@ -42,11 +42,11 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   }
 
   /** Runs {@code operation} on the loop and waits for its result. */
-  <T> T call(Supplier<CompletableFuture<T>> operation) {
+  public <T> T call(Supplier<CompletableFuture<T>> operation) {
     return await(start(operation));
   }
 
-  <T> T get(Supplier<T> query) {
+  public <T> T get(Supplier<T> query) {
     return await(CompletableFuture.supplyAsync(query, this));
   }
 

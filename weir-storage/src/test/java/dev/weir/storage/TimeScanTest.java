@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
-import dev.weir.core.tree.BucketDigest;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.BucketDigest;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.io.IOException;

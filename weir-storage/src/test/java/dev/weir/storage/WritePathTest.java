@@ -14,8 +14,10 @@ import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.io.CompletionQueue;
 import dev.weir.storage.io.IoExecutor;
-import dev.weir.storage.io.Mailbox;
+import dev.weir.storage.state.KeyIndex;
+import dev.weir.storage.state.StoreResources;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -185,7 +187,7 @@ class WritePathTest extends StoreTestBase {
   void repeatsLookupWhoseKeyWasOverwrittenAndEvictedMeanwhile() throws IOException {
     fixture.writeKeys(0, 1, number -> createPut("writer", 1));
     emptyCaches();
-    var delayedResults = new Mailbox();
+    var delayedResults = new CompletionQueue();
     var key = new PartitionKey(0, KEY);
     KeyIndex index = fixture.store.index;
     try (var reader = new IoExecutor("delayed", 1, delayedResults, fixture.loop::fail)) {

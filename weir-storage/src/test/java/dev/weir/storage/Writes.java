@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 
 /** Builds client writes whose values follow from their dots, so that any copy can be verified. */
 public final class Writes {
-  static final long START_MS = 1_800_000_000_000L;
+  public static final long START_MS = 1_800_000_000_000L;
 
   /** Exceeds the grace period with its rounding, for a TTL of up to 10 minutes. */
   static final long RETENTION_MS = 12 * 60_000;
@@ -22,12 +22,12 @@ public final class Writes {
 
   private Writes() {}
 
-  static Dot createDot(String writer, long sequence) {
+  public static Dot createDot(String writer, long sequence) {
     return new Dot(
         new Actor(true, writer.getBytes(UTF_8)), sequence, sequence * 31 + writer.hashCode());
   }
 
-  static byte[] createValue(Dot dot, int length) {
+  public static byte[] createValue(Dot dot, int length) {
     byte[] value = new byte[length];
     new SplittableRandom(dot.digest()).nextBytes(value);
     if (new String(dot.actor().id(), UTF_8).startsWith(VEHICLE_PREFIX)) {
@@ -36,7 +36,7 @@ public final class Writes {
     return value;
   }
 
-  static KeyState createPut(Dot dot, long timestampMs, long expiresAtMs, int valueLength) {
+  public static KeyState createPut(Dot dot, long timestampMs, long expiresAtMs, int valueLength) {
     return KeyState.ofWrite(
         Version.ofValue(dot, timestampMs, expiresAtMs, createValue(dot, valueLength)),
         VersionVector.EMPTY);
@@ -47,7 +47,7 @@ public final class Writes {
     return createPut(createDot(writer, sequence), START_MS + sequence, Version.NEVER_EXPIRES, 1000);
   }
 
-  static KeyState createDelete(Dot dot, long timestampMs, VersionVector context) {
+  public static KeyState createDelete(Dot dot, long timestampMs, VersionVector context) {
     return KeyState.ofWrite(Version.ofTombstone(dot, timestampMs), context);
   }
 }

@@ -2,9 +2,9 @@ package dev.weir.bench.command;
 
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
+import dev.weir.bench.BenchmarkTarget;
 import dev.weir.bench.Progress;
 import dev.weir.bench.Report;
-import dev.weir.bench.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class BenchCommand extends ReportCommand {
 
   /** Opens the system under test. */
   interface Connector {
-    Store connect(ConnectionOptions options) throws IOException;
+    BenchmarkTarget connect(ConnectionOptions options) throws IOException;
   }
 
   final Connector connector;
@@ -84,7 +84,7 @@ public final class BenchCommand extends ReportCommand {
         phases.stream().mapToDouble(phase -> phase.getWriteRate(defaultRate)).max().orElseThrow();
     config.threadCount = config.getWorkerCount();
     config.writeRate = phases.get(0).getWriteRate(defaultRate);
-    try (Store store = connector.connect(connection);
+    try (BenchmarkTarget store = connector.connect(connection);
         BenchRun run = BenchRun.start(config, store, phases.get(0).name(), this::printProgress)) {
       runPhases(run, phases, defaultRate);
       run.stop();

@@ -1,7 +1,7 @@
 package dev.weir.bench.command;
 
 import dev.weir.bench.BenchConfig;
-import dev.weir.bench.Store;
+import dev.weir.bench.BenchmarkTarget;
 import dev.weir.bench.WeirStore;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
@@ -35,7 +35,7 @@ final class ConnectionOptions {
   @Option(names = "--coordinated", description = "Send no request directly to the replicas.")
   boolean coordinated = false;
 
-  Store connect() {
+  BenchmarkTarget connect() {
     BenchConfig.requireRange("--client-threads", clientThreadCount, 0, 256);
     BenchConfig.requireRange("--batch-delay-ms", batchDelayMs, 0, 1000);
     WeirClientBuilder builder =

@@ -2,8 +2,8 @@ package dev.weir.bench.command;
 
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
+import dev.weir.bench.BenchmarkTarget;
 import dev.weir.bench.Report;
-import dev.weir.bench.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class VerifyCommand extends ReportCommand {
 
   @Override
   Report createReport() throws IOException {
-    try (Store store = parent.connector.connect(connection)) {
+    try (BenchmarkTarget store = parent.connector.connect(connection)) {
       return BenchRun.verifyRecorded(directory, store, checkConvergence, this::applyOverrides);
     }
   }

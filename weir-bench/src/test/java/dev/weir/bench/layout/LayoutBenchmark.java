@@ -6,7 +6,7 @@ import dev.weir.bench.payload.RandomPayload;
 import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;

@@ -1,9 +1,9 @@
 package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.RestorePage;
-import dev.weir.core.restore.BackupSource;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.RestorePage;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;

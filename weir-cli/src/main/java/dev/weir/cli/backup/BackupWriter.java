@@ -2,8 +2,8 @@ package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.ChangedStates;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.PartitionFileWriter;
 import dev.weir.server.backup.SlotRange;

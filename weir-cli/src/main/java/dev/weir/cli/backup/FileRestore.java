@@ -1,8 +1,8 @@
 package dev.weir.cli.backup;
 
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.RestorePage;
-import dev.weir.core.restore.BackupSource;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.RestorePage;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

@@ -1,6 +1,6 @@
 package dev.weir.cli.backup;
 
-import dev.weir.core.restore.BackupSource;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.version.Version;
 
 /**

@@ -1,6 +1,6 @@
 package dev.weir.cli.backup;
 
-import dev.weir.core.backup.BackupPage;
+import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

@@ -4,7 +4,7 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.backup.ReplicationState.Cluster;
 import dev.weir.cli.backup.ReplicationState.Confirmation;
-import dev.weir.core.backup.ChangedStates;
+import dev.weir.core.request.backup.ChangedStates;
 import dev.weir.protocol.CursorFlags;
 import dev.weir.server.backup.SlotRange;
 import java.io.PrintWriter;

@@ -5,14 +5,14 @@ import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.RequestRefusedException;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.ChangedStates;
-import dev.weir.core.backup.Export;
-import dev.weir.core.backup.RestoreCheck;
-import dev.weir.core.backup.RestorePage;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.restore.BackupSource;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.ChangedStates;
+import dev.weir.core.request.backup.Export;
+import dev.weir.core.request.backup.RestoreCheck;
+import dev.weir.core.request.backup.RestorePage;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -158,7 +158,7 @@ public class PageClient {
         });
   }
 
-  /** Returns the gaps of {@link dev.weir.core.backup.DeliveryCheck#findGaps}. */
+  /** Returns the gaps of {@link dev.weir.core.request.backup.DeliveryCheck#findGaps}. */
   JsonNode checkDelivery(long checkId, int firstIndex, int lastIndex) {
     return callWithRetries(
         firstIndex, client -> requestGaps(client, checkId, firstIndex, lastIndex));

@@ -1,7 +1,7 @@
 package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
-import dev.weir.core.backup.BackupPage;
+import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.io.PrintWriter;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import dev.weir.cli.api.CommandException;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.RestorePage;
-import dev.weir.core.restore.BackupSource;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.RestorePage;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.PageCompression;
 import dev.weir.server.backup.PartitionFileWriter;

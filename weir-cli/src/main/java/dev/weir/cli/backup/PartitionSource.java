@@ -1,8 +1,8 @@
 package dev.weir.cli.backup;
 
 import dev.weir.cli.api.RequestRefusedException;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.LargeKeyException;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.LargeKeyException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.server.backup.PartitionFileWriter;

@@ -1,9 +1,9 @@
 package dev.weir.cli.backup;
 
-import dev.weir.core.backup.RestoreCheck;
-import dev.weir.core.backup.RestorePage;
-import dev.weir.core.restore.BackupSource;
-import dev.weir.core.restore.RestoreRule;
+import dev.weir.core.request.backup.RestoreCheck;
+import dev.weir.core.request.backup.RestorePage;
+import dev.weir.core.request.restore.BackupSource;
+import dev.weir.core.request.restore.RestoreRule;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.io.PrintWriter;

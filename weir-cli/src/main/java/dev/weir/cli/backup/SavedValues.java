@@ -1,9 +1,9 @@
 package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.restore.BackupSource;
-import dev.weir.core.restore.RestoreRule;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.restore.BackupSource;
+import dev.weir.core.request.restore.RestoreRule;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.server.backup.BackupManifest;

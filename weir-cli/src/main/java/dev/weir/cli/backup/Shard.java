@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import dev.weir.cli.api.CommandException;
-import dev.weir.core.restore.BackupSource;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;

@@ -2,9 +2,9 @@ package dev.weir.cli.demo;
 
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
+import dev.weir.bench.BenchmarkTarget;
 import dev.weir.bench.Outages;
 import dev.weir.bench.Progress;
-import dev.weir.bench.Store;
 import dev.weir.bench.WeirStore;
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
@@ -80,7 +80,7 @@ final class DemoScenario {
   DemoResult run(@Nullable Path outputDirectory) throws IOException {
     LocalNode spare = cluster.startSpareNode();
     printStep("Warming up");
-    try (Store store =
+    try (BenchmarkTarget store =
             WeirStore.connectWithKnownOutages(survivor.getAddress().toString(), outages);
         BenchRun load = BenchRun.start(config, store, "warmup", this::printProgress)) {
       warmUp();

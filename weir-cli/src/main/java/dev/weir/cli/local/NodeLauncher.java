@@ -3,9 +3,9 @@ package dev.weir.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.api.CommandException;
-import dev.weir.core.scheduler.Scheduler;
+import dev.weir.core.replication.scheduler.Scheduler;
 import dev.weir.server.ServerSettings;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.client.OutcomeUnknownException;
 import dev.weir.client.WeirException;
-import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;

@@ -2,7 +2,7 @@ package dev.weir.cli.train;
 
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
-import dev.weir.bench.Store;
+import dev.weir.bench.BenchmarkTarget;
 import dev.weir.bench.WeirStore;
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
@@ -80,8 +80,9 @@ final class TrainingRun {
     LocalNode spare = cluster.startSpareNode();
     String seed = cluster.getNode("n3").getAddress().toString();
     // Half of the load is coordinated, as that of a stock client is.
-    try (Store store = WeirStore.connectWithoutErrorLog(WeirClient.builder().seeds(seed));
-        Store coordinatedStore =
+    try (BenchmarkTarget store =
+            WeirStore.connectWithoutErrorLog(WeirClient.builder().seeds(seed));
+        BenchmarkTarget coordinatedStore =
             WeirStore.connectWithoutErrorLog(
                 WeirClient.builder().seeds(seed).directRequests(false));
         BenchRun load = BenchRun.start(config, store, "training", progress -> {});

@@ -5,7 +5,7 @@ import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
 import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;

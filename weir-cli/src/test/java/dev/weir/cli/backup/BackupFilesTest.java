@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.api.CommandException;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.RestorePage;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.RestorePage;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Actor;

@@ -3,12 +3,12 @@ package dev.weir.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.RestorePage;
 import dev.weir.core.migration.PinnedLosses;
-import dev.weir.core.restore.BackupSource;
-import dev.weir.core.restore.RestoreRule;
-import dev.weir.core.restore.StateImport;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.RestorePage;
+import dev.weir.core.request.restore.BackupSource;
+import dev.weir.core.request.restore.RestoreRule;
+import dev.weir.core.request.restore.StateImport;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;

@@ -12,25 +12,25 @@ import dev.weir.cli.local.Ports;
 import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.RestorePage;
-import dev.weir.core.restore.BackupSource;
-import dev.weir.core.scheduler.SchedulerStatus;
-import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.replication.scheduler.SchedulerStatus;
+import dev.weir.core.replication.scheduler.WorkClass;
+import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.RestorePage;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
-import dev.weir.core.version.Floors;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
 import dev.weir.server.backup.SlotRange;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -126,7 +126,7 @@ class StandbyTest {
                                   completedFuture(
                                       node.getRepair()
                                           .getCatchUp()
-                                          .countsForQuorum(partitionCount - 1)))
+                                          .isQuorumEligible(partitionCount - 1)))
                           .join()))
           .isTrue();
     }
@@ -310,7 +310,8 @@ class StandbyTest {
 
   /** Leaves a floor and no range of the key's values, as contexts after an undetected loss do. */
   private void loseValuesInPrimary(String key) {
-    mergeIntoPrimary(key, KeyState.EMPTY.applyFloors(new Floors(floorMs, 0, Bounds.PERMANENT)));
+    mergeIntoPrimary(
+        key, KeyState.EMPTY.applyFloors(new PrunedVersionBounds(floorMs, 0, Bounds.PERMANENT)));
     assertThat(primary.readSiblings(key)).isEmpty();
   }
 

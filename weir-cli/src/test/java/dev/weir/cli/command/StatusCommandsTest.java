@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.cli.api.NodeAddress;
 import dev.weir.core.admin.HealthCode;
-import dev.weir.core.durability.copies.CopyStatus;
+import dev.weir.core.cluster.dataloss.CopyStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -3,10 +3,10 @@ package dev.weir.cli.demo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.bench.BenchConfig;
+import dev.weir.bench.BenchmarkTarget;
 import dev.weir.bench.Figures;
 import dev.weir.bench.PhaseReport;
 import dev.weir.bench.Report;
-import dev.weir.bench.Store;
 import dev.weir.bench.Verdict;
 import dev.weir.bench.Verdict.Status;
 import dev.weir.cli.fault.ContinuousRepair;
@@ -136,7 +136,7 @@ class DemoResultTest {
         null,
         null,
         watched,
-        new PhaseReport.Client(0, 0, 0, Store.Traffic.NONE),
+        new PhaseReport.Client(0, 0, 0, BenchmarkTarget.Traffic.NONE),
         null,
         null);
   }

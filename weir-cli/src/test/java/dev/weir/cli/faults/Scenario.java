@@ -10,7 +10,7 @@ import dev.weir.bench.Verdict;
 import dev.weir.cli.fault.RingWatcher;
 import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.LocalCluster;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.BindException;

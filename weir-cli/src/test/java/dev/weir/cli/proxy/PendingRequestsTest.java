@@ -2,7 +2,7 @@ package dev.weir.cli.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;

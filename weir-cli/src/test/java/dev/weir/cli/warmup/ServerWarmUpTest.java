@@ -9,7 +9,7 @@ import dev.weir.client.WriteOptions;
 import dev.weir.core.admin.NodeReport;
 import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

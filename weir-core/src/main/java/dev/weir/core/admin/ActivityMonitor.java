@@ -1,12 +1,12 @@
 package dev.weir.core.admin;
 
 import dev.weir.core.admin.NodeActivity.RequestCounts;
+import dev.weir.core.cluster.health.PeerHealth;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.coordinator.Coordinator;
-import dev.weir.core.coordinator.RequestMetrics;
-import dev.weir.core.health.PeerHealth;
-import dev.weir.core.scheduler.Scheduler;
-import dev.weir.core.scheduler.SchedulerStatus;
+import dev.weir.core.replication.scheduler.Scheduler;
+import dev.weir.core.replication.scheduler.SchedulerStatus;
+import dev.weir.core.request.coordinator.Coordinator;
+import dev.weir.core.request.coordinator.RequestMetrics;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Collections;

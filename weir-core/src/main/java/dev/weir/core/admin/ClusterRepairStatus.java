@@ -1,9 +1,9 @@
 package dev.weir.core.admin;
 
-import dev.weir.core.membership.QuorumStatus;
+import dev.weir.core.cluster.membership.QuorumStatus;
+import dev.weir.core.cluster.relay.FanOut;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.relay.FanOut;
-import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.replication.RepairStatus;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;

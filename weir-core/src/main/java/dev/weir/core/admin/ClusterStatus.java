@@ -2,8 +2,8 @@ package dev.weir.core.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.weir.core.durability.DataLoss;
-import dev.weir.core.membership.QuorumStatus;
+import dev.weir.core.cluster.membership.QuorumStatus;
+import dev.weir.core.replication.catchup.DataLoss;
 import dev.weir.core.ring.AutomaticAction;
 import java.util.List;
 import java.util.Locale;

@@ -1,9 +1,9 @@
 package dev.weir.core.admin;
 
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
-import dev.weir.core.durability.copies.CopyStatus;
-import dev.weir.core.durability.copies.DataLossSummary;
-import dev.weir.core.health.DiskCondition;
+import dev.weir.core.cluster.dataloss.CopyStatus;
+import dev.weir.core.cluster.dataloss.DataLossSummary;
+import dev.weir.core.cluster.health.DiskCondition;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import java.util.ArrayList;

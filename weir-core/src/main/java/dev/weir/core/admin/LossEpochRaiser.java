@@ -1,8 +1,8 @@
 package dev.weir.core.admin;
 
+import dev.weir.core.cluster.membership.ClusterOperations;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.durability.LossRecords;
-import dev.weir.core.membership.ClusterOperations;
+import dev.weir.core.replication.catchup.LossRecords;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;

@@ -1,17 +1,17 @@
 package dev.weir.core.admin;
 
-import dev.weir.core.absence.HolderReport;
-import dev.weir.core.absence.MemberPoll;
-import dev.weir.core.absence.MemberReport;
-import dev.weir.core.absence.PartitionSizeMeter;
+import dev.weir.core.cluster.absence.HolderReport;
+import dev.weir.core.cluster.absence.MemberPoll;
+import dev.weir.core.cluster.absence.MemberReport;
+import dev.weir.core.cluster.absence.PartitionSizeMeter;
+import dev.weir.core.cluster.dataloss.CopyStatus;
+import dev.weir.core.cluster.dataloss.HolderReporter;
+import dev.weir.core.cluster.health.DiskCondition;
+import dev.weir.core.cluster.health.PeerHealth;
+import dev.weir.core.cluster.relay.FanOut;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.durability.copies.CopyStatus;
-import dev.weir.core.durability.copies.HolderReporter;
-import dev.weir.core.health.DiskCondition;
-import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.relay.FanOut;
-import dev.weir.core.repair.watermark.CollectionHolds;
+import dev.weir.core.replication.watermark.CollectionHolds;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;

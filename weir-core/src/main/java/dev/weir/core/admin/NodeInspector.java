@@ -1,16 +1,16 @@
 package dev.weir.core.admin;
 
-import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.ClusterMonotonicClock;
+import dev.weir.core.cluster.dataloss.LastCopyTracker;
+import dev.weir.core.cluster.health.DiskCondition;
+import dev.weir.core.cluster.health.PeerHealth;
+import dev.weir.core.cluster.health.PeerState;
+import dev.weir.core.cluster.membership.Membership;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.durability.copies.LastCopyTracker;
-import dev.weir.core.health.DiskCondition;
-import dev.weir.core.health.PeerHealth;
-import dev.weir.core.health.PeerState;
-import dev.weir.core.hint.Handoff;
-import dev.weir.core.membership.Membership;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.Repair;
-import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.replication.Repair;
+import dev.weir.core.replication.RepairStatus;
+import dev.weir.core.replication.hint.Handoff;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import java.util.List;
@@ -60,7 +60,7 @@ final class NodeInspector {
     this.health = health;
     this.repair = repair;
     this.maxWatermarkLagMs =
-        context.settings().get(StampClock.GRACE) / 2 + TimeUnit.MINUTES.toMillis(4);
+        context.settings().get(ClusterMonotonicClock.GRACE) / 2 + TimeUnit.MINUTES.toMillis(4);
   }
 
   void setCredentialSource(Supplier<CredentialStatus> source) {

@@ -1,10 +1,10 @@
 package dev.weir.core.admin;
 
-import dev.weir.core.durability.DataLoss;
-import dev.weir.core.durability.copies.CopyStatus;
-import dev.weir.core.hint.HandoffStatus;
+import dev.weir.core.cluster.dataloss.CopyStatus;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.replication.RepairStatus;
+import dev.weir.core.replication.catchup.DataLoss;
+import dev.weir.core.replication.hint.HandoffStatus;
 import dev.weir.core.store.StoreStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

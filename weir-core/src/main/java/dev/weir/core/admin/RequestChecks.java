@@ -2,7 +2,7 @@ package dev.weir.core.admin;
 
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.NodeActivity.RequestCounts;
-import dev.weir.core.durability.copies.DataLossSummary;
+import dev.weir.core.cluster.dataloss.DataLossSummary;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

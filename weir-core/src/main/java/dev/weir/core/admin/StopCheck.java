@@ -2,10 +2,10 @@ package dev.weir.core.admin;
 
 import dev.weir.core.admin.ClusterStatus.NodeRow;
 import dev.weir.core.admin.ClusterStatus.NodeState;
-import dev.weir.core.durability.copies.DataLossSummary;
-import dev.weir.core.health.DiskCondition;
-import dev.weir.core.membership.Hosts;
-import dev.weir.core.membership.QuorumStatus;
+import dev.weir.core.cluster.dataloss.DataLossSummary;
+import dev.weir.core.cluster.health.DiskCondition;
+import dev.weir.core.cluster.membership.Hosts;
+import dev.weir.core.cluster.membership.QuorumStatus;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;

@@ -1,8 +1,8 @@
 package dev.weir.core.admin;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.weir.core.membership.QuorumStatus;
-import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.cluster.membership.QuorumStatus;
+import dev.weir.core.replication.RepairStatus;
 import dev.weir.core.runtime.WorkProgress;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -21,7 +21,7 @@ final class BackwardStepDetector {
   /** Takes a reading of the three clocks, and returns one record for all steps so far. */
   BackwardStep detectStep(long wallMs, long monotonicMs, long stampMs) {
     long expectedWallMs = monotonicMs + offsetMs;
-    if (expectedWallMs - wallMs >= ClusterClock.MIN_STEP_MS) {
+    if (expectedWallMs - wallMs >= ClusterWallClock.MIN_STEP_MS) {
       step = step.merge(new BackwardStep(expectedWallMs, stampMs));
     }
     offsetMs = wallMs - monotonicMs;

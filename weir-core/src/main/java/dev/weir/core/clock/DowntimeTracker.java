@@ -16,7 +16,7 @@ import dev.weir.core.version.RestorePeriod;
  * <p>Thread ownership: the event loop.
  */
 final class DowntimeTracker {
-  private final ClusterClock wallClock;
+  private final ClusterWallClock wallClock;
   private Downtime recorded;
   private OffsetHistory offsets;
   private boolean mayHaveStopped;
@@ -32,7 +32,7 @@ final class DowntimeTracker {
 
   private RestorePeriod restores;
 
-  DowntimeTracker(ClusterClock wallClock, StampState start, SavedClock saved) {
+  DowntimeTracker(ClusterWallClock wallClock, StampState start, SavedClock saved) {
     this.wallClock = wallClock;
     recorded = start.downtime();
     offsets = saved.offsets().addDowntime(recorded);
@@ -179,7 +179,7 @@ final class DowntimeTracker {
     restores =
         restores.merge(
             new RestorePeriod(
-                stampMs - StampClock.FLOOR_LAG_MS, stampMs, computeOffsetMs(stampMs)));
+                stampMs - ClusterMonotonicClock.FLOOR_LAG_MS, stampMs, computeOffsetMs(stampMs)));
   }
 
   private long computeOffsetMs(long stampMs) {

@@ -64,7 +64,7 @@ public final class HiddenPauseTracker {
   private static final long REPORT_LIFETIME_MS = 5_000;
 
   /** A request from before the jump may have to time out before the next one is sent. */
-  private static final long CHECK_TIMEOUT_MS = 2 * ClusterClock.MAX_ROUND_TRIP_MS;
+  private static final long CHECK_TIMEOUT_MS = 2 * ClusterWallClock.MAX_ROUND_TRIP_MS;
 
   private final NodeId selfId;
   private final long reporterId;
@@ -155,7 +155,8 @@ public final class HiddenPauseTracker {
   /** Returns a lag without writes, which delays freeing and the horizon, and changes no read. */
   StampLag recordJump(long jumpMs, long newStampMs) {
     ownReport =
-        new Report(reporterId, previousRoundStartMs - StampClock.FLOOR_LAG_MS, newStampMs)
+        new Report(
+                reporterId, previousRoundStartMs - ClusterMonotonicClock.FLOOR_LAG_MS, newStampMs)
             .merge(ownReport);
     reportBoundMs = newStampMs - jumpMs - jumps.getUpperBound().lagMs() + REPORT_LIFETIME_MS;
     Map<NodeId, Long> sampledMs = Map.copyOf(requestStampsMs);

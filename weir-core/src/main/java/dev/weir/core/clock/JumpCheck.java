@@ -62,7 +62,7 @@ final class JumpCheck {
     minLaggingStampMs =
         requestStampsMs.entrySet().stream()
             .filter(entry -> getContinuousSinceMs(entry.getKey()) <= entry.getValue())
-            .mapToLong(entry -> entry.getValue() - StampClock.FLOOR_LAG_MS)
+            .mapToLong(entry -> entry.getValue() - ClusterMonotonicClock.FLOOR_LAG_MS)
             .max()
             .orElse(0);
     int index = segments.size();

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LagTracker {
   /** Clocks this close count as equal, because one round trip cannot compare them better. */
-  static final long TOLERANCE_MS = ClusterClock.MAX_ROUND_TRIP_MS;
+  static final long TOLERANCE_MS = ClusterWallClock.MAX_ROUND_TRIP_MS;
 
   /** A range extends this far, and is renewed halfway, so that few writes wait for a save. */
   private static final long RESERVED_MS = 30_000;
@@ -250,7 +250,7 @@ final class LagTracker {
     if (!coversWrite(unconfirmed, version, boundMs, RESERVED_MS / 2)) {
       WriteRange range =
           WriteRange.ofWrite(version, boundMs)
-              .addMargins(StampClock.FLOOR_LAG_MS, RESERVED_MS, RESERVED_OFFSET_MS);
+              .addMargins(ClusterMonotonicClock.FLOOR_LAG_MS, RESERVED_MS, RESERVED_OFFSET_MS);
       addUnconfirmed(new Unconfirmed(timelineId, range, 0));
     }
     return coversWrite(durable, version, boundMs, 0);

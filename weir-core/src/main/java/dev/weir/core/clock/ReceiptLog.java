@@ -103,8 +103,9 @@ final class ReceiptLog {
     long entryBytes = 0;
     for (int i = closedSegments.size() - 1; i >= 0; i--) {
       Segment segment = closedSegments.get(i);
-      Long contactMs = contactsMs.ceiling(segment.startMs - StampClock.FLOOR_LAG_MS);
-      boolean isNeeded = contactMs != null && contactMs <= segment.endMs + StampClock.FLOOR_LAG_MS;
+      Long contactMs = contactsMs.ceiling(segment.startMs - ClusterMonotonicClock.FLOOR_LAG_MS);
+      boolean isNeeded =
+          contactMs != null && contactMs <= segment.endMs + ClusterMonotonicClock.FLOOR_LAG_MS;
       entryBytes += isNeeded ? segment.computeEntryBytes() : 0;
       if (!isNeeded || entryBytes > MAX_ENTRY_BYTES) {
         segment.dropEntries();

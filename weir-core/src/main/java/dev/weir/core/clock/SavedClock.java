@@ -181,7 +181,7 @@ public record SavedClock(
         && now.wallMs
                 - hostTime.wallMs
                 - NANOSECONDS.toMillis(now.monotonicNanos - hostTime.monotonicNanos)
-            < ClusterClock.MIN_STEP_MS;
+            < ClusterWallClock.MIN_STEP_MS;
   }
 
   /**
@@ -192,7 +192,7 @@ public record SavedClock(
       return backwardStep;
     }
     long minWallMs = hostTime.wallMs + startMs - stampMs;
-    return minWallMs - now.wallMs < ClusterClock.MIN_STEP_MS
+    return minWallMs - now.wallMs < ClusterWallClock.MIN_STEP_MS
         ? backwardStep
         : backwardStep.merge(
             new BackwardStep(minWallMs + SAVE_INTERVAL_MS, startMs + SAVE_INTERVAL_MS));

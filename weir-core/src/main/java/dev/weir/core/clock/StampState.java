@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * What one node's {@link StampClock} tells another's. Its times stay true however late it arrives.
+ * What one node's {@link ClusterMonotonicClock} tells another's. Its times stay true however late
+ * it arrives.
  *
  * @param stampMs 0 if the clock has not started
  * @param horizonFloorMs the least horizon of a write that the node accepts

@@ -1,7 +1,7 @@
 package dev.weir.core.context;
 
-import dev.weir.core.clock.ClusterClock;
-import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.ClusterMonotonicClock;
+import dev.weir.core.clock.ClusterWallClock;
 import dev.weir.core.net.FeatureGate;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
@@ -11,7 +11,7 @@ import dev.weir.core.net.Rpc;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
-import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.DirectoryEpoch;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.Version;
@@ -27,8 +27,8 @@ public record NodeContext(
     NodeDescriptor self,
     Settings settings,
     EventLoop loop,
-    ClusterClock clock,
-    StampClock stamps,
+    ClusterWallClock clock,
+    ClusterMonotonicClock stamps,
     Network network,
     Messenger messenger,
     Rpc rpc,
@@ -36,7 +36,7 @@ public record NodeContext(
     FeatureGate protocol7Features,
     Store store,
     BlobStore blobs,
-    DiskLineage lineage,
+    DirectoryEpoch lineage,
     KeyLimits keyLimits,
     PendingBlobs pendingBlobs) {
 
@@ -47,17 +47,17 @@ public record NodeContext(
       Network network,
       Store store,
       BlobStore blobs,
-      DiskLineage lineage,
+      DirectoryEpoch lineage,
       KeyLimits keyLimits) {
     var messenger = new Messenger(self.id(), loop, network);
     var rpc = new Rpc(loop, messenger);
-    var clock = new ClusterClock(loop);
+    var clock = new ClusterWallClock(loop);
     return new NodeContext(
         self,
         settings,
         loop,
         clock,
-        new StampClock(self.id(), loop, settings, clock, store, blobs, lineage),
+        new ClusterMonotonicClock(self.id(), loop, settings, clock, store, blobs, lineage),
         network,
         messenger,
         rpc,

@@ -4,11 +4,11 @@ import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Coverage;
-import dev.weir.core.version.Floors;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Marker;
 import dev.weir.core.version.OriginMapper;
+import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -65,7 +65,7 @@ public final class Format1Backups {
                 Bounds.PERMANENT));
       }
     }
-    return new KeyState(VersionVector.of(coverages, Floors.NONE), moved.versions());
+    return new KeyState(VersionVector.of(coverages, PrunedVersionBounds.NONE), moved.versions());
   }
 
   /** A delete hides only the writes that preceded it, so a restarted sequence stays. */

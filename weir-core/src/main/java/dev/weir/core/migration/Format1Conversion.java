@@ -4,10 +4,10 @@ import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
-import dev.weir.core.version.Floors;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Marker;
+import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -63,7 +63,7 @@ public record Format1Conversion(
                             (RangeCoverage) it,
                             versionsByActor.getOrDefault(it.actor(), List.of())))
             .toList();
-    var vector = new VersionVector(coverages, Floors.NONE);
+    var vector = new VersionVector(coverages, PrunedVersionBounds.NONE);
     KeyState converted =
         new KeyState(vector, merged.versions())
             .retainVersions(

@@ -3,9 +3,9 @@ package dev.weir.core.migration;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Coverage;
-import dev.weir.core.version.Floors;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ public final class Format1Replay {
             Format1Deletes.isDeleteEntry(it)
                 && (!deleteActors.contains(it.actor())
                     || (onlyExpires && Format1Deletes.isPredecessorEntry(it))));
-    return new KeyState(new VersionVector(coverages, Floors.NONE), versions);
+    return new KeyState(new VersionVector(coverages, PrunedVersionBounds.NONE), versions);
   }
 
   /** A permanent range whose {@code versions} have no TTL records its own replaced writes. */

@@ -1,6 +1,6 @@
 package dev.weir.core.migration;
 
-import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import java.util.OptionalLong;
@@ -31,7 +31,7 @@ public final class Format1Settings {
    */
   public static long getGraceMs(Settings settings) {
     return Math.min(
-        settings.get(StampClock.GRACE),
+        settings.get(ClusterMonotonicClock.GRACE),
         settings.get(PREVIOUS_GRACE).orElseThrow(MissingGraceException::new));
   }
 }

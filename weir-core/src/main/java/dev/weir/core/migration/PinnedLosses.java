@@ -5,12 +5,12 @@ import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
-import dev.weir.core.version.Floor;
-import dev.weir.core.version.Floors;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LossPeriod;
 import dev.weir.core.version.Marker;
 import dev.weir.core.version.OriginMapper;
+import dev.weir.core.version.PrunedVersionBound;
+import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -52,7 +52,8 @@ public record PinnedLosses(List<LossPeriod> periods) {
             .map(WriterCoverage::of)
             .toList();
     return new KeyState(
-        state.vector().merge(VersionVector.of(markers, Floors.NONE)), state.versions());
+        state.vector().merge(VersionVector.of(markers, PrunedVersionBounds.NONE)),
+        state.versions());
   }
 
   /** Undoes {@link #addEntry}. */
@@ -83,17 +84,17 @@ public record PinnedLosses(List<LossPeriod> periods) {
     long untilMs =
         entry.getMarkers().stream().mapToLong(it -> it.dot().digest()).max().orElseThrow();
     ClusterOrigin later = ClusterOrigin.LOCAL.withLossEpoch(untilMs);
-    Floor floor = vector.getFloors().getLocalFloor();
-    List<Floor> floors = new ArrayList<>(vector.getFloors().entries());
+    PrunedVersionBound floor = vector.getFloors().getLocalFloor();
+    List<PrunedVersionBound> floors = new ArrayList<>(vector.getFloors().entries());
     floors.remove(floor);
     floors.add(floor.withLimits(Math.min(floor.generatedMs(), fromMs), floor.writerMs()));
     floors.add(floor.withLimits(floor.generatedMs(), 0).withOrigin(later));
     List<Coverage> coverages = new ArrayList<>(vector.getCoverages());
     coverages.remove(entry);
     return OriginMapper.moveActors(
-            new KeyState(new VersionVector(coverages, Floors.NONE), backup.versions()),
+            new KeyState(new VersionVector(coverages, PrunedVersionBounds.NONE), backup.versions()),
             it -> isWrittenSince(it, untilMs) ? later : it.actor().origin())
-        .applyFloors(Floors.of(floors));
+        .applyFloors(PrunedVersionBounds.of(floors));
   }
 
   private static boolean isWrittenSince(Coverage coverage, long timeMs) {

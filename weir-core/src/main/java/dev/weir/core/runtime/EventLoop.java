@@ -35,7 +35,7 @@ public interface EventLoop extends Executor {
    */
   long readSuspendedMillis();
 
-  /** Returns the host's uncorrected wall clock. Protocol code uses {@code ClusterClock}. */
+  /** Returns the host's uncorrected wall clock. Protocol code uses {@code ClusterWallClock}. */
   long getWallClockMillis();
 
   /** Reads again after a pause between the two clocks, which would look like a step of one. */

@@ -65,7 +65,7 @@ public record ApplyResult(
    * Invariant: a restarted sequence gets {@code OK} only when no write that the higher sequence
    * covers can still arrive. The marker of such a write would replace it.
    */
-  public boolean countsForQuorum() {
+  public boolean isQuorumEligible() {
     return restartBoundMs == Bounds.NONE;
   }
 

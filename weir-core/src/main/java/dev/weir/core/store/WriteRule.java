@@ -260,7 +260,7 @@ public final class WriteRule {
    * A writer may restart its sequence only when the watermark has passed the old marker. Until then
    * another node may hold an earlier attempt, whose own marker would replace this write. A writer
    * that has a later marker has restarted already, and continues under {@link
-   * ApplyResult#countsForQuorum}.
+   * ApplyResult#isQuorumEligible}.
    */
   public static @Nullable ApplyResult findRestartRefusal(
       KeyState current, Version version, long watermarkMs) {

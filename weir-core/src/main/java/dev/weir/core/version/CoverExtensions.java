@@ -138,7 +138,7 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
    * successor's cover bound, as one export of both does, so it covers no further version.
    */
   private static WriterCoverage retainLongerMarkers(
-      WriterCoverage writer, WriterCoverage known, Floors floors) {
+      WriterCoverage writer, WriterCoverage known, PrunedVersionBounds floors) {
     List<Marker> merged = ((WriterCoverage) writer.merge(known)).markers;
     WriterCoverage result = writer;
     for (Marker marker : Stream.concat(known.markers.stream(), writer.markers.stream()).toList()) {

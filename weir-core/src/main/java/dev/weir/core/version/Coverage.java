@@ -19,9 +19,9 @@ public sealed interface Coverage permits WriterCoverage, RangeCoverage {
    *
    * @param isHeld whether the state has the version with a dot
    */
-  @Nullable Coverage applyFloors(Floors floors, Predicate<Dot> isHeld);
+  @Nullable Coverage applyFloors(PrunedVersionBounds floors, Predicate<Dot> isHeld);
 
-  /** Returns the latest {@link Floors#getTimeMs} among the writes. */
+  /** Returns the latest {@link PrunedVersionBounds#getTimeMs} among the writes. */
   long getLatestTimeMs();
 
   /** Returns the highest of the writes' {@link Bounds}. */
@@ -39,11 +39,11 @@ public sealed interface Coverage permits WriterCoverage, RangeCoverage {
   static Coverage of(Version version, long boundMs) {
     Dot dot = version.dot();
     return dot.actor().isWriter()
-        ? WriterCoverage.of(new Marker(dot, Floors.getTimeMs(version), boundMs))
+        ? WriterCoverage.of(new Marker(dot, PrunedVersionBounds.getTimeMs(version), boundMs))
         : new RangeCoverage(
             dot.actor(),
             new long[] {dot.sequence(), dot.sequence()},
-            Floors.getTimeMs(version),
+            PrunedVersionBounds.getTimeMs(version),
             boundMs);
   }
 }

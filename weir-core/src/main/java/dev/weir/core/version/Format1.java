@@ -59,7 +59,7 @@ public final class Format1 {
                     deriveBound(
                         coverage, versionsByActor.getOrDefault(coverage.actor(), List.of())))
             .toList();
-    return new KeyState(new VersionVector(coverages, Floors.NONE), versions);
+    return new KeyState(new VersionVector(coverages, PrunedVersionBounds.NONE), versions);
   }
 
   /** A context has the update time 0 for each actor with a version, which becomes {@code nowMs}. */
@@ -72,7 +72,7 @@ public final class Format1 {
           coverages,
           decodeCoverage(actor, updatedAtMs == 0 ? nowMs : updatedAtMs, input, entryCounter));
     }
-    return new VersionVector(coverages, Floors.NONE);
+    return new VersionVector(coverages, PrunedVersionBounds.NONE);
   }
 
   private static Coverage decodeCoverage(

@@ -81,7 +81,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     if (vector.floors.isEmpty() && other.vector.floors.isEmpty()) {
       return isSameSingleWrite(other) ? this : mergeAboveFloors(other);
     }
-    Floors floors = vector.floors.merge(other.vector.floors);
+    PrunedVersionBounds floors = vector.floors.merge(other.vector.floors);
     return applyFloors(floors).mergeAboveFloors(other.applyFloors(floors));
   }
 
@@ -105,7 +105,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    *
    * @return this object if that changes nothing
    */
-  public KeyState applyFloors(Floors floors) {
+  public KeyState applyFloors(PrunedVersionBounds floors) {
     if (floors.isEmpty()) {
       return this;
     }

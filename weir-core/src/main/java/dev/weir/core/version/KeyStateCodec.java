@@ -279,7 +279,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   static void encodeVector(VersionVector vector, ByteBuf output) {
-    Floors floors = vector.floors;
+    PrunedVersionBounds floors = vector.floors;
     Wire.writeVarLong(output, 2L * vector.coverages.size() + (floors.isEmpty() ? 0 : 1));
     if (!floors.isEmpty()) {
       encodeFloors(floors, output);
@@ -289,12 +289,12 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
   }
 
-  private static void encodeFloors(Floors floors, ByteBuf output) {
+  private static void encodeFloors(PrunedVersionBounds floors, ByteBuf output) {
     boolean hasOrigins = floors.entries().size() > 1 || floors.getLocalFloor().isEmpty();
     if (hasOrigins) {
       Wire.writeVarLong(output.writeShort(0), floors.entries().size());
     }
-    for (Floor floor : floors.entries()) {
+    for (PrunedVersionBound floor : floors.entries()) {
       if (hasOrigins) {
         ClusterOrigin.CODEC.encode(floor.origin(), output);
       }
@@ -375,7 +375,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static VersionVector decodeUnprunedVector(ByteBuf input, IntConsumer entryCounter) {
     int head = Wire.readVarInt(input);
-    Floors floors = head % 2 == 0 ? Floors.NONE : decodeFloors(input, entryCounter);
+    PrunedVersionBounds floors =
+        head % 2 == 0 ? PrunedVersionBounds.NONE : decodeFloors(input, entryCounter);
     int actorCount = head / 2;
     if (actorCount == 1) {
       return new VersionVector(List.of(decodeCoverage(input, entryCounter)), floors);
@@ -387,29 +388,29 @@ public enum KeyStateCodec implements Codec<KeyState> {
     return new VersionVector(coverages, floors);
   }
 
-  private static Floors decodeFloors(ByteBuf input, IntConsumer entryCounter) {
+  private static PrunedVersionBounds decodeFloors(ByteBuf input, IntConsumer entryCounter) {
     if (input.getShort(input.readerIndex()) != 0) {
-      return new Floors(List.of(decodeFloor(ClusterOrigin.LOCAL, input)));
+      return new PrunedVersionBounds(List.of(decodeFloor(ClusterOrigin.LOCAL, input)));
     }
     int floorCount = Wire.readCount(input.skipBytes(Short.BYTES));
     entryCounter.accept(floorCount);
-    List<Floor> floors = new ArrayList<>(Math.min(floorCount, 8));
+    List<PrunedVersionBound> floors = new ArrayList<>(Math.min(floorCount, 8));
     for (int i = 0; i < floorCount; i++) {
       ClusterOrigin origin = decodeOrigin(input);
       requireValid(i == 0 || floors.get(i - 1).origin().compareTo(origin) < 0, "floor order");
       floors.add(decodeFloor(origin, input));
     }
-    return new Floors(floors);
+    return new PrunedVersionBounds(floors);
   }
 
-  private static Floor decodeFloor(ClusterOrigin origin, ByteBuf input) {
+  private static PrunedVersionBound decodeFloor(ClusterOrigin origin, ByteBuf input) {
     long generatedMs = readNonNegative(input);
     long writerMs = readNonNegative(input);
     long boundMs = readOptionalTime(input);
     return origin.isForeign()
-        ? new Floor(
+        ? new PrunedVersionBound(
             origin, generatedMs, writerMs, boundMs, readOptionalTime(input), readNonNegative(input))
-        : new Floor(origin, generatedMs, writerMs, boundMs);
+        : new PrunedVersionBound(origin, generatedMs, writerMs, boundMs);
   }
 
   private static ClusterOrigin decodeOrigin(ByteBuf input) {

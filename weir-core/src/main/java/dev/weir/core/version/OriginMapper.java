@@ -11,10 +11,10 @@ public final class OriginMapper {
 
   /** Moves all actors and floors. */
   public static KeyState mapOrigins(KeyState state, UnaryOperator<ClusterOrigin> mapper) {
-    Floors floors = state.vector().floors;
+    PrunedVersionBounds floors = state.vector().floors;
     return moveActors(state.applyFloors(floors), it -> mapper.apply(it.actor().origin()))
         .applyFloors(
-            Floors.of(
+            PrunedVersionBounds.of(
                 floors.entries().stream()
                     .map(it -> it.withOrigin(mapper.apply(it.origin())))
                     .toList()));

@@ -65,7 +65,7 @@ public record RangeCoverage(
   }
 
   @Override
-  public @Nullable Coverage applyFloors(Floors floors, Predicate<Dot> isHeld) {
+  public @Nullable Coverage applyFloors(PrunedVersionBounds floors, Predicate<Dot> isHeld) {
     return floors.covers(this) ? null : this;
   }
 

@@ -218,7 +218,7 @@ public final class ReadContext {
     return new VersionVector(List.copyOf(coverages.values()), state.vector().floors);
   }
 
-  private static Floors computeFloors(
+  private static PrunedVersionBounds computeFloors(
       KeyState state,
       long watermarkMs,
       Predicate<Version> isHidden,
@@ -230,7 +230,7 @@ public final class ReadContext {
     long maxFloorMs =
         state.dropPassedVersions(watermarkMs).versions().stream()
             .filter(it -> !it.dot().actor().origin().isForeign() && isHidden.test(it))
-            .mapToLong(Floors::getTimeMs)
+            .mapToLong(PrunedVersionBounds::getTimeMs)
             .reduce(watermarkMs, Math::min);
     List<Coverage> candidates =
         listLatestFirst(vector, it -> !it.isWriter() && it.origin().equals(origin));
@@ -241,7 +241,8 @@ public final class ReadContext {
             .mapToLong(Coverage::getBoundMs)
             .max()
             .orElse(0);
-    return vector.floors.merge(new Floors(List.of(new Floor(origin, floorMs, 0, boundMs))));
+    return vector.floors.merge(
+        new PrunedVersionBounds(List.of(new PrunedVersionBound(origin, floorMs, 0, boundMs))));
   }
 
   /** Counts ranges, not actors, because one actor can have any number of gaps. */

@@ -131,7 +131,7 @@ public final class ReplacedOriginals {
     }
     return moved.isEmpty()
         ? KeyState.EMPTY
-        : new KeyState(VersionVector.of(moved, Floors.NONE), List.of());
+        : new KeyState(VersionVector.of(moved, PrunedVersionBounds.NONE), List.of());
   }
 
   /** A copy of the original in {@code other} also shows that its earlier markers were late. */

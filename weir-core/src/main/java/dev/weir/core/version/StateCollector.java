@@ -65,20 +65,21 @@ final class StateCollector {
         coverages.add(coverage);
       }
     }
-    List<Floor> floors =
+    List<PrunedVersionBound> floors =
         state.vector().floors.entries().stream()
             .map(it -> it.localBoundMs() < watermarkMs ? extendFloor(retained, it) : it)
             .filter(it -> it.localBoundMs() >= watermarkMs)
             .toList();
-    return new KeyState(new VersionVector(coverages, new Floors(floors)), retained.versions());
+    return new KeyState(
+        new VersionVector(coverages, new PrunedVersionBounds(floors)), retained.versions());
   }
 
   /**
    * An old context or disk can bring back a dropped marker at any time. A writer floor therefore
    * lasts as long as each version that such a marker could cover.
    */
-  private static Floor extendFloor(KeyState retained, Floor floor) {
-    Floor extended = floor;
+  private static PrunedVersionBound extendFloor(KeyState retained, PrunedVersionBound floor) {
+    PrunedVersionBound extended = floor;
     for (Version version : floor.writerMs() > 0 ? retained.versions() : List.<Version>of()) {
       Marker marker = retained.vector().findMarker(version.dot());
       if (marker != null
@@ -86,7 +87,7 @@ final class StateCollector {
           && version.horizonMs() <= floor.boundMs()) {
         extended =
             extended.merge(
-                new Floor(
+                new PrunedVersionBound(
                     floor.origin(),
                     floor.generatedMs(),
                     floor.writerMs(),
@@ -123,7 +124,7 @@ final class StateCollector {
     Version last = findLastVersion();
     int otherCount = vector.floors.entries().size();
     long leastMs = Bounds.PERMANENT;
-    for (Floor floor : vector.floors.entries()) {
+    for (PrunedVersionBound floor : vector.floors.entries()) {
       leastMs = Math.min(leastMs, floor.localBoundMs());
     }
     for (Coverage coverage : vector.coverages) {

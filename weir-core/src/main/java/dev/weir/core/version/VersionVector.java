@@ -7,28 +7,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes that a state or a context has seen, by actor. Immutable. */
 public final class VersionVector {
-  public static final VersionVector EMPTY = new VersionVector(List.of(), Floors.NONE);
+  public static final VersionVector EMPTY = new VersionVector(List.of(), PrunedVersionBounds.NONE);
 
   /** Sorted by actor, with no actor twice and none that {@link #floors} covers. */
   final List<Coverage> coverages;
 
-  final Floors floors;
+  final PrunedVersionBounds floors;
 
-  public VersionVector(List<Coverage> coverages, Floors floors) {
+  public VersionVector(List<Coverage> coverages, PrunedVersionBounds floors) {
     this.coverages =
         List.copyOf(
             floors.isEmpty()
                 ? coverages
                 : coverages.stream().filter(coverage -> !floors.covers(coverage)).toList());
-    this.floors = floors.isEmpty() ? Floors.NONE : floors;
+    this.floors = floors.isEmpty() ? PrunedVersionBounds.NONE : floors;
   }
 
   public static VersionVector of(Coverage coverage) {
-    return new VersionVector(List.of(coverage), Floors.NONE);
+    return new VersionVector(List.of(coverage), PrunedVersionBounds.NONE);
   }
 
   /** Returns the join of {@code coverages}, which may be in any order. */
-  public static VersionVector of(List<? extends Coverage> coverages, Floors floors) {
+  public static VersionVector of(List<? extends Coverage> coverages, PrunedVersionBounds floors) {
     return new VersionVector(
         mergeAll(coverages.stream().map(VersionVector::of).toList()).coverages, floors);
   }
@@ -37,7 +37,7 @@ public final class VersionVector {
     return coverages;
   }
 
-  public Floors getFloors() {
+  public PrunedVersionBounds getFloors() {
     return floors;
   }
 
@@ -233,8 +233,8 @@ public final class VersionVector {
    * @param horizonFloorMs no write that starts from now on has a lower horizon
    */
   public @Nullable VersionVector verifyAgainst(VersionVector known, long horizonFloorMs) {
-    for (Floor floor : floors.entries()) {
-      Floor knownFloor = known.floors.getFloor(floor.origin());
+    for (PrunedVersionBound floor : floors.entries()) {
+      PrunedVersionBound knownFloor = known.floors.getFloor(floor.origin());
       long pastMs = floor.origin().isForeign() ? 0 : horizonFloorMs;
       if (floor.generatedMs() > Math.max(pastMs, knownFloor.generatedMs())
           || floor.writerMs() > Math.max(pastMs, knownFloor.writerMs())) {
@@ -294,7 +294,7 @@ public final class VersionVector {
     }
     return new VersionVector(
         coverages,
-        new Floors(
+        new PrunedVersionBounds(
             floors.entries().stream()
                 .map(
                     it ->

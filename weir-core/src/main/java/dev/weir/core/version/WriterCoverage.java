@@ -155,7 +155,7 @@ public final class WriterCoverage implements Coverage {
    * superseded here, and that the replicas with the floor have acknowledged.
    */
   @Override
-  public @Nullable Coverage applyFloors(Floors floors, Predicate<Dot> isHeld) {
+  public @Nullable Coverage applyFloors(PrunedVersionBounds floors, Predicate<Dot> isHeld) {
     long floorMs = floors.getLimitMs(actor());
     return removeMarkers(marker -> marker.timestampMs() < floorMs, isHeld);
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

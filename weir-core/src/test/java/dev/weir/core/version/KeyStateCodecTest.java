@@ -242,7 +242,9 @@ class KeyStateCodecTest {
   void contextThatCanCoverFutureWritesIsTrustedOnlyWithAnAcceptedSignature() {
     var ranges = new RangeCoverage(new Actor(false, new byte[1]), new long[] {0, 9}, 1, 1);
     for (VersionVector context :
-        List.of(VersionVector.of(ranges), new VersionVector(List.of(), new Floors(0, 5, 5)))) {
+        List.of(
+            VersionVector.of(ranges),
+            new VersionVector(List.of(), new PrunedVersionBounds(0, 5, 5)))) {
       byte[] signed = ContextToken.encodeSigned(1, KEY, context, createSigner(7));
       byte[] unsigned = ContextToken.encode(1, KEY, context);
 

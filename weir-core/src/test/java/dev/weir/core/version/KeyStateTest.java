@@ -22,7 +22,8 @@ class KeyStateTest {
 
   private static final long WATERMARK_LAG_MS = 10;
   private static final long FAR_FUTURE_MS = Long.MAX_VALUE / 2;
-  private static final Floors WRITER_FLOOR = new Floors(0, 200, Bounds.PERMANENT);
+  private static final PrunedVersionBounds WRITER_FLOOR =
+      new PrunedVersionBounds(0, 200, Bounds.PERMANENT);
 
   private final DotGenerator generator = new DotGenerator(new Random(1));
 
@@ -254,7 +255,7 @@ class KeyStateTest {
   @Test
   void floorOutlastsTheSequenceThatRestartedUnderIt() {
     KeyState old = createExpiringWrite(9, 100, 400);
-    var floors = new Floors(0, 200, old.getCollectionTimeMs());
+    var floors = new PrunedVersionBounds(0, 200, old.getCollectionTimeMs());
     KeyState replica =
         createExpiringWrite(1, 300, 5_000_000)
             .applyFloors(floors)
@@ -335,7 +336,8 @@ class KeyStateTest {
 
   @Test
   void madeUpFloorCoversNoLaterWrite() {
-    var context = new VersionVector(List.of(), new Floors(FAR_FUTURE_MS, FAR_FUTURE_MS, 0));
+    var context =
+        new VersionVector(List.of(), new PrunedVersionBounds(FAR_FUTURE_MS, FAR_FUTURE_MS, 0));
     KeyState delete = KeyState.ofWrite(Version.ofTombstone(generateDot(generator), 100), context);
 
     assertThat(delete.merge(createWriterWrite("truck", 1, "a", 100)).countLiveVersions(100))

@@ -17,20 +17,22 @@ public final class LegacyContexts {
             .mapToLong(version -> getMaxFloorMs(vector, version))
             .reduce(watermarkMs, Math::min);
     var raised =
-        new Floors(0, computeWriterFloorMs(vector, limits.retainedWriterCount(), maxFloorMs), 0);
+        new PrunedVersionBounds(
+            0, computeWriterFloorMs(vector, limits.retainedWriterCount(), maxFloorMs), 0);
     long boundMs =
         vector.coverages.stream()
             .filter(it -> !it.equals(it.applyFloors(raised, collected::hasVersion)))
             .mapToLong(Coverage::getBoundMs)
             .max()
             .orElse(0);
-    Floors floors = vector.floors.merge(new Floors(0, raised.getLocalFloor().writerMs(), boundMs));
+    PrunedVersionBounds floors =
+        vector.floors.merge(new PrunedVersionBounds(0, raised.getLocalFloor().writerMs(), boundMs));
     return ReadContext.createContext(collected.applyFloors(floors), watermarkMs, time, limits);
   }
 
   /** Returns the highest floor that does not replace {@code heldVersion}. */
   private static long getMaxFloorMs(VersionVector vector, Version heldVersion) {
-    long timeMs = Floors.getTimeMs(heldVersion);
+    long timeMs = PrunedVersionBounds.getTimeMs(heldVersion);
     return vector.findCoverage(heldVersion.dot().actor()) instanceof WriterCoverage writer
         ? Math.min(timeMs, writer.markers.get(writer.findIndex(heldVersion.dot())).timestampMs())
         : timeMs;

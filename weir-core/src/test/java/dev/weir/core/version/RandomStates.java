@@ -73,8 +73,9 @@ final class RandomStates {
           new VersionVector(
               List.of(Coverage.of(createArbitraryVersion(random), random.nextInt(12))),
               random.nextBoolean()
-                  ? Floors.NONE
-                  : new Floors(random.nextInt(6), random.nextInt(6), random.nextInt(12)));
+                  ? PrunedVersionBounds.NONE
+                  : new PrunedVersionBounds(
+                      random.nextInt(6), random.nextInt(6), random.nextInt(12)));
     }
     Version version = createArbitraryVersion(random);
     return KeyState.ofWrite(version, (version.timestampMs() + random.nextInt(3)) | 3, context);

@@ -51,7 +51,7 @@ public final class DirectQuorum<N, T> {
   private boolean hasFetched;
   private boolean isFallbackPending;
   private boolean isFallbackStarted;
-  private long receipt = Vote.NONE;
+  private long receipt = ReplicaAck.NONE;
   private boolean hasTwoCopies;
   private boolean isLate;
   private boolean isReplacedOnQuorum;
@@ -65,16 +65,16 @@ public final class DirectQuorum<N, T> {
   }
 
   public Decision recordReply(N node, DirectReply<T> reply, long nowNanos) {
-    if (reply.vote() == Vote.NONE || isExpired(nowNanos)) {
+    if (reply.vote() == ReplicaAck.NONE || isExpired(nowNanos)) {
       return recordFailure();
     }
     var latest = new Counted<>(node, reply);
     for (int index = 0; index < counted.size(); index++) {
       tryConfirm(counted.get(index), latest);
       tryConfirm(latest, counted.get(index));
-      hasTwoCopies |= Vote.areTwoCopies(reply.vote(), counted.get(index).reply().vote());
+      hasTwoCopies |= ReplicaAck.areTwoCopies(reply.vote(), counted.get(index).reply().vote());
     }
-    fullVoteCount += Vote.isFull(reply.vote()) ? 1 : 0;
+    fullVoteCount += ReplicaAck.isFull(reply.vote()) ? 1 : 0;
     counted.add(latest);
     return finishRequest();
   }
@@ -82,7 +82,8 @@ public final class DirectQuorum<N, T> {
   /** {@code vote} is that of the {@link DirectRefusal}. */
   public Decision recordSuperseded(long vote, long nowNanos) {
     isReplacedOnQuorum =
-        !isExpired(nowNanos) && refusalVotes.stream().anyMatch(other -> Vote.isQuorum(vote, other));
+        !isExpired(nowNanos)
+            && refusalVotes.stream().anyMatch(other -> ReplicaAck.isQuorum(vote, other));
     refusalVotes.add(vote);
     return refusalVotes.size() >= 2
             && SupersededRule.isFinal(
@@ -110,10 +111,10 @@ public final class DirectQuorum<N, T> {
     pendingCount++;
   }
 
-  /** Records the fallback's reply, which is {@link Vote#NONE} for any failure. */
+  /** Records the fallback's reply, which is {@link ReplicaAck#NONE} for any failure. */
   public Decision recordReceipt(long newReceipt, long nowNanos) {
     isFallbackPending = false;
-    receipt = isExpired(nowNanos) ? Vote.NONE : newReceipt;
+    receipt = isExpired(nowNanos) ? ReplicaAck.NONE : newReceipt;
     return decideWithoutQuorum();
   }
 
@@ -179,19 +180,19 @@ public final class DirectQuorum<N, T> {
     // Two full votes without a quorum are those of a read whose states differ.
     boolean hasProvisionalPair = hasTwoCopies && fullVoteCount < counted.size();
     if ((isLate || !expectsQuorum)
-        && (hasProvisionalPair || (receipt != Vote.NONE && hasApprovedReceipt()))) {
+        && (hasProvisionalPair || (receipt != ReplicaAck.NONE && hasApprovedReceipt()))) {
       return Decision.HINTED;
     }
     boolean expectsHint =
         isFallbackPending
             ? pendingCount + counted.size() > 0
-            : receipt != Vote.NONE && pendingCount > 0;
+            : receipt != ReplicaAck.NONE && pendingCount > 0;
     boolean expectsPair = pendingCount > 0 && counted.size() + pendingCount >= 2;
     return expectsQuorum || expectsHint || expectsPair ? Decision.WAIT : Decision.FALL_BACK;
   }
 
   private boolean hasApprovedReceipt() {
-    return counted.stream().anyMatch(each -> Vote.isHinted(each.reply().vote(), receipt));
+    return counted.stream().anyMatch(each -> ReplicaAck.isHinted(each.reply().vote(), receipt));
   }
 
   private boolean isExpired(long nowNanos) {

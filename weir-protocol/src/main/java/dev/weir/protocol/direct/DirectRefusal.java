@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 /**
  * The message of a replica's {@code SUPERSEDED} for a direct write.
  *
- * @param vote {@link Vote#NONE} unless the replica is caught up and holds a higher sequence
+ * @param vote {@link ReplicaAck#NONE} unless the replica is caught up and holds a higher sequence
  */
 public record DirectRefusal(long vote, String reason) {
   private static final Pattern MESSAGE_PATTERN =
@@ -17,7 +17,7 @@ public record DirectRefusal(long vote, String reason) {
     Matcher matcher = MESSAGE_PATTERN.matcher(message);
     return matcher.matches()
         ? new DirectRefusal(Long.parseLong(matcher.group(1)), matcher.group(2))
-        : new DirectRefusal(Vote.NONE, message);
+        : new DirectRefusal(ReplicaAck.NONE, message);
   }
 
   public String toMessage() {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica's reply to a direct request.
  *
- * @param vote see {@link Vote}
+ * @param vote see {@link ReplicaAck}
  * @param result the answer for the caller if another reply confirms it; null if it was not sent
  */
 public record DirectReply<T>(long vote, StateSummary summary, @Nullable T result) {
@@ -15,6 +15,6 @@ public record DirectReply<T>(long vote, StateSummary summary, @Nullable T result
   }
 
   boolean isConfirmedBy(DirectReply<?> other) {
-    return Vote.isQuorum(vote, other.vote) && summary.includes(other.summary);
+    return ReplicaAck.isQuorum(vote, other.vote) && summary.includes(other.summary);
   }
 }

@@ -8,8 +8,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DirectQuorumTest {
-  private static final long APPROVAL = Vote.approveFallback(Vote.createVote(1000, 7, 1));
-  private static final long RECEIPT = Vote.createReceipt(1000, 7);
+  private static final long APPROVAL =
+      ReplicaAck.approveFallback(ReplicaAck.createVote(1000, 7, 1));
+  private static final long RECEIPT = ReplicaAck.createReceipt(1000, 7);
 
   private final DirectQuorum<Integer, String> withFallback = new DirectQuorum<>(2, true, 0);
   private final DirectQuorum<Integer, String> quorum = new DirectQuorum<>(3, false, 0);
@@ -24,11 +25,11 @@ class DirectQuorumTest {
   })
   void needsTimelyVotesOfOneClusterAndEpochFromTwoHosts(
       long clusterId, long epoch, int hostMask, long elapsedMs, Decision expected) {
-    assertThat(quorum.recordReply(0, createReply(Vote.NONE), 0)).isEqualTo(Decision.WAIT);
-    assertThat(quorum.recordReply(1, createReply(Vote.createVote(1000, 7, 3)), 0))
+    assertThat(quorum.recordReply(0, createReply(ReplicaAck.NONE), 0)).isEqualTo(Decision.WAIT);
+    assertThat(quorum.recordReply(1, createReply(ReplicaAck.createVote(1000, 7, 3)), 0))
         .isEqualTo(Decision.WAIT);
 
-    long vote = Vote.createVote(clusterId, epoch, hostMask);
+    long vote = ReplicaAck.createVote(clusterId, epoch, hostMask);
 
     assertThat(quorum.recordReply(2, createReply(vote), elapsedMs * 1_000_000)).isEqualTo(expected);
   }
@@ -47,16 +48,16 @@ class DirectQuorumTest {
   @CsvSource({"true, SUCCEED", "false, HINTED"})
   void prefersSecondFullVoteToProvisionalOne(boolean doesThirdVote, Decision expected) {
     quorum.recordReply(0, createProvisionalReply(7, 1), 0);
-    assertThat(quorum.recordReply(1, createReply(Vote.createVote(1000, 7, 2)), 0))
+    assertThat(quorum.recordReply(1, createReply(ReplicaAck.createVote(1000, 7, 2)), 0))
         .isEqualTo(Decision.WAIT);
 
-    long vote = doesThirdVote ? Vote.createVote(1000, 7, 4) : Vote.NONE;
+    long vote = doesThirdVote ? ReplicaAck.createVote(1000, 7, 4) : ReplicaAck.NONE;
 
     assertThat(quorum.recordReply(2, createReply(vote), 0)).isEqualTo(expected);
   }
 
   private static DirectReply<String> createProvisionalReply(long epoch, int hostMask) {
-    return createReply(Vote.makeProvisional(Vote.createVote(1000, epoch, hostMask)));
+    return createReply(ReplicaAck.makeProvisional(ReplicaAck.createVote(1000, epoch, hostMask)));
   }
 
   @Test
@@ -75,20 +76,21 @@ class DirectQuorumTest {
   })
   void storedWriteIsSupersededOnlyByAQuorumOfRefusals(
       long epoch, int hostMask, boolean isProvisional, long elapsedMs, Decision expected) {
-    long vote = Vote.createVote(1000, epoch, hostMask);
-    assertThat(quorum.recordSuperseded(Vote.createVote(1000, 7, 1), 0)).isEqualTo(Decision.WAIT);
+    long vote = ReplicaAck.createVote(1000, epoch, hostMask);
+    assertThat(quorum.recordSuperseded(ReplicaAck.createVote(1000, 7, 1), 0))
+        .isEqualTo(Decision.WAIT);
     assertThat(recordRead(1, 5, "stored")).isEqualTo(Decision.WAIT);
 
     assertThat(
             quorum.recordSuperseded(
-                isProvisional ? Vote.makeProvisional(vote) : vote, elapsedMs * 1_000_000))
+                isProvisional ? ReplicaAck.makeProvisional(vote) : vote, elapsedMs * 1_000_000))
         .isEqualTo(expected);
   }
 
   @Test
   void writeThatAllRecipientsRefuseIsSupersededWithoutVotes() {
-    assertThat(withFallback.recordSuperseded(Vote.NONE, 0)).isEqualTo(Decision.WAIT);
-    assertThat(withFallback.recordSuperseded(Vote.NONE, 0)).isEqualTo(Decision.SUPERSEDED);
+    assertThat(withFallback.recordSuperseded(ReplicaAck.NONE, 0)).isEqualTo(Decision.WAIT);
+    assertThat(withFallback.recordSuperseded(ReplicaAck.NONE, 0)).isEqualTo(Decision.SUPERSEDED);
   }
 
   @Test
@@ -127,31 +129,33 @@ class DirectQuorumTest {
   })
   void needsATimelyReceiptThatAVoteApproves(
       boolean isApproved, long epoch, long elapsedMs, Decision expected) {
-    long vote = isApproved ? APPROVAL : Vote.createVote(1000, 7, 1);
+    long vote = isApproved ? APPROVAL : ReplicaAck.createVote(1000, 7, 1);
     assertThat(withFallback.recordFailure()).isEqualTo(Decision.WAIT);
     assertThat(withFallback.recordReply(0, createReply(vote), 0)).isEqualTo(Decision.WAIT);
 
-    assertThat(withFallback.recordReceipt(Vote.createReceipt(1000, epoch), elapsedMs * 1_000_000))
+    assertThat(
+            withFallback.recordReceipt(
+                ReplicaAck.createReceipt(1000, epoch), elapsedMs * 1_000_000))
         .isEqualTo(expected);
   }
 
   @Test
   void answersNoHintedAfterARefusal() {
     withFallback.recordReceipt(RECEIPT, 0);
-    withFallback.recordSuperseded(Vote.NONE, 0);
+    withFallback.recordSuperseded(ReplicaAck.NONE, 0);
 
     assertThat(withFallback.recordReply(0, createReply(APPROVAL), 0)).isEqualTo(Decision.FALL_BACK);
   }
 
   @Test
   void receiptIsNoVoteAndVoteIsNoReceipt() {
-    assertThat(Vote.isQuorum(APPROVAL, RECEIPT)).isFalse();
-    assertThat(Vote.isHinted(APPROVAL, APPROVAL)).isFalse();
-    assertThat(Vote.isHinted(RECEIPT, RECEIPT)).isFalse();
+    assertThat(ReplicaAck.isQuorum(APPROVAL, RECEIPT)).isFalse();
+    assertThat(ReplicaAck.isHinted(APPROVAL, APPROVAL)).isFalse();
+    assertThat(ReplicaAck.isHinted(RECEIPT, RECEIPT)).isFalse();
   }
 
   private Decision recordRead(int replicaIndex, long sequence, String value) {
-    long vote = Vote.createVote(1000, 7, 1 << replicaIndex);
+    long vote = ReplicaAck.createVote(1000, 7, 1 << replicaIndex);
     var summary = new StateSummary(sequence, 1, sequence, Long.MAX_VALUE);
     return quorum.recordReply(replicaIndex, new DirectReply<>(vote, summary, value), 0);
   }

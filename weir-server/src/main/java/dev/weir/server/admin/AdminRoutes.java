@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.weir.core.Node;
 import dev.weir.core.admin.ClusterAdmin;
-import dev.weir.core.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.ClusterOperations;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Settings;

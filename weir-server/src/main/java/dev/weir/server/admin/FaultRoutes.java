@@ -3,7 +3,7 @@ package dev.weir.server.admin;
 import static dev.weir.server.admin.OperatorRouter.getNumber;
 import static dev.weir.server.admin.OperatorRouter.requireNumber;
 
-import dev.weir.core.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.ClusterOperations;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;

@@ -2,7 +2,7 @@ package dev.weir.server.admin;
 
 import dev.weir.core.Node;
 import dev.weir.core.admin.StopCheck;
-import dev.weir.core.membership.Hosts;
+import dev.weir.core.cluster.membership.Hosts;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.server.config.HostPort;

@@ -2,7 +2,7 @@ package dev.weir.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.core.membership.ClusterOperationException;
+import dev.weir.core.cluster.membership.ClusterOperationException;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.server.http.Access;
 import dev.weir.server.http.HttpCall;

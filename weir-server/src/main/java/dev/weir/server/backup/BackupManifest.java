@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.weir.core.restore.BackupSource;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.weir.server.backup;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
-import dev.weir.core.backup.BackupPage;
+import dev.weir.core.request.backup.BackupPage;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;

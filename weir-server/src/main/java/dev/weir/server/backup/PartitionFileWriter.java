@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.core.backup.BackupPage;
+import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.version.Key;
 import dev.weir.storage.io.DurableFiles;
 import java.io.BufferedOutputStream;

@@ -1,8 +1,8 @@
 package dev.weir.server.data;
 
-import dev.weir.core.feed.ChangeCursor;
-import dev.weir.core.feed.ChangeQuery;
-import dev.weir.core.range.ScanQuery;
+import dev.weir.core.request.feed.ChangeCursor;
+import dev.weir.core.request.feed.ChangeQuery;
+import dev.weir.core.request.range.ScanQuery;
 import dev.weir.protocol.ChangePoller;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.weir.server.data;
 
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
 import java.util.List;

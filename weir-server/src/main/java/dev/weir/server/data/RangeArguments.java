@@ -1,8 +1,8 @@
 package dev.weir.server.data;
 
-import dev.weir.core.range.RangeQuery;
-import dev.weir.core.range.RangeResult;
-import dev.weir.core.range.ScanCursor;
+import dev.weir.core.request.range.RangeQuery;
+import dev.weir.core.request.range.RangeResult;
+import dev.weir.core.request.range.ScanCursor;
 import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;

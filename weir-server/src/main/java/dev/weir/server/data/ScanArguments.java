@@ -1,7 +1,7 @@
 package dev.weir.server.data;
 
-import dev.weir.core.range.ScanCursor;
-import dev.weir.core.range.ScanQuery;
+import dev.weir.core.request.range.ScanCursor;
+import dev.weir.core.request.range.ScanQuery;
 import dev.weir.core.store.Glob;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.protocol.Slots;

@@ -1,6 +1,6 @@
 package dev.weir.server.data;
 
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.weir.server.health;
 
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.NodeReport;
-import dev.weir.core.health.DiskCondition;
+import dev.weir.core.cluster.health.DiskCondition;
 import dev.weir.core.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 

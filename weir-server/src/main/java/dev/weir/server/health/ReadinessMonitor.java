@@ -1,11 +1,11 @@
 package dev.weir.server.health;
 
 import dev.weir.core.Node;
+import dev.weir.core.cluster.health.Peer;
+import dev.weir.core.cluster.health.PeerHealth;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.coordinator.Coordinator;
-import dev.weir.core.health.Peer;
-import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Placement;

@@ -3,10 +3,10 @@ package dev.weir.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.feed.ChangeQuery;
-import dev.weir.core.feed.ChangeResult;
-import dev.weir.core.range.RangeResult;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.feed.ChangeQuery;
+import dev.weir.core.request.feed.ChangeResult;
+import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.server.data.ChangeArguments;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.range.PageQuery;
-import dev.weir.core.range.RangeResult;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.range.PageQuery;
+import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Key;
@@ -63,7 +63,7 @@ public final class DataRoutes {
             call ->
                 valueBudget.runWithReservation(
                     ValueBudget.Use.RESULT,
-                    reservation -> new BatchRead(service, call, reservation).readKeys()))
+                    reservation -> new HttpBatchRead(service, call, reservation).readKeys()))
         .addRoute("GET", "/v1/hot-keys", Access.OPERATOR, call -> listHotKeys(service, call))
         .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call))
         .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call))

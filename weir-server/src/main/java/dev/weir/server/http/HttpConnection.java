@@ -1,6 +1,6 @@
 package dev.weir.server.http;
 
-import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;

@@ -1,6 +1,6 @@
 package dev.weir.server.http;
 
-import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;

@@ -2,7 +2,7 @@ package dev.weir.server.loop;
 
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.config.ConfigurationException;
-import dev.weir.storage.StorageSettings;
+import dev.weir.storage.state.StorageSettings;
 import io.netty.util.internal.PlatformDependent;
 
 /**

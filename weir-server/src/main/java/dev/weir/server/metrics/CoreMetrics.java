@@ -1,15 +1,15 @@
 package dev.weir.server.metrics;
 
 import dev.weir.core.Node;
-import dev.weir.core.coordinator.Coordinator;
-import dev.weir.core.coordinator.RequestMetrics;
-import dev.weir.core.durability.copies.CopyStatus;
-import dev.weir.core.health.PeerHealth;
-import dev.weir.core.health.PeerState;
-import dev.weir.core.hint.HandoffStatus;
-import dev.weir.core.replica.Replica;
+import dev.weir.core.cluster.dataloss.CopyStatus;
+import dev.weir.core.cluster.health.PeerHealth;
+import dev.weir.core.cluster.health.PeerState;
+import dev.weir.core.replication.hint.HandoffStatus;
+import dev.weir.core.replication.scheduler.SchedulerStatus;
+import dev.weir.core.request.coordinator.Coordinator;
+import dev.weir.core.request.coordinator.RequestMetrics;
+import dev.weir.core.request.replica.Replica;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.scheduler.SchedulerStatus;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.protocol.ErrorCode;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.weir.server.metrics;
 
-import dev.weir.core.coordinator.RequestMetrics;
+import dev.weir.core.request.coordinator.RequestMetrics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;

@@ -2,7 +2,7 @@ package dev.weir.server.metrics;
 
 import dev.weir.core.Node;
 import dev.weir.core.admin.CredentialStatus;
-import dev.weir.core.coordinator.RequestMetrics;
+import dev.weir.core.request.coordinator.RequestMetrics;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.data.DataService;

@@ -1,14 +1,14 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.feed.ChangeQuery;
-import dev.weir.core.feed.ChangeResult;
-import dev.weir.core.range.RangeResult;
+import dev.weir.core.request.feed.ChangeQuery;
+import dev.weir.core.request.feed.ChangeResult;
+import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.version.Version;
 import dev.weir.server.data.DataService;
 
 /** One {@code KV.CHANGES} on a node. Thread ownership: the event loop only. */
-final class ChangeRead extends PageRead<ChangeResult> {
+final class ChangeRead extends RespPageRead<ChangeResult> {
   private static final int CURSOR_BYTES_PER_NODE = 48;
   private static final int EXPIRY_BYTES_PER_SIBLING = 24;
 

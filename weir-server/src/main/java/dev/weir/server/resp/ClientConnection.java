@@ -1,6 +1,6 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RespProtocolException;

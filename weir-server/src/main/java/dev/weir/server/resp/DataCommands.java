@@ -2,9 +2,9 @@ package dev.weir.server.resp;
 
 import static dev.weir.server.data.Arguments.matchesKeyword;
 
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
@@ -127,7 +127,7 @@ final class DataCommands {
     return null;
   }
 
-  @Nullable ReplyWriter startPageRead(PageRead<?> read) {
+  @Nullable ReplyWriter startPageRead(RespPageRead<?> read) {
     if (!admitCall(read.session, read.call)) {
       return QUEUE_FULL;
     }

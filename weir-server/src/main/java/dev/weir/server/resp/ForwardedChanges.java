@@ -2,9 +2,9 @@ package dev.weir.server.resp;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.range.FutureCallback;
-import dev.weir.core.range.RangeException;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.range.FutureCallback;
+import dev.weir.core.request.range.RangeException;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ChangePoller;
 import dev.weir.protocol.CursorFlags;

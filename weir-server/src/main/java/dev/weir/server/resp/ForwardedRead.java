@@ -1,13 +1,13 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.range.FutureCallback;
+import dev.weir.core.request.range.FutureCallback;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.RespWriter;
 import java.util.List;
 
 /** A read that a proxy passes to a node unparsed. Thread ownership: the event loop only. */
-final class ForwardedRead extends PageRead<Reply> {
+final class ForwardedRead extends RespPageRead<Reply> {
   private final Upstream upstream;
   private final List<byte[]> arguments;
 

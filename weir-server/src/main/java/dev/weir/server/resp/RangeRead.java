@@ -1,15 +1,15 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.range.PageQuery;
-import dev.weir.core.range.RangeQuery;
-import dev.weir.core.range.RangeResult;
+import dev.weir.core.request.range.PageQuery;
+import dev.weir.core.request.range.RangeQuery;
+import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.RangeArguments;
 import java.util.List;
 
 /** One {@code KV.RANGE} or {@code KV.SCAN}. Thread ownership: the event loop only. */
-final class RangeRead extends PageRead<RangeResult> {
+final class RangeRead extends RespPageRead<RangeResult> {
   private static final List<String> OPTIONS =
       List.of("PREFIX", "FROM", "TO", "ORDER", "LIMIT", "CURSOR");
 

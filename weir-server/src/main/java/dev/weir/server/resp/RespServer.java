@@ -1,7 +1,7 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;

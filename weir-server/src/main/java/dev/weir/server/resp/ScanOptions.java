@@ -1,7 +1,7 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.feed.ChangeQuery;
-import dev.weir.core.range.ScanQuery;
+import dev.weir.core.request.feed.ChangeQuery;
+import dev.weir.core.request.range.ScanQuery;
 import dev.weir.core.store.Glob;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.ChangeArguments;

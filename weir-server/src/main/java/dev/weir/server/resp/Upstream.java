@@ -1,6 +1,6 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.protocol.Reply;
 import dev.weir.server.data.DataBackend;
 import dev.weir.server.health.ClusterStatus;

@@ -1,7 +1,7 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;

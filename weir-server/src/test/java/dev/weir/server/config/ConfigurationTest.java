@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.ServerSettings;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package dev.weir.server.resp;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.Node;
-import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;

@@ -2,8 +2,8 @@ package dev.weir.server.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;

@@ -8,7 +8,7 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;

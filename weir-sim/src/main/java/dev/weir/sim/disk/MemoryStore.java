@@ -21,7 +21,7 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.store.WriteRule;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;

@@ -1,6 +1,6 @@
 package dev.weir.sim.disk;
 
-import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.DirectoryEpoch;
 import dev.weir.core.store.LogPosition;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -10,18 +10,22 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedEvidence {
   /** Blobs compare by identity, which copies of a {@link DiskImage} preserve. */
   private record Content(
-      DiskLineage lineage, Object storeIdentity, LogPosition position, Map<String, byte[]> blobs) {}
+      DirectoryEpoch lineage,
+      Object storeIdentity,
+      LogPosition position,
+      Map<String, byte[]> blobs) {}
 
   private @Nullable Content content;
 
   /** Returns the lineage of a process whose store found {@code recovered} in {@code image}. */
-  public DiskLineage findLineage(DiskImage image, LogPosition recovered, RandomGenerator random) {
+  public DirectoryEpoch findLineage(
+      DiskImage image, LogPosition recovered, RandomGenerator random) {
     LogPosition lostPosition = findLostPosition(image, recovered);
     return content != null
             && content.position().equals(recovered)
             && content.blobs().equals(image.blobs)
-        ? new DiskLineage(content.lineage().id(), true, lostPosition)
-        : new DiskLineage(random.nextLong(), false, lostPosition);
+        ? new DirectoryEpoch(content.lineage().id(), true, lostPosition)
+        : new DirectoryEpoch(random.nextLong(), false, lostPosition);
   }
 
   private @Nullable LogPosition findLostPosition(DiskImage image, LogPosition recovered) {
@@ -36,7 +40,7 @@ public final class SimulatedEvidence {
   }
 
   /** Records the end of a process. A power loss erases the memory. */
-  public void recordExit(DiskLineage lineage, DiskImage image, boolean isPowerLoss) {
+  public void recordExit(DirectoryEpoch lineage, DiskImage image, boolean isPowerLoss) {
     content =
         isPowerLoss
             ? null

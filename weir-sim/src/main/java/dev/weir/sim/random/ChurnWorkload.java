@@ -2,9 +2,9 @@ package dev.weir.sim.random;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;

@@ -2,10 +2,10 @@ package dev.weir.sim.random;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.weir.core.feed.ChangeCursor;
-import dev.weir.core.feed.ChangeQuery;
-import dev.weir.core.feed.ChangeResult;
-import dev.weir.core.feed.Witness;
+import dev.weir.core.request.feed.ChangeCursor;
+import dev.weir.core.request.feed.ChangeQuery;
+import dev.weir.core.request.feed.ChangeResult;
+import dev.weir.core.request.feed.CursorLogPosition;
 import dev.weir.core.store.Glob;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
@@ -149,7 +149,7 @@ final class FeedConsumer {
   private void recordSoleCopies(
       @Nullable ChangeCursor previous, ChangeCursor next, long startNanos) {
     for (SimulatedHost host : cluster.getHostsAndClones()) {
-      Witness witness = findWitness(next, host);
+      CursorLogPosition witness = findWitness(next, host);
       if (witness == null
           || witness.soleCopyStampMs() == 0
           || (isClone(host) && !isLatestProcessOf(host, witness))) {
@@ -164,14 +164,16 @@ final class FeedConsumer {
     }
   }
 
-  private static @Nullable Witness findWitness(@Nullable ChangeCursor cursor, SimulatedHost host) {
+  private static @Nullable CursorLogPosition findWitness(
+      @Nullable ChangeCursor cursor, SimulatedHost host) {
     return cursor == null ? null : cursor.witnesses().get(ChangeCursor.hashNode(host.getId()));
   }
 
   /**
    * A clone's witness inherits {@code soleCopyStampMs} from the original, which keeps the write.
    */
-  private static boolean hasNewSoleCopy(@Nullable Witness previous, Witness next) {
+  private static boolean hasNewSoleCopy(
+      @Nullable CursorLogPosition previous, CursorLogPosition next) {
     return previous == null || next.soleCopyStampMs() > previous.soleCopyStampMs();
   }
 
@@ -180,7 +182,7 @@ final class FeedConsumer {
     return !cluster.getHosts().contains(host);
   }
 
-  private static boolean isLatestProcessOf(SimulatedHost host, Witness witness) {
+  private static boolean isLatestProcessOf(SimulatedHost host, CursorLogPosition witness) {
     return witness.position().incarnation()
         == host.getDisk().getImage().getPosition().incarnation();
   }

@@ -3,8 +3,8 @@ package dev.weir.sim.random;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.sim.check.WriteRecord;

@@ -1,6 +1,6 @@
 package dev.weir.sim.random;
 
-import dev.weir.core.durability.DataLoss;
+import dev.weir.core.replication.catchup.DataLoss;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;

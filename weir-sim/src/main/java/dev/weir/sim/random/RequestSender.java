@@ -1,15 +1,15 @@
 package dev.weir.sim.random;
 
 import dev.weir.core.Node;
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.RefusalCause;
-import dev.weir.core.coordinator.ResultCallback;
-import dev.weir.core.coordinator.WriteRequest;
-import dev.weir.core.feed.ChangeQuery;
-import dev.weir.core.feed.ChangeResult;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.range.RangeQuery;
-import dev.weir.core.range.RangeResult;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.RefusalCause;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
+import dev.weir.core.request.feed.ChangeQuery;
+import dev.weir.core.request.feed.ChangeResult;
+import dev.weir.core.request.range.RangeQuery;
+import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Actor;

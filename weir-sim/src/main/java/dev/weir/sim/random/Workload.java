@@ -3,10 +3,10 @@ package dev.weir.sim.random;
 import static dev.weir.sim.random.KeyClients.getValueNames;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
-import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.range.RangeQuery;
-import dev.weir.core.range.RangeResult;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.range.RangeQuery;
+import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

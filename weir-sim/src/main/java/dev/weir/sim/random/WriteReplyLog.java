@@ -2,7 +2,7 @@ package dev.weir.sim.random;
 
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.request.replica.ReplicaProtocol;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;

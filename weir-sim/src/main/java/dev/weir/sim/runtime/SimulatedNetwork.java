@@ -7,7 +7,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.net.VersionRange;
-import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.request.replica.ReplicaProtocol;
 import dev.weir.core.version.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -2,9 +2,9 @@ package dev.weir.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.request.coordinator.WriteRequest;
+import dev.weir.core.request.replica.ReplicaProtocol;
 import dev.weir.core.ring.Absence.Phase;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;

@@ -3,10 +3,10 @@ package dev.weir.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.weir.core.membership.ClusterOperationException;
-import dev.weir.core.membership.ClusterOperations;
-import dev.weir.core.membership.OperationResult;
-import dev.weir.core.membership.QuorumStatus;
+import dev.weir.core.cluster.membership.ClusterOperationException;
+import dev.weir.core.cluster.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.OperationResult;
+import dev.weir.core.cluster.membership.QuorumStatus;
 import dev.weir.core.net.NodeId;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;

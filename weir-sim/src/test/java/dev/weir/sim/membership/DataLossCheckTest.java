@@ -1,6 +1,6 @@
 package dev.weir.sim.membership;
 
-import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
+import static dev.weir.core.cluster.membership.ClusterOperationException.Code.REFUSED;
 import static dev.weir.sim.membership.StaleViewRemovalTest.VIEW_MESSAGE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

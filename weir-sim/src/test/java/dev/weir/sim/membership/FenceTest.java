@@ -2,7 +2,7 @@ package dev.weir.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;

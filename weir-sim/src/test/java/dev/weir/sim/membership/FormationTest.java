@@ -1,12 +1,12 @@
 package dev.weir.sim.membership;
 
-import static dev.weir.core.membership.ClusterOperationException.Code.INVALID;
+import static dev.weir.core.cluster.membership.ClusterOperationException.Code.INVALID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.Node;
-import dev.weir.core.membership.ClusterOperations;
-import dev.weir.core.membership.Membership;
+import dev.weir.core.cluster.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.Membership;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;

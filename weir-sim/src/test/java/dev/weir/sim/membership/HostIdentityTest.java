@@ -3,8 +3,8 @@ package dev.weir.sim.membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.HostIdentity;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.version.Key;

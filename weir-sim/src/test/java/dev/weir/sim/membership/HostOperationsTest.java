@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.admin.ClusterStatus;
 import dev.weir.core.admin.StopCheck;
-import dev.weir.core.membership.Hosts;
-import dev.weir.core.membership.OperationResult;
+import dev.weir.core.cluster.membership.Hosts;
+import dev.weir.core.cluster.membership.OperationResult;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Member;
 import dev.weir.sim.SimulatedCluster;

@@ -1,12 +1,12 @@
 package dev.weir.sim.membership;
 
-import static dev.weir.core.membership.ClusterOperationException.Code.NO_QUORUM;
+import static dev.weir.core.cluster.membership.ClusterOperationException.Code.NO_QUORUM;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.membership.ClusterOperationException;
-import dev.weir.core.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.ClusterOperationException;
+import dev.weir.core.cluster.membership.ClusterOperations;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.store.BlobStore;

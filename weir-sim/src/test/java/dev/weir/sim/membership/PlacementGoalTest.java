@@ -2,8 +2,8 @@ package dev.weir.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.cluster.transfer.PlacementGoal;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.transfer.PlacementGoal;
 import dev.weir.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -3,7 +3,7 @@ package dev.weir.sim.membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.admin.ClusterStatus;
 import dev.weir.core.admin.HealthCode;
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.WriteRequest;
-import dev.weir.core.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.ClusterOperations;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.WriteRequest;
+import dev.weir.core.request.replica.ReplicaProtocol;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;

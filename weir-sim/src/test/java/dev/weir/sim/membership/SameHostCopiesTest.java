@@ -1,6 +1,6 @@
 package dev.weir.sim.membership;
 
-import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
+import static dev.weir.core.cluster.membership.ClusterOperationException.Code.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.sim.SimulatedCluster;

@@ -2,9 +2,9 @@ package dev.weir.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.membership.ClusterOperationException.Code;
-import dev.weir.core.membership.ClusterOperations;
-import dev.weir.core.membership.OperationResult;
+import dev.weir.core.cluster.membership.ClusterOperationException.Code;
+import dev.weir.core.cluster.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.OperationResult;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Member;
 import dev.weir.sim.SimulatedCluster;

@@ -2,9 +2,9 @@ package dev.weir.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.ClusterOperations;
+import dev.weir.core.cluster.transfer.TransferStatus;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.transfer.TransferStatus;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.SimulatedDisk;

@@ -1,14 +1,14 @@
 package dev.weir.sim.membership;
 
-import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
+import static dev.weir.core.cluster.membership.ClusterOperationException.Code.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.membership.ClusterOperations;
-import dev.weir.core.membership.OperationResult;
+import dev.weir.core.cluster.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.OperationResult;
+import dev.weir.core.cluster.transfer.TransferStatus;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
-import dev.weir.core.transfer.TransferStatus;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;

@@ -2,10 +2,10 @@ package dev.weir.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.membership.ClusterOperations;
-import dev.weir.core.membership.DataLossCheck;
-import dev.weir.core.membership.Membership;
-import dev.weir.core.membership.OperationResult;
+import dev.weir.core.cluster.membership.ClusterOperations;
+import dev.weir.core.cluster.membership.DataLossCheck;
+import dev.weir.core.cluster.membership.Membership;
+import dev.weir.core.cluster.membership.OperationResult;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;

@@ -1,10 +1,10 @@
 package dev.weir.sim.membership;
 
-import static dev.weir.core.membership.ClusterOperationException.Code.REFUSED;
+import static dev.weir.core.cluster.membership.ClusterOperationException.Code.REFUSED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.ring.Absence.Phase;
 import dev.weir.core.ring.Holders;
 import dev.weir.core.ring.Placement;

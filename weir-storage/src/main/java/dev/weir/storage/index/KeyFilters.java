@@ -1,7 +1,7 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.store.KeyRange;
-import dev.weir.storage.io.Mailbox;
+import dev.weir.storage.io.CompletionQueue;
 import dev.weir.storage.run.LostEntriesException;
 import dev.weir.storage.run.RunCursor;
 import dev.weir.storage.run.RunScan;
@@ -70,7 +70,7 @@ public final class KeyFilters implements AutoCloseable {
 
   private final IndexDatabase database;
   private final StoredStates storedStates;
-  private final Mailbox mailbox;
+  private final CompletionQueue mailbox;
   private final long budgetBytes;
 
   /** A partition without an entry has no key in the database. */
@@ -85,7 +85,7 @@ public final class KeyFilters implements AutoCloseable {
   /** What the rebuild has yet to scan of the runs, which it does first. */
   private @Nullable KeyRange remainingRunKeys;
 
-  public KeyFilters(StoredStates storedStates, Mailbox mailbox, long budgetBytes) {
+  public KeyFilters(StoredStates storedStates, CompletionQueue mailbox, long budgetBytes) {
     this.storedStates = storedStates;
     this.database = storedStates.database();
     this.mailbox = mailbox;

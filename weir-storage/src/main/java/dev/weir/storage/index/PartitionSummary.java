@@ -1,7 +1,7 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.codec.Wire;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;

@@ -1,6 +1,6 @@
 package dev.weir.storage.index;
 
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.KeyState;
 
 /**

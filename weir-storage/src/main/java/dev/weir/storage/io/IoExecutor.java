@@ -28,13 +28,14 @@ public final class IoExecutor implements AutoCloseable {
   }
 
   private final ThreadPoolExecutor threads;
-  private final Mailbox mailbox;
+  private final CompletionQueue mailbox;
   private final Consumer<Throwable> bugHandler;
   private final Map<Thread, Long> taskStartTimesNanos = new ConcurrentHashMap<>();
   private @Nullable DiskReadQueue readQueue;
   private volatile boolean isClosed;
 
-  public IoExecutor(String name, int threadCount, Mailbox mailbox, Consumer<Throwable> bugHandler) {
+  public IoExecutor(
+      String name, int threadCount, CompletionQueue mailbox, Consumer<Throwable> bugHandler) {
     this(name, threadCount, ThreadClass.NORMAL, mailbox, bugHandler);
   }
 
@@ -48,7 +49,7 @@ public final class IoExecutor implements AutoCloseable {
       String name,
       int threadCount,
       ThreadClass threadClass,
-      Mailbox mailbox,
+      CompletionQueue mailbox,
       Consumer<Throwable> bugHandler) {
     this.mailbox = mailbox;
     this.bugHandler = bugHandler;

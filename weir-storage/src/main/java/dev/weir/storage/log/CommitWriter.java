@@ -1,7 +1,7 @@
 package dev.weir.storage.log;
 
+import dev.weir.storage.io.CompletionQueue;
 import dev.weir.storage.io.IoExecutor;
-import dev.weir.storage.io.Mailbox;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ public final class CommitWriter {
   private final SegmentFiles files;
   private final PageCache cache;
   private final IoExecutor thread;
-  private final Mailbox mailbox;
+  private final CompletionQueue mailbox;
   private final ArrayDeque<PendingCommit> pendingCommits = new ArrayDeque<>();
   private Runnable completionListener = () -> {};
   private long lastSequence;
@@ -56,7 +56,8 @@ public final class CommitWriter {
 
   private volatile LongConsumer syncListener = sequence -> {};
 
-  public CommitWriter(SegmentFiles files, PageCache cache, IoExecutor thread, Mailbox mailbox) {
+  public CommitWriter(
+      SegmentFiles files, PageCache cache, IoExecutor thread, CompletionQueue mailbox) {
     this.files = files;
     this.cache = cache;
     this.thread = thread;

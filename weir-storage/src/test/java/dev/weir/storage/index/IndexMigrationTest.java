@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyRange;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

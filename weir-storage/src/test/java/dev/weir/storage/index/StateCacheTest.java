@@ -2,7 +2,7 @@ package dev.weir.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;

@@ -1,14 +1,14 @@
 package dev.weir.core.migration.cluster;
 
-import dev.weir.core.clock.StampClock;
+import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.BlobStore;
-import dev.weir.core.tree.BucketDigest;
-import dev.weir.core.tree.HashTree;
+import dev.weir.core.store.tree.BucketDigest;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Bounds;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +137,8 @@ public final class Format1Guard {
       @Nullable ClusterView view) {
     raiseClusterWatermark(peerClusterWatermarkMs);
     // The upgrade may have raised the setting.
-    long graceMs = Math.min(context.settings().get(StampClock.GRACE), Bounds.DEFAULT_GRACE_MS);
+    long graceMs =
+        Math.min(context.settings().get(ClusterMonotonicClock.GRACE), Bounds.DEFAULT_GRACE_MS);
     long toleranceMs = MIN_TOLERANCE_MS + graceMs / 2;
     if (passed.isDone() || clusterWatermarkMs - ownWatermarks.getMaxMs() <= toleranceMs) {
       return true;

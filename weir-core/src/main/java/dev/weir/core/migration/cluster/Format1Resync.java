@@ -1,13 +1,13 @@
 package dev.weir.core.migration.cluster;
 
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.repair.sync.BlobWriter;
-import dev.weir.core.repair.sync.PartitionSync;
-import dev.weir.core.repair.sync.SyncOptions;
+import dev.weir.core.replication.pull.BlobWriter;
+import dev.weir.core.replication.pull.PartitionPuller;
+import dev.weir.core.replication.pull.PullOptions;
+import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.scheduler.WorkClass;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,12 +33,12 @@ public final class Format1Resync {
 
   private final NodeContext context;
   private final Topology topology;
-  private final PartitionSync sync;
+  private final PartitionPuller sync;
   private final Set<Integer> pendingPartitions = new TreeSet<>();
   private final BlobWriter<Saved> blob;
 
   /** Must run before the stamp clock can start, because only format 1 has keys without one. */
-  public Format1Resync(NodeContext context, Topology topology, PartitionSync sync) {
+  public Format1Resync(NodeContext context, Topology topology, PartitionPuller sync) {
     this.context = context;
     this.topology = topology;
     this.sync = sync;
@@ -72,7 +72,7 @@ public final class Format1Resync {
   }
 
   private CompletableFuture<?> tryResync(int partitionIndex) {
-    SyncOptions options = SyncOptions.of(WorkClass.COMPARISON).withAllKeys();
+    PullOptions options = PullOptions.of(WorkClass.COMPARISON).withAllKeys();
     ClusterView view = Objects.requireNonNull(topology.getView());
     var placement = view.getPlacement(partitionIndex);
     var sources =

@@ -1,0 +1,55 @@
+package dev.weir.core.cluster.membership;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.HangFault;
+import dev.weir.core.ring.InSyncChange;
+import dev.weir.core.ring.TransferState;
+import java.util.List;
+
+/** A request to the metadata leader. Every command is idempotent. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(MetadataCommand.AddNodes.class),
+  @JsonSubTypes.Type(MetadataCommand.RemoveNode.class),
+  @JsonSubTypes.Type(MetadataCommand.RemoveHost.class),
+  @JsonSubTypes.Type(MetadataCommand.ReplaceNode.class),
+  @JsonSubTypes.Type(MetadataCommand.UpdateNode.class),
+  @JsonSubTypes.Type(MetadataCommand.AbortTransfer.class),
+  @JsonSubTypes.Type(MetadataCommand.ForceTransfer.class),
+  @JsonSubTypes.Type(MetadataCommand.AdvanceTransfer.class),
+  @JsonSubTypes.Type(MetadataCommand.ChangeInSyncReplicas.class),
+  @JsonSubTypes.Type(MetadataCommand.RaiseLossEpoch.class),
+  @JsonSubTypes.Type(MetadataCommand.SetHangFault.class)
+})
+sealed interface MetadataCommand {
+  record AddNodes(List<NodeDescriptor> nodes, boolean dryRun) implements MetadataCommand {}
+
+  record RemoveNode(NodeId node, boolean force, boolean acceptDataLoss, boolean dryRun)
+      implements MetadataCommand {}
+
+  record RemoveHost(String hostId, boolean force, boolean acceptDataLoss, boolean dryRun)
+      implements MetadataCommand {}
+
+  record ReplaceNode(
+      NodeId node, NodeDescriptor replacement, boolean acceptDataLoss, boolean dryRun)
+      implements MetadataCommand {}
+
+  /** Records the new address or zone of a member. */
+  record UpdateNode(NodeDescriptor node, boolean dryRun) implements MetadataCommand {}
+
+  record AbortTransfer(long transferId, boolean dryRun) implements MetadataCommand {}
+
+  record ForceTransfer(long transferId, boolean dryRun) implements MetadataCommand {}
+
+  record AdvanceTransfer(long transferId, TransferState finished) implements MetadataCommand {}
+
+  record ChangeInSyncReplicas(NodeId replica, List<InSyncChange> changes)
+      implements MetadataCommand {}
+
+  record RaiseLossEpoch(long minLossEpoch) implements MetadataCommand {}
+
+  record SetHangFault(HangFault fault) implements MetadataCommand {}
+}

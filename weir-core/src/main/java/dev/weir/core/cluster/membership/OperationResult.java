@@ -1,0 +1,23 @@
+package dev.weir.core.cluster.membership;
+
+import java.util.List;
+
+/**
+ * The outcome of an operator command.
+ *
+ * @param changed false for a dry run, and for a command whose effect was in place already
+ * @param epoch an epoch whose view shows the outcome
+ * @param moves every replica move that a membership change needs, started or not
+ */
+public record OperationResult(boolean changed, long epoch, String message, List<Move> moves) {
+  /** The replica of {@code partition} on {@code source} goes to {@code target}. */
+  public record Move(int partition, String source, String target) {}
+
+  static OperationResult of(boolean changed, String message) {
+    return new OperationResult(changed, 0, message, List.of());
+  }
+
+  OperationResult withEpoch(long newEpoch) {
+    return new OperationResult(changed, newEpoch, message, moves);
+  }
+}

@@ -1,0 +1,2 @@
+/** Binary and JSON encodings for messages and stored records. */
+package dev.weir.core.codec;

@@ -1,0 +1,2 @@
+/** Peer identities, message types and remote procedure calls. */
+package dev.weir.core.net;

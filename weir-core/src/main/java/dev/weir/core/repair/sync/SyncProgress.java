@@ -1,9 +1,0 @@
-package dev.weir.core.repair.sync;
-
-/**
- * How far one sync has come.
- *
- * @param scannedKeyCount the keys compared, and repaired where necessary
- * @param expectedKeyCount an estimate of the final count, which rises with each pass
- */
-public record SyncProgress(long scannedKeyCount, long expectedKeyCount) {}

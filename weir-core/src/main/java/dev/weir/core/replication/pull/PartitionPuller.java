@@ -1,0 +1,328 @@
+package dev.weir.core.replication.pull;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.pull.PullGoal.Scope;
+import dev.weir.core.replication.scheduler.WorkClass;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.tree.BucketDigest;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * Pulls data from other nodes. The puller asks for more only when what it has is durable, so no
+ * node receives repair data faster than its disk takes it.
+ *
+ * <p>Callers state goals, and each partition's {@link PartitionRepair} orders the pulls for them.
+ * Futures fail with an {@code OperationException}. Nothing is retried here; a repeated sync skips
+ * what the failed one stored.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class PartitionPuller {
+  private static final long TICK_MS = 500;
+  private static final int PARALLEL_VERIFY_COUNT = 4;
+
+  /** Short pulls mostly wait for round trips, which this many overlap at one source. */
+  private static final int SLOT_COUNT = 4;
+
+  /** A partition without a quorum has one source, so no other could serve it sooner. */
+  private static final int QUORUM_SLOT_COUNT = 16;
+
+  private static final long RECOVERY_WINDOW_BYTES = 4 << 20;
+  private static final long WATERMARK_WINDOW_BYTES = 1 << 20;
+  private static final long ROUTINE_WINDOW_BYTES =
+      UnacknowledgedBytes.MAX_BYTES - RECOVERY_WINDOW_BYTES - WATERMARK_WINDOW_BYTES;
+
+  /** Longer than the delay before a failed pull is repeated and can fail again. */
+  private static final long INTERRUPTION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record SlotKey(NodeId source, int priority) {}
+
+  /**
+   * The windows of one priority. If recovery shared them with work that the scheduler holds at its
+   * floor, it would wait in a window that this work shrank.
+   */
+  private final class Puller {
+    final EntryFetcher fetcher;
+    private final Map<NodeId, SourceClient> sources = new HashMap<>();
+    private final long windowBytes;
+
+    Puller(long windowBytes) {
+      this(windowBytes, PullProtocol.MEMBER_FETCH);
+    }
+
+    Puller(long windowBytes, PullProtocol.FetchMethods fetchMethods) {
+      this.fetcher = new EntryFetcher(context, fetchMethods);
+      this.windowBytes = windowBytes;
+    }
+
+    SourceClient getSource(NodeId source) {
+      return sources.computeIfAbsent(
+          source,
+          id ->
+              new SourceClient(
+                  context,
+                  id,
+                  new SourceWindow(context.loop(), windowBytes, fetcher::isStoreBehind)));
+    }
+  }
+
+  private final RepairContext context;
+  private final Puller recoveryPuller;
+  private final Puller routinePuller;
+  private final Puller watermarkPuller;
+  private final Puller displacedPuller;
+  private final Map<Integer, PartitionRepair> repairs = new TreeMap<>();
+  private final Map<SlotKey, SourceSlots> slots = new HashMap<>();
+  private final Map<WorkClass, CompletableFuture<Void>> queuedSyncs =
+      new EnumMap<>(WorkClass.class);
+  private long interruptionExpiryNanos;
+
+  public PartitionPuller(RepairContext context) {
+    this.context = context;
+    this.recoveryPuller = new Puller(RECOVERY_WINDOW_BYTES);
+    this.routinePuller = new Puller(ROUTINE_WINDOW_BYTES);
+    this.interruptionExpiryNanos = context.loop().getNanos();
+    this.watermarkPuller = new Puller(WATERMARK_WINDOW_BYTES);
+    this.displacedPuller = new Puller(ROUTINE_WINDOW_BYTES, PullProtocol.DISPLACED_FETCH);
+  }
+
+  public void start() {
+    context.loop().scheduleRepeating(TICK_MS, this::runTick);
+  }
+
+  private void runTick() {
+    repairs.values().removeIf(PartitionRepair::isIdle);
+    long oldestPendingSyncMs = context.store().getStatus().oldestPendingSyncMs();
+    List.copyOf(repairs.values()).forEach(repair -> repair.runTick(oldestPendingSyncMs));
+  }
+
+  /**
+   * Makes this node durably hold, or have replaced, everything that the replica {@code source}
+   * holds when a sync begins, which is after this call. It ends under constant writes. It fails if
+   * either node restarts or loses data, or if the source's placement epoch changes meanwhile.
+   */
+  public CompletableFuture<PullResult> syncFrom(
+      int partitionIndex, NodeId source, PullOptions options) {
+    EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
+    Scope scope = options.scope();
+    var goal =
+        new PullGoal(source, scope, options, session -> new PullTask(session, fetcher).runSync());
+    return addGoal(partitionIndex, goal);
+  }
+
+  /**
+   * Makes this node durably hold, or have replaced, {@code entries}, which are states without
+   * values. It fetches from {@code source}, which need not be a replica, only those that it lacks.
+   */
+  public CompletableFuture<Void> fetchMissing(
+      int partitionIndex, NodeId source, List<KeyEntry> entries, WorkClass workClass) {
+    Puller puller = getPuller(workClass);
+    var target = new EntryFetcher.Target(puller.getSource(source), partitionIndex, workClass);
+    return fetchPages(puller, target, entries, (entry, local) -> {});
+  }
+
+  /**
+   * As {@link #fetchMissing}, from a displaced process. That cannot reach its successor, and the
+   * watermark does not wait for it, so a backfill passes on whatever was missing here.
+   */
+  public CompletableFuture<Void> fetchDisplaced(
+      int partitionIndex, NodeId source, List<KeyEntry> entries) {
+    var target =
+        new EntryFetcher.Target(
+            displacedPuller.getSource(source), partitionIndex, WorkClass.HANDOFF);
+    boolean[] hasMissingEntry = {false};
+    return fetchPages(
+            displacedPuller,
+            target,
+            entries,
+            (entry, local) ->
+                hasMissingEntry[0] |= displacedPuller.fetcher.isMissing(target, entry, local))
+        .whenComplete(
+            (result, failure) -> {
+              if (hasMissingEntry[0]) {
+                context.partitions().requestBackfill(partitionIndex);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> fetchPages(
+      Puller puller,
+      EntryFetcher.Target target,
+      List<KeyEntry> entries,
+      BiConsumer<KeyEntry, KeyState> observer) {
+    return Futures.forEachItem(
+            context.loop(),
+            EntryFetcher.splitIntoPages(entries),
+            2,
+            page -> puller.fetcher.fetchMissing(target, page, observer))
+        .thenCompose(result -> syncStore(target.workClass()));
+  }
+
+  /** Returns the metadata that {@code owner} has of a prefix of {@code keys}. */
+  public CompletableFuture<List<KeyState>> lookUpHints(
+      NodeId owner, int partitionIndex, List<Key> keys) {
+    return keys.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : lookUpKeys(owner, partitionIndex, keys).thenApply(PullProtocol.LookupResponse::keyStates);
+  }
+
+  CompletableFuture<PullProtocol.LookupResponse> lookUpKeys(
+      NodeId owner, int partitionIndex, List<Key> keys) {
+    return getPuller(WorkClass.HANDOFF)
+        .getSource(owner)
+        .lookUpKeys(partitionIndex, WorkClass.HANDOFF, keys);
+  }
+
+  /** Durably merges {@code deltas}, which have their values, as if fetched from {@code holder}. */
+  CompletableFuture<Void> applyEntries(NodeId holder, int partitionIndex, List<KeyEntry> deltas) {
+    Puller puller = getPuller(WorkClass.HANDOFF);
+    return puller.fetcher.applyEntries(
+        new EntryFetcher.Target(puller.getSource(holder), partitionIndex, WorkClass.HANDOFF),
+        deltas);
+  }
+
+  /**
+   * Fetches what is missing from those of the source's sorted {@code buckets} that still differ.
+   * Unlike {@link #syncFrom}, it can miss a key that the source overwrites meanwhile, and it fails
+   * while the store refuses repaired keys.
+   *
+   * @param observer receives each listed entry with the local state before the fetch
+   */
+  public CompletableFuture<PullResult> pullBuckets(
+      int partitionIndex,
+      NodeId source,
+      PullOptions options,
+      List<BucketDigest> buckets,
+      BiConsumer<KeyEntry, KeyState> observer) {
+    return addGoal(
+        partitionIndex,
+        new PullGoal(
+            source,
+            Scope.SOME_BUCKETS,
+            options,
+            session ->
+                new PullTask(session, recoveryPuller.fetcher).pullBuckets(buckets, observer)));
+  }
+
+  /** See {@link PartitionRepair#isRecovering}. */
+  public boolean isRecovering(int partitionIndex) {
+    PartitionRepair repair = repairs.get(partitionIndex);
+    return repair != null && repair.isRecovering();
+  }
+
+  /** As {@link #isRecovering}, but false if a pull of any partition was interrupted recently. */
+  public boolean isRecoveringWithoutFailures(int partitionIndex) {
+    return isRecovering(partitionIndex) && !hasRecentInterruption();
+  }
+
+  public boolean hasRecentInterruption() {
+    return context.loop().getNanos() - interruptionExpiryNanos < 0;
+  }
+
+  private void recordInterruption() {
+    interruptionExpiryNanos = context.loop().getNanos() + INTERRUPTION_EXPIRY_NANOS;
+  }
+
+  /**
+   * Returns a check for each partition. It fails unless this node holds, or has replaced, every
+   * write that the replica {@code source} held when the comparison began. It repairs nothing.
+   */
+  public Map<Integer, CompletableFuture<Void>> verifyAgainst(
+      NodeId source, List<Integer> partitionIndexes) {
+    Map<Integer, CompletableFuture<Void>> checks = new TreeMap<>();
+    Queue<CompletableFuture<?>> listings =
+        new ArrayDeque<>(
+            Collections.nCopies(PARALLEL_VERIFY_COUNT, CompletableFuture.completedFuture(null)));
+    for (int partitionIndex : partitionIndexes) {
+      var run = new VerifyTask(createRoutineSession(partitionIndex, source), routinePuller.fetcher);
+      CompletableFuture<Void> listing =
+          listings.remove().thenComposeAsync(previous -> run.listSuspects(), context.loop());
+      listings.add(listing.exceptionally(failure -> null));
+      checks.put(partitionIndex, listing.thenCompose(result -> run.recheckSuspects()));
+    }
+    return checks;
+  }
+
+  /** Makes {@code replica} fetch what it lacks of this node's copy, whatever its age. */
+  CompletableFuture<Void> offerCopy(int partitionIndex, NodeId replica) {
+    PullSession session = createRoutineSession(partitionIndex, replica);
+    return session
+        .describeSource(ScanRange.Dimension.KEY_HASH)
+        .thenCompose(description -> session.scanLocalLeaves(description, session::offerEntries));
+  }
+
+  private PullSession createRoutineSession(int partitionIndex, NodeId peer) {
+    return new PullSession(
+        context,
+        routinePuller.getSource(peer),
+        partitionIndex,
+        PullOptions.of(WorkClass.COMPARISON));
+  }
+
+  private CompletableFuture<PullResult> addGoal(int partitionIndex, PullGoal goal) {
+    return repairs
+        .computeIfAbsent(
+            partitionIndex, index -> new PartitionRepair(context, index, this::recordInterruption))
+        .addGoal(
+            goal,
+            getPuller(goal.options().workClass()).getSource(goal.source()),
+            slots.computeIfAbsent(
+                new SlotKey(goal.source(), goal.getPriority()),
+                key -> new SourceSlots(context.loop(), () -> getSlotCount(key.priority()))));
+  }
+
+  /** A node that has just started lacks CPU time, so its other pulls would delay the quorums. */
+  private int getSlotCount(int priority) {
+    if (priority == PullGoal.QUORUM_PRIORITY) {
+      return QUORUM_SLOT_COUNT;
+    }
+    boolean isQuorumBlocked =
+        slots.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey().priority() == PullGoal.QUORUM_PRIORITY
+                        && entry.getValue().hasGrantedSlot());
+    return isQuorumBlocked ? 1 : SLOT_COUNT;
+  }
+
+  /**
+   * Callers share a sync that has not started, so that offers do not fill the scheduler's slots.
+   */
+  private CompletableFuture<Void> syncStore(WorkClass workClass) {
+    CompletableFuture<Void> queued = queuedSyncs.get(workClass);
+    if (queued == null) {
+      queued =
+          context
+              .scheduler()
+              .submit(
+                  workClass,
+                  0,
+                  () -> {
+                    queuedSyncs.remove(workClass);
+                    return context.store().sync();
+                  });
+      queuedSyncs.put(workClass, queued);
+    }
+    return queued;
+  }
+
+  private Puller getPuller(WorkClass workClass) {
+    if (workClass == WorkClass.WATERMARK) {
+      return watermarkPuller;
+    }
+    return workClass.isRecovery() ? recoveryPuller : routinePuller;
+  }
+}

@@ -1,0 +1,304 @@
+package dev.weir.core.replication.pull;
+
+import dev.weir.core.replication.hint.HintOffer;
+import dev.weir.core.replication.pull.PullProtocol.DescribeRequest;
+import dev.weir.core.replication.pull.PullProtocol.Description;
+import dev.weir.core.replication.pull.PullProtocol.FinishRequest;
+import dev.weir.core.replication.pull.PullProtocol.FinishResponse;
+import dev.weir.core.replication.pull.PullProtocol.OverwriteMark;
+import dev.weir.core.replication.pull.PullProtocol.ScanRequest;
+import dev.weir.core.replication.pull.PullProtocol.SourceState;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.tree.HashTree;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps that all comparisons of one partition with one source share. Each step fails once the
+ * session is void: cancelled, or either copy has been reset, or the source's placement has changed.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class PullSession {
+  /** Processes one page of entries. */
+  interface PageHandler extends Function<List<KeyEntry>, CompletableFuture<Void>> {}
+
+  private interface PageReader
+      extends BiFunction<ScanRange, byte @Nullable [], CompletableFuture<ScanPage>> {}
+
+  final RepairContext context;
+  final EntryFetcher.Target target;
+  final PullOptions options;
+  final int partitionIndex;
+  final long startNanos;
+
+  private final long localGeneration;
+  private @Nullable SourceState firstSourceState;
+  private long scannedKeyCount;
+  private long expectedKeyCount;
+  private long lastProgressNanos;
+  private long lastPageDurationNanos;
+  private boolean isCancelled;
+  private boolean isSuspended;
+
+  /** Pages that start when the session resumes. */
+  private final List<CompletableFuture<Void>> suspendedPages = new ArrayList<>();
+
+  PullSession(RepairContext context, SourceClient source, int partitionIndex, PullOptions options) {
+    this.context = context;
+    this.target =
+        new EntryFetcher.Target(source, partitionIndex, options.workClass(), options.isCancelled());
+    this.options = options;
+    this.partitionIndex = partitionIndex;
+    this.localGeneration = context.partitions().getGeneration(partitionIndex);
+    this.startNanos = context.loop().getNanos();
+    this.lastProgressNanos = startNanos;
+  }
+
+  /** Returns the duration of the latest page, or of the wait for the next one if that is longer. */
+  long getLatencyNanos() {
+    return suspendedPages.isEmpty()
+        ? Math.max(lastPageDurationNanos, context.loop().getNanos() - lastProgressNanos)
+        : lastPageDurationNanos;
+  }
+
+  /** Estimates the keys that the running listing has yet to pass. */
+  long getRemainingKeyCount() {
+    return expectedKeyCount - scannedKeyCount;
+  }
+
+  /** Lets the pages in flight finish, and starts no other until {@link #resume}. */
+  void suspend() {
+    isSuspended = true;
+  }
+
+  void resume() {
+    isSuspended = false;
+    for (CompletableFuture<Void> page : suspendedPages) {
+      lastProgressNanos = context.loop().getNanos();
+      context.loop().execute(() -> page.complete(null));
+    }
+    suspendedPages.clear();
+  }
+
+  void cancel() {
+    isCancelled = true;
+    resume();
+  }
+
+  /** Runs the requests for one page of keys once the session is not suspended, and times them. */
+  <T> CompletableFuture<T> runPage(Supplier<CompletableFuture<T>> page) {
+    var admission = new CompletableFuture<Void>();
+    if (isSuspended) {
+      suspendedPages.add(admission);
+    } else {
+      admission.complete(null);
+    }
+    return admission.thenCompose(
+        admitted -> {
+          checkLocalState();
+          long startNanos = context.loop().getNanos();
+          return page.get()
+              .whenComplete(
+                  (result, failure) -> {
+                    lastProgressNanos = context.loop().getNanos();
+                    lastPageDurationNanos = lastProgressNanos - startNanos;
+                  });
+        });
+  }
+
+  /** Returns the source's complete time in its first answer, or 0 before that. */
+  long getSourceCompleteTimeMs() {
+    return firstSourceState == null ? 0 : firstSourceState.completeTimeMs();
+  }
+
+  long getLocalWatermarkMs() {
+    return context.store().getWatermarkMs(partitionIndex);
+  }
+
+  CompletableFuture<Description> describeSource(ScanRange.Dimension dimension) {
+    checkLocalState();
+    var request =
+        new DescribeRequest(
+            partitionIndex,
+            options.workClass(),
+            options.minPlacementEpoch(),
+            dimension,
+            getLocalWatermarkMs());
+    return target
+        .source()
+        .callMethod(PullProtocol.DESCRIBE, request)
+        .thenApply(
+            description -> {
+              checkSourceState(description.state());
+              return description;
+            });
+  }
+
+  /** Confirms that the source was intact throughout the requests so far. */
+  CompletableFuture<FinishResponse> finishPass(@Nullable OverwriteMark mark) {
+    return target
+        .source()
+        .callMethod(PullProtocol.FINISH, new FinishRequest(partitionIndex, mark))
+        .thenApply(
+            response -> {
+              checkSourceState(response.state());
+              return response;
+            });
+  }
+
+  /** Bypasses the scheduler, because each overwrite meanwhile would look like a difference. */
+  <T> CompletableFuture<T> readLocalTree(Function<HashTree, T> reader) {
+    return context.store().readTree(partitionIndex, reader);
+  }
+
+  <T> CompletableFuture<T> submitStep(long costBytes, Supplier<CompletableFuture<T>> step) {
+    return context.scheduler().submit(options.workClass(), costBytes, step);
+  }
+
+  /** Lists the source's keys in the leaves that differ. Overwrites cannot hide a key from it. */
+  CompletableFuture<Void> scanSourceByLeaves(Description description, PageHandler handler) {
+    return findSourceRanges(description).thenCompose(ranges -> scanSource(ranges, handler));
+  }
+
+  /** Returns the ranges that {@link #scanSourceByLeaves} lists. */
+  CompletableFuture<List<ScanRange>> findSourceRanges(Description description) {
+    return readLocalTree(HashTree::copyLeaves)
+        .thenApply(
+            leaves -> ScanRange.coverLeaves(description.leaves(), leaves, description.keyCount()));
+  }
+
+  CompletableFuture<Void> pullRanges(
+      List<ScanRange> ranges, PagePuller puller, Set<Long> skippedRunIds) {
+    return scanRanges(
+            ranges,
+            (range, cursor) -> puller.pullPage(range, cursor, skippedRunIds),
+            entries -> CompletableFuture.completedFuture(null))
+        .thenRun(puller::finishPull);
+  }
+
+  private CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
+    return scanRanges(
+        ranges,
+        (range, cursor) ->
+            target
+                .source()
+                .scanPage(
+                    new ScanRequest(
+                        partitionIndex, options.workClass(), range, cursor, 0, 0, Set.of())),
+        handler);
+  }
+
+  /** Lists the local keys in the leaves that differ from the source's. */
+  CompletableFuture<Void> scanLocalLeaves(Description description, PageHandler handler) {
+    return readLocalTree(HashTree::copyLeaves)
+        .thenApply(
+            leaves -> ScanRange.coverLeaves(leaves, description.leaves(), description.keyCount()))
+        .thenCompose(ranges -> scanRanges(ranges, this::readLocalPage, handler));
+  }
+
+  private CompletableFuture<ScanPage> readLocalPage(ScanRange range, byte @Nullable [] cursor) {
+    return submitStep(
+        range.computePageCostBytes(cursor),
+        () -> range.scanPage(context.store(), partitionIndex, cursor, Set.of()));
+  }
+
+  /** Completes when the source durably holds, or has replaced, {@code entries}. */
+  CompletableFuture<Void> offerEntries(List<KeyEntry> entries) {
+    return target
+        .source()
+        .callMethod(
+            HintOffer.METHOD, new HintOffer(partitionIndex, entries, HintOffer.Deferral.NEVER))
+        .thenAccept(
+            epoch -> {
+              if (epoch != context.getPlacement(partitionIndex).epoch()) {
+                throw createFailure("the source is at placementEpoch=" + epoch);
+              }
+            });
+  }
+
+  void checkSourceState(SourceState state) {
+    checkLocalState();
+    if (firstSourceState == null) {
+      firstSourceState = state;
+    } else if (state.generation() != firstSourceState.generation()) {
+      throw createFailure("the source restarted or lost data");
+    } else if (state.placementEpoch() != firstSourceState.placementEpoch()) {
+      throw createFailure("the source moved to placementEpoch=" + state.placementEpoch());
+    }
+  }
+
+  void checkLocalState() {
+    if (isCancelled || options.isCancelled().getAsBoolean()) {
+      throw createFailure("it was cancelled");
+    }
+    if (context.partitions().getGeneration(partitionIndex) != localGeneration) {
+      throw createFailure("this node lost data or ownership");
+    }
+  }
+
+  OperationException createFailure(String reason) {
+    return new OperationException(
+        "sync of partitionIndex=%d from node %s stopped: %s"
+            .formatted(partitionIndex, target.source().getSourceId(), reason));
+  }
+
+  private CompletableFuture<Void> scanRanges(
+      List<ScanRange> ranges, PageReader reader, PageHandler handler) {
+    expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
+    var unreadable = new UnreadableBlocks();
+    return Futures.forEachItem(
+            context.loop(),
+            ranges,
+            ScanRange.PARALLEL_RANGE_COUNT,
+            range -> unreadable.deferFailure(scanRange(range, reader, handler, unreadable)))
+        .thenRun(unreadable::checkComplete);
+  }
+
+  private CompletableFuture<Void> scanRange(
+      ScanRange range, PageReader reader, PageHandler handler, UnreadableBlocks unreadable) {
+    var position =
+        new Object() {
+          byte @Nullable [] cursor;
+        };
+    return Futures.repeatUntilDone(
+        context.loop(),
+        () ->
+            runPage(
+                () ->
+                    reader
+                        .apply(range, position.cursor)
+                        .thenCompose(
+                            page -> {
+                              checkLocalState();
+                              position.cursor = page.nextCursor();
+                              unreadable.recordError(page.readError());
+                              return handler
+                                  .apply(page.entries())
+                                  .thenRun(() -> recordProgress(page.entries().size()));
+                            })
+                        .thenApply(result -> position.cursor == null)));
+  }
+
+  /** Counts the keys of {@code ranges} as remaining while {@code pull} runs. */
+  <T> CompletableFuture<T> trackProgress(
+      List<ScanRange> ranges, Supplier<CompletableFuture<T>> pull) {
+    expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
+    return pull.get().whenComplete((result, failure) -> expectedKeyCount = scannedKeyCount);
+  }
+
+  void recordProgress(int keyCount) {
+    scannedKeyCount += keyCount;
+    context.counters().keysScanned += keyCount;
+    options.progressListener().accept(new PullProgress(scannedKeyCount, expectedKeyCount));
+  }
+}

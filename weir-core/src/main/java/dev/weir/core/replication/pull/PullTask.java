@@ -1,0 +1,405 @@
+package dev.weir.core.replication.pull;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.hint.HintOffer;
+import dev.weir.core.replication.pull.PullProtocol.Description;
+import dev.weir.core.replication.pull.PullProtocol.FinishResponse;
+import dev.weir.core.replication.pull.PullProtocol.SourceState;
+import dev.weir.core.replication.pull.ScanRange.Dimension;
+import dev.weir.core.replication.scheduler.WorkClass;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.tree.BucketDifference;
+import dev.weir.core.store.tree.BucketDigest;
+import dev.weir.core.store.tree.HashTree;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.Version;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/**
+ * The pull for one {@link PullGoal}.
+ *
+ * <p>A pass by write time lists the buckets that differ, and then the keys that the source
+ * overwrote meanwhile, which may have moved out of those buckets. If the source's overwrite log has
+ * overflowed, a further and shorter pass follows. The last resort is a pass by key hash, which
+ * always ends. A copy that is not complete to the source's watermark needs such a pass, because the
+ * source keeps no time index below its watermark.
+ */
+final class PullTask {
+  private static final int MAX_TIME_PASS_COUNT = 4;
+
+  private static final int MAX_VERSIONS_PER_KEY = 4;
+
+  private final PullSession session;
+  private final EntryFetcher fetcher;
+  private final RepairContext context;
+  private final int partitionIndex;
+  private final Set<Key> corrections = new LinkedHashSet<>();
+
+  PullTask(PullSession session, EntryFetcher fetcher) {
+    this.session = session;
+    this.fetcher = fetcher;
+    this.context = session.context;
+    this.partitionIndex = session.partitionIndex;
+  }
+
+  CompletableFuture<PullResult> runSync() {
+    return session
+        .describeSource(Dimension.WRITE_TIME)
+        .thenCompose(
+            description -> {
+              SourceState source = description.state();
+              if (description.keyCount() > 2 * context.store().getKeyCount(partitionIndex)) {
+                context
+                    .store()
+                    .prepareFill(partitionIndex, description.keyCount(), source.watermarkMs());
+              }
+              return checkForOldWrites(source)
+                  .thenCompose(result -> runPasses(description))
+                  .thenCompose(result -> offerCorrections())
+                  .thenCompose(result -> syncStore(description))
+                  .thenApply(
+                      result -> {
+                        session.checkLocalState();
+
+                        context
+                            .partitions()
+                            .raiseCompleteTime(partitionIndex, source.completeTimeMs());
+                        context
+                            .partitions()
+                            .raisePurgeTime(partitionIndex, description.purgeTimeMs());
+                        context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
+                        return createResult(source);
+                      });
+            });
+  }
+
+  /**
+   * See {@link PartitionPuller#pullBuckets}. Fresh digests exclude what other pulls have fetched.
+   */
+  CompletableFuture<PullResult> pullBuckets(
+      List<BucketDigest> buckets, BiConsumer<KeyEntry, KeyState> observer) {
+    if (fetcher.isBackingOff() && !fetcher.refusedListings.isDue(session.target)) {
+      fetcher.checkStoreAccepts();
+    }
+    return session
+        .describeSource(Dimension.WRITE_TIME)
+        .thenCompose(
+            description -> {
+              List<BucketDigest> current =
+                  description.buckets().stream()
+                      .filter(
+                          bucket ->
+                              Collections.binarySearch(buckets, bucket, PullTask::compareRanges)
+                                  >= 0)
+                      .toList();
+              return session
+                  .readLocalTree(tree -> tree.findDifferences(current))
+                  .thenCompose(
+                      differences ->
+                          pullDifferences(differences, session.getLocalWatermarkMs(), observer))
+                  .thenCompose(
+                      result ->
+                          session.finishPass(
+                              description.buckets().isEmpty() ? null : description.mark()))
+                  .thenApply(response -> createResult(description.state()));
+            });
+  }
+
+  /** Returns 0 if the time ranges overlap. */
+  private static int compareRanges(BucketDigest first, BucketDigest second) {
+    return first.startMs() < second.endMs() && second.startMs() < first.endMs()
+        ? 0
+        : Long.compare(first.startMs(), second.startMs());
+  }
+
+  private PullResult createResult(SourceState source) {
+    return new PullResult(
+        source.caughtUp(), source.copyLost(), source.placementEpoch(), session.startNanos);
+  }
+
+  /** Runs before the passes, so that a new copy does not offer what it has just fetched. */
+  private CompletableFuture<Void> checkForOldWrites(SourceState source) {
+    if (!isBehindWatermark(source)
+        && !context
+            .partitions()
+            .mayPredate(
+                partitionIndex, session.target.source().getSourceId(), source.completeTimeMs())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return session
+        .readLocalTree(HashTree::getOldestTimeMs)
+        .thenAccept(
+            oldestMs -> {
+              if (oldestMs < source.completeTimeMs()) {
+                context
+                    .partitions()
+                    .requestBackfill(partitionIndex, session.target.source().getSourceId());
+              }
+            });
+  }
+
+  /**
+   * A write in flight makes its leaf differ, and that leaf holds the whole history of a hash tag.
+   * So leaves are compared only for a difference that a pass by write time does not reach.
+   */
+  private CompletableFuture<Void> runPasses(Description description) {
+    if (session.options.scope() == PullGoal.Scope.ALL_KEYS) {
+      var range = new ScanRange(Dimension.KEY_HASH, 0, -1, description.keyCount());
+      return session
+          .pullRanges(List.of(range), createPuller(), Set.of())
+          .thenCompose(result -> session.finishPass(null))
+          .thenApply(response -> null);
+    }
+    if (session.options.scope() != PullGoal.Scope.LEAVES) {
+      return runTimePass(description, 1);
+    }
+    long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
+    return session
+        .readLocalTree(tree -> tree.computeDigestBefore(fromMs))
+        .thenCompose(
+            digest ->
+                digest == description.oldDigest() ? runTimePass(description, 1) : runHashPass());
+  }
+
+  private CompletableFuture<Void> runTimePass(Description description, int passNumber) {
+    if (isBehindWatermark(description.state())) {
+      return runHashPass();
+    }
+    if (description.buckets().isEmpty()) {
+      return session.finishPass(null).thenApply(response -> null);
+    }
+    long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
+    return session
+        .readLocalTree(tree -> tree.findDifferences(description.buckets()))
+        .thenApply(this::dropOverwriteDifferences)
+        .thenCompose(
+            differences ->
+                hasManyVersionsPerKey(differences, description.keyCount())
+                    ? runHashPass()
+                    : pullBuckets(description, differences, fromMs, passNumber));
+  }
+
+  /** A pass by time lists a key for each period with a version, and one by leaves lists it once. */
+  private static boolean hasManyVersionsPerKey(List<BucketDifference> differences, long keyCount) {
+    return differences.stream().mapToLong(difference -> difference.remote().versionCount()).sum()
+        > Math.max(ScanRange.MAX_PAGE_KEY_COUNT, MAX_VERSIONS_PER_KEY * keyCount);
+  }
+
+  private CompletableFuture<Void> pullBuckets(
+      Description description, List<BucketDifference> differences, long fromMs, int passNumber) {
+    return pullDifferences(differences, fromMs, this::recordCorrection)
+        .thenCompose(result -> session.finishPass(description.mark()))
+        .thenApply(
+            response ->
+                differences.isEmpty() ? new FinishResponse(response.state(), List.of()) : response)
+        .thenCompose(
+            response -> {
+              List<Key> overwrittenKeys = response.overwrittenKeys();
+              if (overwrittenKeys != null && !isBehindWatermark(response.state())) {
+                return fetchOverwrittenKeys(overwrittenKeys);
+              }
+              return passNumber == MAX_TIME_PASS_COUNT && !isBehindWatermark(response.state())
+                  ? runHashPass()
+                  : session
+                      .describeSource(Dimension.WRITE_TIME)
+                      .thenCompose(next -> runTimePass(next, passNumber + 1));
+            });
+  }
+
+  /**
+   * Equal additions prove that this node once held each state of the source's bucket. It still
+   * holds it or a successor, unless it has lost or handed off data of the partition. A full repair
+   * relies on no such history.
+   */
+  private List<BucketDifference> dropOverwriteDifferences(List<BucketDifference> differences) {
+    return context.partitions().mayHaveDroppedKeys(partitionIndex)
+            || session.options.scope() == PullGoal.Scope.LEAVES
+        ? differences
+        : differences.stream().filter(difference -> !difference.hasEqualAdditions()).toList();
+  }
+
+  private CompletableFuture<Void> fetchOverwrittenKeys(List<Key> keys) {
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return Futures.forEachItem(
+            context.loop(),
+            EntryFetcher.splitIntoPages(keys),
+            2,
+            page -> session.runPage(() -> fetchKeys(page)))
+        .thenCompose(result -> session.finishPass(null))
+        .thenApply(response -> null);
+  }
+
+  private CompletableFuture<Void> fetchKeys(List<Key> keys) {
+    return session
+        .target
+        .source()
+        .lookUpKeys(partitionIndex, session.options.workClass(), keys)
+        .thenCompose(
+            response -> {
+              session.checkSourceState(response.state());
+              List<KeyEntry> entries = KeyEntry.listEntries(keys, response.keyStates());
+              List<Key> remaining = keys.subList(entries.size(), keys.size());
+              return fetchMissing(entries)
+                  .thenCompose(
+                      fetched ->
+                          remaining.isEmpty()
+                              ? CompletableFuture.completedFuture(null)
+                              : fetchKeys(remaining));
+            });
+  }
+
+  private CompletableFuture<Void> runHashPass() {
+    return session
+        .describeSource(Dimension.KEY_HASH)
+        .thenCompose(this::pullLeaves)
+        .thenCompose(result -> session.finishPass(null))
+        .thenApply(response -> null);
+  }
+
+  private CompletableFuture<Void> pullLeaves(Description description) {
+    long missingKeyCount = description.keyCount() - context.store().getKeyCount(partitionIndex);
+    return session
+        .findSourceRanges(description)
+        .thenCompose(
+            ranges ->
+                pullRanges(
+                    ranges,
+                    missingKeyCount,
+                    () -> session.findSourceRanges(description),
+                    this::recordCorrection));
+  }
+
+  private CompletableFuture<Void> pullDifferences(
+      List<BucketDifference> differences, long fromMs, BiConsumer<KeyEntry, KeyState> observer) {
+    List<BucketDigest> buckets = differences.stream().map(BucketDifference::remote).toList();
+    return pullRanges(
+        ScanRange.coverBuckets(differences, fromMs),
+        differences.stream().mapToLong(RunPuller::countMissingVersions).sum(),
+        () ->
+            session.readLocalTree(
+                tree -> ScanRange.coverBuckets(tree.findDifferences(buckets), fromMs)),
+        observer);
+  }
+
+  /**
+   * Pulls whole runs if that pays, and then lists what {@code comparison} finds still different.
+   */
+  private CompletableFuture<Void> pullRanges(
+      List<ScanRange> ranges,
+      long missingKeyCount,
+      Supplier<CompletableFuture<List<ScanRange>>> comparison,
+      BiConsumer<KeyEntry, KeyState> observer) {
+    var puller = new PagePuller(session, fetcher, observer);
+    if (missingKeyCount < RunPuller.MIN_MISSING_KEY_COUNT || !context.node().features().isOpen()) {
+      return session.pullRanges(ranges, puller, Set.of());
+    }
+    return new RunPuller(session, fetcher, ranges, observer)
+        .pullRuns()
+        .thenCompose(
+            runIds ->
+                runIds.isEmpty()
+                    ? session.pullRanges(ranges, puller, runIds)
+                    : comparison
+                        .get()
+                        .thenCompose(remaining -> session.pullRanges(remaining, puller, runIds)));
+  }
+
+  /** A state that compared equal may not have been durable yet. */
+  private CompletableFuture<Void> syncStore(Description description) {
+    return description.keyCount() == 0 && description.buckets().isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : session.submitStep(0, context.store()::sync);
+  }
+
+  private boolean isBehindWatermark(SourceState source) {
+    return context.partitions().getCompleteTimeMs(partitionIndex) < source.watermarkMs();
+  }
+
+  /**
+   * Records the keys that the source must get before this sync ends. If a marker of this copy is
+   * late for the source, only the source can preserve the values that it covers.
+   */
+  private void recordCorrection(KeyEntry entry, KeyState local) {
+    if (LateMarkers.coversValue(
+        entry.state(), session.getSourceCompleteTimeMs(), /* nowMs= */ 0, local)) {
+      corrections.add(entry.key());
+    } else {
+      recordMissingMarker(entry, local);
+    }
+  }
+
+  /**
+   * Records a value that only a marker without a recent version replaces. The source finds no such
+   * marker by time, so it must get it before the watermark passes the value.
+   */
+  private void recordMissingMarker(KeyEntry entry, KeyState local) {
+    if (session.options.workClass() != WorkClass.WATERMARK) {
+      return;
+    }
+    for (Version version : entry.state().versions()) {
+      if (version.kind() == Version.Kind.VALUE
+          && version.timestampMs() >= session.getLocalWatermarkMs()
+          && local.findVersion(version.dot()) == null
+          && local.vector().covers(version)
+          && local.versions().stream().allMatch(it -> it.timestampMs() < version.horizonMs())) {
+        corrections.add(entry.key());
+        return;
+      }
+    }
+  }
+
+  private CompletableFuture<Void> offerCorrections() {
+    return corrections.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : Futures.repeatUntilDone(
+            context.loop(),
+            () -> {
+              List<Key> keys = corrections.stream().limit(ScanRange.MAX_PAGE_KEY_COUNT).toList();
+              return session
+                  .submitStep(
+                      keys.size() * PullProtocol.METADATA_COST_BYTES,
+                      () -> context.store().readMetadata(partitionIndex, keys))
+                  .thenCompose(
+                      states -> {
+                        keys.subList(0, states.size()).forEach(corrections::remove);
+                        return offerEntries(KeyEntry.listEntries(keys, states));
+                      })
+                  .thenApply(offered -> corrections.isEmpty());
+            });
+  }
+
+  private CompletableFuture<Void> offerEntries(List<KeyEntry> page) {
+    NodeId sourceId = session.target.source().getSourceId();
+    return session
+        .target
+        .source()
+        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, page, HintOffer.Deferral.NEVER))
+        .thenAccept(
+            epoch -> {
+              if (epoch < 0) {
+                throw new OperationException(
+                    "node %s does not own partitionIndex=%d".formatted(sourceId, partitionIndex));
+              }
+            });
+  }
+
+  private PagePuller createPuller() {
+    return new PagePuller(session, fetcher, this::recordCorrection);
+  }
+
+  private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {
+    return fetcher.fetchMissing(session.target, entries, this::recordCorrection);
+  }
+}

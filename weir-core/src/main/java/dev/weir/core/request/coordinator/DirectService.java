@@ -1,0 +1,195 @@
+package dev.weir.core.request.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.request.replica.Replica;
+import dev.weir.core.request.replica.ReplicaAckIssuer;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.WriteTime;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.direct.ClockSample;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectRole;
+import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.Recipients;
+
+/**
+ * Serves the requests that a client sends to each replica itself. A refusal makes the client use
+ * the other replicas or a coordinator, so nothing here waits or retries
+ * (journal/direct-requests.md).
+ *
+ * <p>Invariant: no time from a client advances this node's stamp clock or horizon.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class DirectService {
+  /** How far a write's times may be from this node's. It includes the wait in queues. */
+  public static final long MAX_TIME_ERROR_MS = 500;
+
+  final Coordinator coordinator;
+  final Replica replica;
+  final ReplicaAckIssuer votes;
+
+  /** Separate from the coordinator's, whose requests must not wait for this node's disk. */
+  final Admission writeAdmission;
+
+  final Admission readAdmission;
+
+  private final NodeContext context;
+  private final long requestTimeoutNanos;
+  private final long timeoutNanos;
+  private final long selfHash;
+
+  public DirectService(Coordinator coordinator, Replica replica) {
+    this.coordinator = coordinator;
+    this.replica = replica;
+    context = coordinator.dispatcher.context;
+    selfHash = ReplicaAckIssuer.hashNode(context.self());
+    votes = new ReplicaAckIssuer(context, coordinator.dispatcher.topology, replica);
+    int maxCount = context.settings().get(Coordinator.MAX_REQUEST_COUNT);
+    long maxBytes = context.settings().get(Coordinator.MAX_WRITE_BYTES);
+    writeAdmission = new Admission("direct writes", maxCount, maxBytes);
+    readAdmission = new Admission("direct reads", maxCount, Long.MAX_VALUE);
+    requestTimeoutNanos = MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS));
+    // Outlasts a pause under load, and leaves half of the client's time to a coordinator.
+    timeoutNanos = requestTimeoutNanos * 2 / 3;
+  }
+
+  /**
+   * A client sends direct requests only to the nodes that have recently given it a sample, and a
+   * write gets the least of their horizons. That of a node without a view does not follow its stamp
+   * clock, so an ended marker would cover the write.
+   */
+  public void sampleClock(ResultCallback<ClockSample> callback) {
+    try {
+      checkClocks();
+      if (coordinator.dispatcher.topology.getView() == null) {
+        throw createRefusal("it has no cluster view");
+      }
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return;
+    }
+    WriteTime now = context.stamps().getWriteTime();
+    var time = new DirectTime(now.stampMs(), now.horizonMs(), now.wallMs());
+    callback.onSuccess(new ClockSample(selfHash, time, isCooledDown()));
+  }
+
+  /** Stores a write that has a writer and no context. Gives its vote or receipt once durable. */
+  public void write(
+      WriteRequest request,
+      DirectTime time,
+      Recipients recipients,
+      long receivedNanos,
+      ResultCallback<Long> callback) {
+    boolean isFallback = recipients.fallbackHash() == selfHash;
+    int replicaCount = recipients.replicaHashes().length;
+    WriteOutcome outcome =
+        replicaCount < Placement.QUORUM_SIZE ? WriteOutcome.HINTED : WriteOutcome.OK;
+    ResultCallback<Long> metered =
+        isFallback || replicaCount == 0
+            ? callback
+            : coordinator.writeMetrics.wrapDirectCallback(callback, receivedNanos, outcome);
+    Operation.Start<Long> start;
+    KeyState delta;
+    try {
+      start = admitRequest(request.key(), writeAdmission, receivedNanos, metered);
+      if (isCooledDown()) {
+        throw createRefusal("its disk is slow");
+      }
+      DeltaFactory.validateRequest(request);
+      ClusterView view = start.view();
+      Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
+      delta =
+          coordinator.deltaFactory.createDirectDelta(
+              request, acceptTime(time), placement.replicas(), recipients.fallbackHash());
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return;
+    }
+    var write = new DirectWrite(this, start, delta, recipients.fallbackHash());
+    if (isFallback) {
+      write.startAsFallback(delta, /* isSpare= */ outcome == WriteOutcome.OK);
+    } else {
+      write.startAsReplica(delta, recipients.replicaHashes());
+    }
+  }
+
+  public void read(
+      Key key,
+      DirectRole role,
+      long receivedNanos,
+      ResultCallback<DirectReply<ReadResult>> callback) {
+    ResultCallback<DirectReply<ReadResult>> metered =
+        role == DirectRole.PRIMARY
+            ? coordinator.readMetrics.wrapDirectCallback(callback, receivedNanos, ReadSource.QUORUM)
+            : callback;
+    Operation.Start<DirectReply<ReadResult>> start;
+    try {
+      start = admitRequest(key, readAdmission, receivedNanos, metered);
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return;
+    }
+    new DirectRead(this, start, role).start();
+  }
+
+  public int getInFlightCount() {
+    return writeAdmission.getActiveCount() + readAdmission.getActiveCount();
+  }
+
+  private boolean isCooledDown() {
+    return !coordinator.dispatcher.health.isUsable(context.selfId());
+  }
+
+  private <T> Operation.Start<T> admitRequest(
+      Key key, Admission admission, long receivedNanos, ResultCallback<T> callback) {
+    ClusterView view = coordinator.getServingView(key);
+    checkClocks();
+    admission.checkCapacity();
+    long nowNanos = context.loop().getNanos();
+    if (nowNanos - receivedNanos >= timeoutNanos) {
+      throw createRefusal("it waited too long to start");
+    }
+    long remainingNanos = Math.min(timeoutNanos, receivedNanos + requestTimeoutNanos - nowNanos);
+    return new Operation.Start<>(
+        key, view, nowNanos, nowNanos + remainingNanos, /* needsMargin= */ false, callback);
+  }
+
+  /** An old disk that has heard from no peer would both give and accept a stamp that is too low. */
+  private void checkClocks() {
+    if (!context.stamps().hasHeardFromPeer() || !context.clock().isConfirmed()) {
+      throw createRefusal("no peer has confirmed its clocks");
+    }
+  }
+
+  private WriteTime acceptTime(DirectTime time) {
+    WriteTime now = context.stamps().getWriteTime();
+    boolean isAccepted =
+        time.stampMs() <= now.stampMs()
+            && time.horizonMs() <= now.horizonMs()
+            && isNear(time.stampMs(), now.stampMs())
+            && isNear(time.wallMs(), now.wallMs())
+            && context.stamps().tryAcceptWrite(time.stampMs(), time.horizonMs());
+    if (!isAccepted) {
+      throw createRefusal("the write has " + time + ", and the node has " + now);
+    }
+    return new WriteTime(time.stampMs(), time.horizonMs(), time.wallMs());
+  }
+
+  private static boolean isNear(long timeMs, long ownTimeMs) {
+    return timeMs >= ownTimeMs - MAX_TIME_ERROR_MS && timeMs <= ownTimeMs + MAX_TIME_ERROR_MS;
+  }
+
+  /** {@code OVERLOADED} is the code of a temporary refusal that has stored nothing. */
+  private RefusedException createRefusal(String reason) {
+    return new RefusedException(
+        ErrorCode.OVERLOADED, "node " + context.selfId() + " refuses a direct request: " + reason);
+  }
+}

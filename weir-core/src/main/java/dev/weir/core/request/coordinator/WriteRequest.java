@@ -1,0 +1,68 @@
+package dev.weir.core.request.coordinator;
+
+import dev.weir.core.version.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's put or delete. The coordinator checks the limits, and keeps the arrays.
+ *
+ * @param value null for a delete
+ * @param epoch ignored without a {@code writer}
+ * @param sequence ignored without a {@code writer}
+ * @param context the token of an earlier read
+ * @param ttlSeconds 0 for no expiry
+ * @param hasEarlierCopy whether a node may have stored an earlier attempt, for which a refusal must
+ *     hold too
+ */
+public record WriteRequest(
+    Key key,
+    byte @Nullable [] value,
+    byte @Nullable [] writer,
+    long epoch,
+    long sequence,
+    byte @Nullable [] context,
+    long ttlSeconds,
+    boolean hasEarlierCopy) {
+  /** The error of a write with a writer whose context has seen a write that no quorum holds. */
+  public static final String UNREPLICATED_CONTEXT_MESSAGE =
+      "the context has seen a write that is on no quorum of the replicas; read the key again";
+
+  /** A first attempt. */
+  public WriteRequest(
+      Key key,
+      byte @Nullable [] value,
+      byte @Nullable [] writer,
+      long epoch,
+      long sequence,
+      byte @Nullable [] context,
+      long ttlSeconds) {
+    this(key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ false);
+  }
+
+  /** A first attempt in epoch 0. */
+  public WriteRequest(
+      Key key,
+      byte @Nullable [] value,
+      byte @Nullable [] writer,
+      long sequence,
+      byte @Nullable [] context,
+      long ttlSeconds) {
+    this(key, value, writer, 0, sequence, context, ttlSeconds);
+  }
+
+  public WriteRequest withEarlierCopy() {
+    return new WriteRequest(
+        key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ true);
+  }
+
+  /** Fails {@code callback} and returns false if every coordinator would refuse this request. */
+  public boolean checkLimits(ResultCallback<?> callback) {
+    try {
+      DeltaFactory.validateRequest(this);
+      return true;
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return false;
+    }
+  }
+}

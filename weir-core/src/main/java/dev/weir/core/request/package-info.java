@@ -1,0 +1,5 @@
+/**
+ * Client requests: the coordinator and the replica side of writes, reads, ranges, the change feed
+ * and backups.
+ */
+package dev.weir.core.request;

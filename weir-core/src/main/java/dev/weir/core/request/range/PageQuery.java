@@ -1,0 +1,28 @@
+package dev.weir.core.request.range;
+
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request for one page of keys from consecutive partitions. */
+public sealed interface PageQuery permits RangeQuery, ScanQuery {
+  /** Returns a slot of the partition in which the page starts. */
+  int getStartSlot();
+
+  /** Returns the key of that partition after which the page starts, or null for all its keys. */
+  @Nullable Key getPreviousKey();
+
+  /** Returns a slot of the last partition. */
+  int getLastSlot();
+
+  /** Returns the range to read in each partition. */
+  KeyRange getPartitionRange();
+
+  /** Returns whether {@code key}, with its live {@code siblings}, belongs in the page. */
+  boolean selectsKey(Key key, List<Version> siblings);
+
+  /** At least 1. */
+  int maxKeyCount();
+}

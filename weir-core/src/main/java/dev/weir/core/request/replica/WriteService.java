@@ -1,0 +1,381 @@
+package dev.weir.core.request.replica;
+
+import dev.weir.core.cluster.time.ClockSampler;
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.hint.Handoff;
+import dev.weir.core.replication.scheduler.Scheduler;
+import dev.weir.core.replication.scheduler.WorkClass;
+import dev.weir.core.request.replica.ReplicaProtocol.Write;
+import dev.weir.core.request.replica.ReplicaProtocol.WriteReply;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LateMarkers;
+import dev.weir.core.version.Version;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the writes of a {@link Replica}: for any partition, whatever the coordinator's epoch. In a
+ * partition that this node does not own, a write is a hint.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class WriteService {
+  /** What the reply to a write needs. A stalled disk must not retain its value. */
+  private record WriteHeader(long requestId, int partitionIndex, long holderEpoch) {}
+
+  private static final long MAX_WAITING_BYTES = 16 << 20;
+  private static final long HEAP_BYTES_PER_ENTRY = 256;
+
+  /** Leaves a write time to succeed. Without a response, its value may then expire late. */
+  private static final long AGE_CHECK_TIMEOUT_MS = 250;
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final Replica replica;
+  private final Scheduler scheduler;
+  private final Handoff handoff;
+  private final IntPredicate isCaughtUp;
+  private final RestartCheck restartCheck;
+
+  /** The heap of the writes that wait for a save of the clock or a {@link RestartCheck}. */
+  private long waitingBytes;
+
+  private long writeCount;
+  private long hintWriteCount;
+
+  WriteService(
+      NodeContext context,
+      Topology topology,
+      Replica replica,
+      Scheduler scheduler,
+      Handoff handoff,
+      IntPredicate isCaughtUp,
+      Predicate<NodeId> isUsable) {
+    this.context = context;
+    this.topology = topology;
+    this.replica = replica;
+    this.scheduler = scheduler;
+    this.handoff = handoff;
+    this.isCaughtUp = isCaughtUp;
+    this.restartCheck = new RestartCheck(context, isUsable);
+  }
+
+  void start() {
+    context.messenger().register(ReplicaProtocol.WRITE, this::handleWrite);
+    context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
+    context.rpc().register(ReplicaProtocol.MERGE_MARKER, this::handleMarkerMerge);
+    context.rpc().register(WriteBack.METHOD, this::handleMarkerMerge);
+  }
+
+  long getWriteCount() {
+    return writeCount;
+  }
+
+  long getHintWriteCount() {
+    return hintWriteCount;
+  }
+
+  private void handleWrite(NodeId coordinator, Write write) {
+    long requestId = write.requestId();
+    int partitionIndex = write.partitionIndex();
+    var header = new WriteHeader(requestId, partitionIndex, write.holderEpoch());
+    Placement placement = replica.findPlacement(coordinator, partitionIndex);
+    if (placement == null || (write.isSpare() && isDiskSpaceLow())) {
+      sendWriteReply(coordinator, header, ApplyResult.FAILED, PriorAttemptOutcome.NONE);
+      return;
+    }
+    boolean isOwner = placement.isOwner(context.selfId());
+    Version version = write.delta().versions().get(0);
+    // An old disk or a stopped clock would otherwise both stamp a write too low and accept it.
+    boolean isUnchecked =
+        coordinator.equals(context.selfId())
+            && !context.stamps().tryAcceptOwnStamp(version.timestampMs());
+    if (isUnchecked || replica.isUnrecorded() || (!isOwner && !isEligibleFallback())) {
+      sendWriteReply(coordinator, header, ApplyResult.NOT_ADMITTED, PriorAttemptOutcome.NONE);
+      return;
+    }
+    if (!tryCheckWriteAge(coordinator, version)
+        || !context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
+      var reply =
+          new WriteReply(
+              requestId,
+              ReplicaProtocol.NO_EPOCH,
+              ApplyResult.FAILED,
+              PriorAttemptOutcome.NONE,
+              context.stamps().getState(),
+              /* fenceEpoch= */ 0,
+              /* holders= */ null);
+      context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
+      return;
+    }
+    Key key = write.key();
+    Dot dot = version.dot();
+    trackAndStoreWrite(
+        coordinator,
+        placement,
+        key,
+        write.delta(),
+        write.isSpare(),
+        result -> {
+          if (write.isSpare()) {
+            NodeId holder = write.spareHolder();
+            handoff.recordSpareHolders(
+                partitionIndex, holder == null ? placement.replicas() : List.of(holder));
+          }
+          sendWriteReply(coordinator, header, result, replica.assessCopies(key, dot, result));
+        });
+  }
+
+  /** A connection keeps its order, so the response precedes the restamped write. */
+  private boolean tryCheckWriteAge(NodeId coordinator, Version version) {
+    if (!context.stamps().mayPrecedeResumption(coordinator, version)) {
+      return true;
+    }
+    Futures.handleOutcome(
+        context.loop(),
+        ClockSampler.fetchStampState(context, coordinator, AGE_CHECK_TIMEOUT_MS),
+        state -> context.stamps().recordRoundTrip(coordinator),
+        failure -> context.stamps().recordRoundTrip(coordinator));
+    return false;
+  }
+
+  /** Stores a direct write whose times the stamp clock has accepted. */
+  public void applyWrite(
+      Placement placement,
+      Key key,
+      KeyState delta,
+      boolean isSpare,
+      Consumer<ApplyResult> callback) {
+    trackAndStoreWrite(/* coordinator= */ null, placement, key, delta, isSpare, callback);
+  }
+
+  private void trackAndStoreWrite(
+      @Nullable NodeId coordinator,
+      Placement placement,
+      Key key,
+      KeyState write,
+      boolean isSpare,
+      Consumer<ApplyResult> callback) {
+    KeyState delta = context.stamps().addArrival(write);
+    // Even an unacknowledged copy would pass its lagging stamp on to the write's other copies.
+    CompletableFuture<?> clockSave =
+        context.stamps().trackWrite(coordinator, key, delta.versions().get(0));
+    if (clockSave == null) {
+      checkAndStoreWrite(placement, key, delta, isSpare, callback);
+    } else if (waitingBytes >= MAX_WAITING_BYTES) {
+      context.loop().execute(() -> callback.accept(ApplyResult.FAILED));
+    } else {
+      long heapBytes = estimateHeapBytes(key, delta);
+      waitingBytes += heapBytes;
+      Futures.handleOutcome(
+          context.loop(),
+          clockSave.whenComplete((saved, failure) -> waitingBytes -= heapBytes),
+          saved -> checkAndStoreWrite(placement, key, delta, isSpare, callback),
+          failure -> callback.accept(ApplyResult.FAILED));
+    }
+  }
+
+  private static long estimateHeapBytes(Key key, KeyState delta) {
+    return key.getBytes().length
+        + delta.getValueBytes()
+        + HEAP_BYTES_PER_ENTRY * delta.countMetadataEntries();
+  }
+
+  /** Checks take at most half of the heap for waiting writes, so that they fail no write. */
+  private void checkAndStoreWrite(
+      Placement placement,
+      Key key,
+      KeyState delta,
+      boolean isSpare,
+      Consumer<ApplyResult> callback) {
+    int partitionIndex = placement.partitionIndex();
+    Version version = delta.versions().get(0);
+    if (isSpare
+        || (isCaughtUp.test(partitionIndex) && placement.isReplica(context.selfId()))
+        || !placement.isOwner(context.selfId())
+        || !restartCheck.mayLackMarker(version, replica.getCompleteTimeMs(partitionIndex))
+        || waitingBytes >= MAX_WAITING_BYTES / 2) {
+      storeWrite(placement, key, delta, isSpare, callback);
+      return;
+    }
+    long heapBytes = estimateHeapBytes(key, delta);
+    waitingBytes += heapBytes;
+    Futures.detachFuture(
+        context.loop(),
+        restartCheck
+            .findRefusal(placement, key, version)
+            .thenAccept(
+                refusal -> {
+                  waitingBytes -= heapBytes;
+                  if (refusal.isPresent()) {
+                    callback.accept(refusal.get());
+                  } else if (version.horizonMs() < context.stamps().getState().horizonFloorMs()) {
+                    callback.accept(ApplyResult.NOT_ADMITTED);
+                  } else {
+                    storeWrite(placement, key, delta, /* isSpare= */ false, callback);
+                  }
+                }));
+  }
+
+  private void storeWrite(
+      Placement placement,
+      Key key,
+      KeyState delta,
+      boolean isSpare,
+      Consumer<ApplyResult> callback) {
+    int partitionIndex = placement.partitionIndex();
+    boolean isOwner = placement.isOwner(context.selfId());
+    writeCount++;
+    hintWriteCount += isOwner ? 0 : 1;
+    long valueBytes = delta.getValueBytes();
+    long startNanos = context.loop().getNanos();
+    long completeTimeMs = replica.getCompleteTimeMs(partitionIndex);
+    context
+        .store()
+        .apply(
+            partitionIndex,
+            key,
+            delta,
+            isOwner && !isSpare ? Origin.CLIENT : Origin.HINT,
+            result -> {
+              scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
+              handoff.recordHint(partitionIndex, key, isSpare);
+              callback.accept(result.withCompleteTime(completeTimeMs));
+            });
+  }
+
+  /** Returns whether this node stores a direct write as a fallback. */
+  public boolean acceptsHint(boolean isSpare) {
+    return isEligibleFallback()
+        && !replica.isUnrecorded()
+        && !Objects.requireNonNull(topology.getView()).hasUnrecordedHost(context.self())
+        && !(isSpare && isDiskSpaceLow());
+  }
+
+  private boolean isEligibleFallback() {
+    ClusterView view = topology.getView();
+    return view != null && view.acceptsHints(context.selfId());
+  }
+
+  /** Spare copies leave the last quarter of the disk to the hints that a write depends on. */
+  private boolean isDiskSpaceLow() {
+    return context.store().getFreeDiskBytes() < context.store().getDiskBytes() / 3;
+  }
+
+  private void sendWriteReply(
+      NodeId coordinator, WriteHeader header, ApplyResult result, PriorAttemptOutcome effect) {
+    int partitionIndex = header.partitionIndex();
+    // A coordinator of release 0.3.0 takes each counted refusal for one without an effect.
+    PriorAttemptOutcome sentEffect =
+        context.features().isOpen() ? effect : PriorAttemptOutcome.NONE;
+    long epoch =
+        result.isQuorumEligible() && sentEffect == effect
+            ? replica.getQuorumEpoch(partitionIndex)
+            : ReplicaProtocol.NO_EPOCH;
+    boolean mayCountAsCopy =
+        result.status() == ApplyResult.Status.DURABLE
+            || result.status() == ApplyResult.Status.SUPERSEDED;
+    var reply =
+        new WriteReply(
+            header.requestId(),
+            epoch,
+            result,
+            sentEffect,
+            null,
+            getFenceEpoch(coordinator),
+            mayCountAsCopy ? findNewerHolders(header) : null);
+    context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
+  }
+
+  /** A displaced {@code coordinator} must learn of the move before it counts its own copy. */
+  private long getFenceEpoch(NodeId coordinator) {
+    ClusterView view = topology.getView();
+    return view != null && topology.isUnrecorded(coordinator) && context.features().isOpen()
+        ? view.getEpoch()
+        : 0;
+  }
+
+  private ReplicaProtocol.@Nullable NewerHolders findNewerHolders(WriteHeader header) {
+    ClusterView view = Objects.requireNonNull(topology.getView());
+    Placement placement = view.getPlacement(header.partitionIndex());
+    long holderEpoch = placement.formerHolders().viewEpoch();
+    return holderEpoch > header.holderEpoch()
+        ? new ReplicaProtocol.NewerHolders(holderEpoch, view.getHolders().listHolders(placement))
+        : null;
+  }
+
+  private CompletableFuture<Boolean> handleReadRepair(NodeId coordinator, KeyEntry entry) {
+    Placement placement = replica.findPlacement(coordinator, entry.key());
+    if (placement == null || !placement.isReplica(context.selfId())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return scheduler.submit(
+        WorkClass.READ_REPAIR, entry.state().getValueBytes(), () -> mergeEntry(placement, entry));
+  }
+
+  private CompletableFuture<Boolean> handleMarkerMerge(NodeId coordinator, KeyEntry entry) {
+    Placement placement = replica.findPlacement(coordinator, entry.key());
+    return placement == null || !placement.isOwner(context.selfId())
+        ? CompletableFuture.completedFuture(false)
+        : mergeEntry(placement, entry);
+  }
+
+  /**
+   * Refuses an {@code entry} whose markers may be late for a local version that it does not
+   * preserve, because its sender has not seen that version. Only repair can ask the other holders.
+   */
+  private CompletableFuture<Boolean> mergeEntry(Placement placement, KeyEntry entry) {
+    if (!LateMarkers.hasMarkerBefore(entry.state(), context.stamps().getWriteTime().horizonMs())) {
+      return storeEntry(placement, entry);
+    }
+    int partitionIndex = placement.partitionIndex();
+    return context
+        .store()
+        .readMetadata(partitionIndex, List.of(entry.key()))
+        .thenCompose(
+            states ->
+                mayRemoveRestart(partitionIndex, states.get(0), entry.state())
+                    ? CompletableFuture.completedFuture(false)
+                    : storeEntry(placement, entry));
+  }
+
+  private boolean mayRemoveRestart(int partitionIndex, KeyState local, KeyState remote) {
+    return remote.lacksWritesOf(
+        LateMarkers.preserveValues(
+            local,
+            Math.max(
+                replica.getCompleteTimeMs(partitionIndex), context.stamps().getHorizonFloorMs()),
+            context.stamps().getMillis(),
+            remote,
+            LateMarkers.Source.ONLY_HOLDER,
+            context.protocol7Features().isOpen()));
+  }
+
+  private CompletableFuture<Boolean> storeEntry(Placement placement, KeyEntry entry) {
+    var stored = new CompletableFuture<Boolean>();
+    context
+        .store()
+        .apply(
+            placement.partitionIndex(),
+            entry.key(),
+            entry.state(),
+            Origin.REPAIR,
+            result -> stored.complete(result.status() == ApplyResult.Status.DURABLE));
+    return stored;
+  }
+}

@@ -1,0 +1,186 @@
+package dev.weir.core.request.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.migration.PinnedLosses;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.ClusterOrigin;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.PrunedVersionBounds;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each encoded state is what release 0.3.0 stored in the standby for a backup of the primary. */
+class LegacyImportTest {
+  private static final long START_MS = 1_800_000_000_000L;
+  private static final long NOW_MS = START_MS + 10_800_000;
+  private static final long PRIMARY_ID = 1;
+  private static final long STANDBY_ID = 2;
+  private static final Dot DOT = new Dot(new Actor(false, new byte[] {1}), 0, 0);
+  private static final Dot SUCCESSOR_DOT = new Dot(new Actor(false, new byte[] {2}), 0, 0);
+  private static final Dot WRITER_DOT = new Dot(new Actor(true, new byte[] {1}), 1, 0);
+  private static final KeyState VALUE = createWrite(DOT, START_MS);
+
+  private static final KeyState IMPORTED_VALUE =
+      decodeState(
+          "AAIEAAEBAgAAgP3MxLE0AAEJAAAAAAAAAAEAAQCBoPHCsTTxtO2/8WmxU4Cg8cKxtEAAAQAAgPqZieNo"
+              + "AP+5twMAAAEA");
+
+  /** Has {@link #SUCCESSOR_DOT}, whose floor covers {@link #DOT}. */
+  private static final KeyState IMPORTED_FLOOR =
+      decodeState(
+          "AAIGAAECAgAAgP3MxLE0AAEJAAAAAAAAAAEAAQCUoPHCsTQaiH9dqebsloqg8cKxtEAAAQoAAAAAAAAA"
+              + "AQAAAQCKoPHCsTQAAAAAAAAAAJSg8cKxtEAAAQAAgPqZieNoAOu5twMAAAEA");
+
+  private static final KeyState IMPORTED_DELETE =
+      decodeState(
+          "AAIGAAEBAgAAgP3MxLE0AAAK3MyEjSj10osAAAIAAID9zMSxNIH9zMSxNAEJAAAAAAAAAAEAAQCUoPHC"
+              + "sTQAAAAAAAAAAICAgICAgEAAAQEAgPqZieNoAAAAAQ==");
+
+  private static final KeyState IMPORTED_DELETE_OF_FORMAT_1 =
+      decodeState(
+          "AAIGAArczISNKPXSiwAAAgAAgP3MxLE0gf3MxLE0AQkAAAAAAAAAAQABAJSg8cKxNAAAAAAAAAAAgICA"
+              + "gICAQAABCxUYu1fo5S17AAAAAYqg8cKxNAIAAAAAAAAAAICAgICAgEAAAQAAgPqZieNoAAAAAQ==");
+
+  /** Sequence 9 expired after an hour. The restore raised its bound by a day. */
+  private static final KeyState PROLONGED_MARKER =
+      decodeState(
+          "AAIGAArczISNKPXSiwAAAgAAgP3MxLE0gf3MxLE0AQkAAAAAAAAAAQABAJSg8cKxNAAAAAAAAAAAgICA"
+              + "gICAQKDXgcWxNAEBAQMACQAAAAAAAAAAgOjXmbE0oNeBxbE0AAkAAAGjE3n//4Do15mxNKDXgcWxNAAJ"
+              + "JvKhFIz1IBGA6NeZsTSg14HFsTQBAACA+pmJ42gAAAAB");
+
+  @Test
+  void repeatedRestoreShowsOneCopy() {
+    assertThat(readDots(restoreToStandby(VALUE, START_MS, IMPORTED_VALUE))).containsExactly(DOT);
+  }
+
+  @Test
+  void floorOfStandbyCoversWhatItsImportEntryLists() {
+    KeyState standby = IMPORTED_VALUE.merge(createSuccessor(NOW_MS - 1));
+    Dot unseen = new Dot(DOT.actor(), 1, 0);
+    KeyState primary = VALUE.merge(createWrite(unseen, START_MS));
+
+    assertThat(readDots(restoreToStandby(primary, NOW_MS, standby)))
+        .containsExactly(unseen, SUCCESSOR_DOT);
+    assertThat(readDots(restoreState(standby, STANDBY_ID, NOW_MS, primary, PRIMARY_ID)))
+        .containsExactly(unseen, SUCCESSOR_DOT);
+  }
+
+  @Test
+  void floorOfPrimaryCoversTheImportedCopy() {
+    assertThat(readDots(restoreToStandby(createSuccessor(START_MS + 10), NOW_MS, IMPORTED_VALUE)))
+        .containsExactly(SUCCESSOR_DOT);
+  }
+
+  @Test
+  void floorEntryCoversValueOfEarlierBackup() {
+    assertThat(readDots(restoreToStandby(VALUE, START_MS, IMPORTED_FLOOR)))
+        .containsExactly(SUCCESSOR_DOT);
+  }
+
+  @Test
+  void laterImportEntryCoversValueOfEarlierBackup() {
+    KeyState standby = IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1));
+
+    assertThat(readDots(restoreToStandby(VALUE, START_MS, standby))).containsExactly(SUCCESSOR_DOT);
+  }
+
+  @Test
+  void thirdClusterAppliesLaterImportEntryWhenTheEarlierRestoreIsRepeated() {
+    assertThat(readDots(restoreState(VALUE, PRIMARY_ID, START_MS, restoreBothToThirdCluster(), 3)))
+        .containsExactly(SUCCESSOR_DOT);
+  }
+
+  @Test
+  void thirdClusterAppliesLaterImportEntryAtOnce() {
+    assertThat(readDots(restoreBothToThirdCluster())).containsExactly(SUCCESSOR_DOT);
+  }
+
+  @Test
+  void thirdClusterKeepsValueThatWasHintedDuringTheBackupOfTheImportEntry() {
+    KeyState state = restoreState(VALUE, PRIMARY_ID, START_MS + 1_000, KeyState.EMPTY, 3);
+    KeyState standby = IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1));
+
+    assertThat(readDots(restoreState(standby, STANDBY_ID, NOW_MS, state, 3)))
+        .containsExactly(DOT, SUCCESSOR_DOT);
+  }
+
+  @Test
+  void copyTimePassesThroughAnotherCluster() {
+    KeyState third = restoreState(VALUE, PRIMARY_ID, START_MS, KeyState.EMPTY, 3);
+    KeyState standby = IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1));
+
+    assertThat(readDots(restoreState(third, 3, NOW_MS, standby, STANDBY_ID)))
+        .containsExactly(SUCCESSOR_DOT);
+  }
+
+  @Test
+  void deleteEntryCoversValueOfEarlierBackupOfFormat1() {
+    var source = new BackupSource(PRIMARY_ID, START_MS, true);
+    KeyState backup = createWrite(WRITER_DOT, START_MS);
+
+    assertThat(readDots(restoreState(backup, source, IMPORTED_DELETE_OF_FORMAT_1, STANDBY_ID)))
+        .isEmpty();
+  }
+
+  @Test
+  void prolongedMarkerHidesNoRestart() {
+    assertThat(
+            readDots(restoreToStandby(createWrite(WRITER_DOT, NOW_MS), NOW_MS, PROLONGED_MARKER)))
+        .containsExactly(WRITER_DOT);
+  }
+
+  private static KeyState restoreBothToThirdCluster() {
+    KeyState state = restoreState(VALUE, PRIMARY_ID, START_MS, KeyState.EMPTY, 3);
+    return restoreState(
+        IMPORTED_DELETE.merge(createSuccessor(NOW_MS - 1)), STANDBY_ID, NOW_MS, state, 3);
+  }
+
+  private static KeyState restoreToStandby(KeyState backup, long startedAtMs, KeyState current) {
+    return restoreState(backup, PRIMARY_ID, startedAtMs, current, STANDBY_ID);
+  }
+
+  private static KeyState restoreState(
+      KeyState backup, long sourceId, long startedAtMs, KeyState current, long clusterId) {
+    return restoreState(
+        backup, new BackupSource(sourceId, startedAtMs, false, 0), current, clusterId);
+  }
+
+  private static KeyState restoreState(
+      KeyState backup, BackupSource source, KeyState current, long clusterId) {
+    var stateImport =
+        new StateImport(
+            source, clusterId, new WriteTime(NOW_MS, NOW_MS, NOW_MS), Bounds.DEFAULT_GRACE_MS);
+    return WriteRule.mergeUnchecked(
+        current, new RestoreRule(stateImport, PinnedLosses.NONE).createDelta(backup, current));
+  }
+
+  private static List<Dot> readDots(KeyState state) {
+    return state.selectVisibleVersions(0).versions().stream()
+        .filter(it -> it.isLive(NOW_MS))
+        .map(it -> it.dot().withOrigin(ClusterOrigin.LOCAL))
+        .toList();
+  }
+
+  private static KeyState createSuccessor(long timeMs) {
+    return createWrite(SUCCESSOR_DOT, timeMs)
+        .applyFloors(new PrunedVersionBounds(timeMs, 0, Bounds.PERMANENT));
+  }
+
+  private static KeyState createWrite(Dot dot, long timeMs) {
+    return KeyState.ofWrite(
+        Version.ofValue(dot, timeMs, Version.NEVER_EXPIRES, new byte[1]), VersionVector.EMPTY);
+  }
+
+  private static KeyState decodeState(String base64) {
+    return KeyStateCodec.WITH_VALUES.fromBytes(Base64.getDecoder().decode(base64));
+  }
+}

@@ -1,0 +1,2 @@
+/** The files of the change log. */
+package dev.weir.storage.changes;

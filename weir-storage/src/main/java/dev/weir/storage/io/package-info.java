@@ -1,0 +1,2 @@
+/** File access, I/O threads and their priorities. */
+package dev.weir.storage.io;

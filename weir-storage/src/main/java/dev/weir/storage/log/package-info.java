@@ -1,0 +1,2 @@
+/** The segmented value log and its group commit. */
+package dev.weir.storage.log;

@@ -1,0 +1,2 @@
+/** Point reads, range reads and scans. */
+package dev.weir.storage.read;

@@ -1,0 +1,2 @@
+/** Immutable, compressed files of sorted keys. */
+package dev.weir.storage.run;

@@ -1,0 +1,2 @@
+/** Exports and imports whole runs for replication. */
+package dev.weir.storage.shipping;

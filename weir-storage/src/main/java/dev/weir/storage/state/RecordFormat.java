@@ -1,0 +1,198 @@
+package dev.weir.storage.state;
+
+import dev.weir.core.codec.Wire;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.Limits;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.StateEncoder;
+import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.log.FrameFormat;
+import dev.weir.storage.log.ValueLog;
+import dev.weir.storage.run.RunWriter;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * The payloads of frames. An instance owns a scratch buffer for encoding.
+ *
+ * <pre>
+ * payload      = type:u8 partition:u16 keyBytes:u16 key body
+ * VALUE          body = the value
+ * STAGED_VALUE   body = a value that the index finds in a value segment instead
+ * HISTORY_VALUE  a VALUE that a flush has probably moved to a run
+ * DELTA          body = a key state whose locations are the value frames just before it,
+ *                or in value segments
+ * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
+ * WATERMARK      no key; body = watermarkMs:i64
+ * FORMAT_1_COLLECTION  body = the watermarkMs:i64 at which the key was collected, then
+ *                      optionally its state in the database; no longer written
+ * FORMAT_1_DISCARD     body = the timeMs:i64 before which writes were discarded; no longer written
+ * SYNC           no key, no body
+ * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
+ * VALUE_SEGMENT  no key; body = the segmentId:i32 and durable fileBytes:i64 of a value segment
+ *                that later deltas refer to
+ * IMPORTED_RUN   no key; body = an {@link ImportRecord}
+ * </pre>
+ */
+public final class RecordFormat {
+  public static final byte VALUE = 1;
+  public static final byte STAGED_VALUE = 2;
+  public static final byte DELTA = 3;
+  public static final byte WATERMARK = 4;
+  public static final byte SYNC = 5;
+  public static final byte REFUSAL = 6;
+  public static final byte FIRST_DELTA = 7;
+  public static final byte FORMAT_1_COLLECTION = 8;
+  public static final byte FORMAT_1_DISCARD = 9;
+  public static final byte VALUE_SEGMENT = 11;
+  public static final byte HISTORY_VALUE = 12;
+  public static final byte IMPORTED_RUN = 13;
+
+  private static final int FIXED_HEAD_BYTES = 5;
+  private static final int ESTIMATED_METADATA_BYTES = 256;
+  private static final byte[] NO_BYTES = {};
+
+  /** A decoded payload. {@code body} shares the payload's memory. */
+  public record Frame(byte type, PartitionKey owner, ByteBuffer body) {
+    public byte[] copyBody() {
+      byte[] bytes = new byte[body.remaining()];
+      body.get(body.position(), bytes);
+      return bytes;
+    }
+  }
+
+  private final ByteBuf head = Wire.createBuffer(256);
+  private final StateEncoder stateEncoder;
+  private long lastDeltaAddress;
+
+  RecordFormat(StateEncoder stateEncoder) {
+    this.stateEncoder = stateEncoder;
+  }
+
+  public static int getValueFrameBytes(Key key, Version version) {
+    return FrameFormat.FRAME_HEADER_BYTES
+        + FIXED_HEAD_BYTES
+        + key.getBytes().length
+        + version.valueLength();
+  }
+
+  /** Returns whether {@code frame}, which has its header, belongs to {@code key}. */
+  static boolean hasKey(byte[] frame, Key key) {
+    int start = FrameFormat.FRAME_HEADER_BYTES + FIXED_HEAD_BYTES;
+    byte[] keyBytes = key.getBytes();
+    return Arrays.equals(frame, start, start + keyBytes.length, keyBytes, 0, keyBytes.length);
+  }
+
+  /** Returns whether a payload can start with the remaining bytes of {@code prefix}. */
+  public static boolean isPayloadPrefix(ByteBuffer prefix) {
+    if (prefix.remaining() < FIXED_HEAD_BYTES) {
+      return false;
+    }
+    byte type = prefix.get();
+    int keyBytes = prefix.getChar(prefix.position() + Character.BYTES);
+    return type >= VALUE && type <= IMPORTED_RUN && keyBytes <= Limits.MAX_KEY_BYTES;
+  }
+
+  public static Frame decodeFrame(ByteBuffer payload) {
+    byte type = payload.get();
+    int partitionIndex = payload.getChar();
+    byte[] key = new byte[payload.getChar()];
+    payload.get(key);
+    return new Frame(type, new PartitionKey(partitionIndex, new Key(key)), payload);
+  }
+
+  private ByteBuf encodeHead(byte type, int partitionIndex, byte[] key) {
+    return head.clear()
+        .writeByte(type)
+        .writeShort(partitionIndex)
+        .writeShort(key.length)
+        .writeBytes(key);
+  }
+
+  /** Returns the length of the values that {@link #appendDelta} logs. */
+  public static long getLoadedBytes(KeyState delta) {
+    long loadedBytes = 0;
+    for (int i = 0; i < delta.versions().size(); i++) {
+      byte[] value = delta.versions().get(i).value();
+      loadedBytes += value == null ? 0 : value.length;
+    }
+    return loadedBytes;
+  }
+
+  /**
+   * Logs {@code delta} and returns it with locations. Only its staged values stay loaded. A value
+   * that is not loaded must be durable at its location.
+   */
+  public KeyState appendDelta(
+      CommitLog log, int partitionIndex, Key key, KeyState delta, boolean isNewKey) {
+    log.beginRecord(getLoadedBytes(delta) + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
+    boolean isRunCandidate = isNewKey && RunWriter.isEligible(key, delta);
+    byte valueType = isRunCandidate ? HISTORY_VALUE : VALUE;
+    KeyState located =
+        delta.mapVersions(
+            version -> {
+              if (version.kind() != Version.Kind.VALUE
+                  || (version.value() == null && version.location() != 0)) {
+                return version;
+              }
+              byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
+              boolean isStaged =
+                  log.stageValue(version.expiresAtMs(), value.length, isRunCandidate);
+              encodeHead(isStaged ? STAGED_VALUE : valueType, partitionIndex, key.getBytes());
+              long address = log.appendFrame(head.array(), head.writerIndex(), value);
+              return version.withPayload(value.length, isStaged ? value : null, address);
+            });
+    ByteBuf body = stateEncoder.encodeState(located);
+    encodeHead(isNewKey ? FIRST_DELTA : DELTA, partitionIndex, key.getBytes())
+        .writeBytes(body.array(), 0, body.writerIndex());
+    lastDeltaAddress = log.appendFrame(head.array(), head.writerIndex(), NO_BYTES);
+    return located;
+  }
+
+  public long getLastDeltaAddress() {
+    return lastDeltaAddress;
+  }
+
+  public void appendRefusal(CommitLog log, long deltaAddress) {
+    appendRecord(log, encodeHead(REFUSAL, 0, NO_BYTES).writeLong(deltaAddress));
+  }
+
+  public void appendWatermark(CommitLog log, int partitionIndex, long watermarkMs) {
+    appendRecord(log, encodeHead(WATERMARK, partitionIndex, NO_BYTES).writeLong(watermarkMs));
+  }
+
+  public void appendValueSegment(CommitLog log, int segmentId, long fileBytes) {
+    appendRecord(
+        log, encodeHead(VALUE_SEGMENT, 0, NO_BYTES).writeInt(segmentId).writeLong(fileBytes));
+  }
+
+  public void appendImport(CommitLog log, ImportRecord imported) {
+    ImportRecord.CODEC.encode(imported, encodeHead(IMPORTED_RUN, 0, NO_BYTES));
+    appendRecord(log, head);
+  }
+
+  public void appendSync(CommitLog log) {
+    appendRecord(log, encodeHead(SYNC, 0, NO_BYTES));
+  }
+
+  private static void appendRecord(CommitLog log, ByteBuf payload) {
+    log.beginRecord(payload.writerIndex() + ESTIMATED_METADATA_BYTES);
+    log.appendFrame(payload.array(), payload.writerIndex(), NO_BYTES);
+  }
+
+  /** Copies {@code value} to a value segment and returns {@code version} with that location. */
+  Version appendValue(ValueLog log, int partitionIndex, Key key, Version version, byte[] value) {
+    encodeHead(VALUE, partitionIndex, key.getBytes());
+    return version.withLocation(
+        log.appendFrame(
+            head.array(),
+            head.writerIndex(),
+            value,
+            version.expiresAtMs(),
+            System.currentTimeMillis()));
+  }
+}

@@ -1,0 +1,312 @@
+package dev.weir.storage.write;
+
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.StateCache;
+import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.log.ReplayPosition;
+import dev.weir.storage.state.KeyIndex;
+import dev.weir.storage.state.OperationQueue;
+import dev.weir.storage.state.StoreResources;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The foreground write path. A write to a cached key, or to one that the filter proves new, is
+ * decided and then logged. A write to any other key is logged at once, and its index lookup runs
+ * beside the commit. No write is answered before {@link WriteRule} has decided it. Event loop only.
+ */
+public final class ClientWrites {
+  private static final int LOOKUP_BATCH_SIZE = 128;
+  private static final long LOOKUP_RETRY_DELAY_MS = 100;
+  private static final long MAX_UNMERGED_BYTES = 32 << 20;
+  private static final int WRITE_OVERHEAD_BYTES = 512;
+
+  /** A write that is in the log but not yet in the index. */
+  private static final class Write extends OperationQueue.Operation {
+    final PartitionKey key;
+    final KeyState delta;
+    final Origin origin;
+    final ReplayPosition position;
+    final Consumer<ApplyResult> callback;
+    long deltaAddress;
+    @Nullable Write nextOfKey;
+    Write lastOfKey = this;
+
+    Write(
+        PartitionKey key,
+        KeyState delta,
+        Origin origin,
+        ReplayPosition position,
+        Consumer<ApplyResult> callback) {
+      this.key = key;
+      this.delta = delta;
+      this.origin = origin;
+      this.position = position;
+      this.callback = callback;
+    }
+
+    long getHeapBytes() {
+      return delta.getValueBytes() + (long) WRITE_OVERHEAD_BYTES * delta.vector().countEntries();
+    }
+  }
+
+  private final StoreResources resources;
+  private final KeyIndex index;
+  private final CommitLog log;
+  private final DeltaWriter writer;
+  private final MetadataBudget metadataBudget;
+  private final OperationQueue<Write> unmergedWrites = new OperationQueue<>();
+  private final Map<PartitionKey, Write> firstWriteByKey = new HashMap<>();
+  private List<PartitionKey> nextBatch = new ArrayList<>();
+  private long unmergedBytes;
+  private boolean isTaskQueued;
+  private final List<PartitionKey> queuedKeys = new ArrayList<>();
+  private final List<Runnable> queuedWrites = new ArrayList<>();
+
+  public ClientWrites(StoreResources resources, KeyIndex index, CommitLog log, DeltaWriter writer) {
+    this.resources = resources;
+    this.index = index;
+    this.log = log;
+    this.writer = writer;
+    this.metadataBudget = new MetadataBudget(System::nanoTime);
+  }
+
+  /** Queues a write for a later task, so that the cache misses of several writes overlap. */
+  public void queueWrite(
+      PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
+    queuedKeys.add(key);
+    queuedWrites.add(() -> applyWrite(key, delta, origin, callback));
+    if (queuedWrites.size() == StateCache.PREFETCH_COUNT) {
+      applyQueuedWrites();
+    } else if (!isTaskQueued) {
+      isTaskQueued = true;
+      resources.loop.execute(
+          () -> {
+            isTaskQueued = false;
+            applyQueuedWrites();
+          });
+    }
+  }
+
+  /** Keeps call order: reads, scans, removals, syncs and watermark changes call this first. */
+  public void applyQueuedWrites() {
+    index.prefetchWrites(queuedKeys);
+    queuedKeys.clear();
+    queuedWrites.forEach(Runnable::run);
+    queuedWrites.clear();
+  }
+
+  private void applyWrite(
+      PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
+    if (!writer.canAccept(key, delta, origin)) {
+      writer.refuseWrite(callback);
+      return;
+    }
+    Write firstWrite = firstWriteByKey.isEmpty() ? null : firstWriteByKey.get(key);
+    if (metadataBudget.isStillRefused(key)) {
+      refuseOverBudget(callback);
+      return;
+    }
+    KeyState current = firstWrite == null ? index.getCachedState(key) : null;
+    if (current != null) {
+      int chargedCount = MetadataBudget.countChargedEntries(current, delta);
+      if (metadataBudget.tryStartWrite(key, chargedCount)) {
+        writer.applyDelta(key, current, false, delta, origin, callback);
+        metadataBudget.finishWrite(chargedCount);
+      } else {
+        refuseOverBudget(callback);
+      }
+      return;
+    }
+    if (firstWrite == null && index.isAbsentFromDatabase(key)) {
+      writer.applyDelta(key, KeyState.EMPTY, true, delta, origin, callback);
+      return;
+    }
+    long watermarkMs = index.getWatermarkMs(key.partitionIndex());
+    if (unmergedBytes > MAX_UNMERGED_BYTES || WriteRule.isBelowWatermark(delta, watermarkMs)) {
+
+      writer.refuseWrite(callback);
+      return;
+    }
+    KeyState located = writer.appendDelta(key, delta, false);
+    var write = new Write(key, located, origin, log.getPosition(), callback);
+    write.deltaAddress = resources.records.getLastDeltaAddress();
+    unmergedWrites.addOperation(write);
+    unmergedBytes += write.getHeapBytes();
+    if (firstWrite != null) {
+      firstWrite.lastOfKey.nextOfKey = write;
+      firstWrite.lastOfKey = write;
+    } else {
+      firstWriteByKey.put(key, write);
+      if (nextBatch.isEmpty()) {
+        // Behind a failing commit, the next one is not sealed and would start no lookup.
+        resources.logWriter.awaitDurable(
+            write.position.sequence(),
+            isDurable -> {
+              if (!isDurable) {
+                submitLookups();
+              }
+            });
+      }
+      nextBatch.add(key);
+    }
+    if (nextBatch.size() >= LOOKUP_BATCH_SIZE) {
+      submitLookups();
+    }
+  }
+
+  private void refuseOverBudget(Consumer<ApplyResult> callback) {
+    resources.mailbox.post(() -> callback.accept(ApplyResult.METADATA_BUDGET_EXCEEDED));
+  }
+
+  /** Starts the waiting lookups. Called once per commit, so they share its wake-up of the loop. */
+  public void submitLookups() {
+    if (!nextBatch.isEmpty()) {
+      lookUpKeys(nextBatch);
+      nextBatch = new ArrayList<>();
+    }
+  }
+
+  private void lookUpKeys(List<PartitionKey> keys) {
+    long generation = index.cache.getDurableGeneration();
+    long sequence = resources.logWriter.getLastSequence();
+    resources.lookupThread.execute(
+        () -> {
+          try {
+            List<KeyState> states = resources.storedStates.readStates(keys);
+            resources.mailbox.postWithoutWakeup(() -> mergeBatch(keys, states, generation));
+            if (resources.logWriter.isSynced(sequence)) {
+              resources.mailbox.wakeOwner();
+            }
+          } catch (IOException e) {
+            resources.mailbox.post(
+                () -> {
+                  resources.translateFailure(e);
+                  resources.loop.scheduleMillis(LOOKUP_RETRY_DELAY_MS, () -> lookUpKeys(keys));
+                });
+          } catch (RuntimeException e) {
+            resources.mailbox.post(() -> isolateUnreadableKey(keys, e));
+          }
+        });
+  }
+
+  /** Fails only the writes of the key whose stored state caused {@code cause}. */
+  private void isolateUnreadableKey(List<PartitionKey> keys, RuntimeException cause) {
+    if (keys.size() > 1) {
+      keys.forEach(key -> lookUpKeys(List.of(key)));
+    } else {
+      resources.errors.recordReadError(cause);
+      mergeWrites(keys.get(0), null);
+    }
+  }
+
+  private void mergeBatch(List<PartitionKey> keys, List<KeyState> states, long generation) {
+    for (int i = 0; i < keys.size(); i++) {
+      if (i == states.size()
+          || !index.cache.isReadCurrent(generation)
+          || (resources.runs.isStale(states.get(i)) && index.getCachedState(keys.get(i)) == null)) {
+        lookUpKeys(keys.subList(i, keys.size()));
+        break;
+      }
+      mergeWrites(keys.get(i), states.get(i));
+    }
+  }
+
+  /**
+   * Finishing a write runs barriers, which may start a checkpoint. So {@link #firstWriteByKey}
+   * lists exactly the unmerged writes at each such point.
+   */
+  private void mergeWrites(PartitionKey key, @Nullable KeyState storedState) {
+    for (Write write; (write = firstWriteByKey.remove(key)) != null; ) {
+      if (write.nextOfKey != null) {
+        write.nextOfKey.lastOfKey = write.lastOfKey;
+        firstWriteByKey.put(key, write.nextOfKey);
+      }
+      mergeWrite(write, storedState);
+    }
+  }
+
+  private void mergeWrite(Write write, @Nullable KeyState storedState) {
+    if (storedState == null || !tryDecideWithinBudget(write, storedState)) {
+      resources.records.appendRefusal(log, write.deltaAddress);
+      // A replay has no budget and may store it, so its outcome is unknown.
+      writer.answerWhenDurable(
+          resources.logWriter.getLastSequence(), ApplyResult.FAILED, write.callback);
+    }
+    unmergedBytes -= write.getHeapBytes();
+    unmergedWrites.finishOperation(write);
+  }
+
+  private boolean tryDecideWithinBudget(Write write, KeyState storedState) {
+    if (metadataBudget.isStillRefused(write.key)) {
+      return false;
+    }
+    KeyState current = index.getCurrentState(write.key, storedState);
+    int chargedCount = MetadataBudget.countChargedEntries(current, write.delta);
+    if (!metadataBudget.tryStartWrite(write.key, chargedCount)) {
+      return false;
+    }
+    decideLoggedWrite(write, current);
+    metadataBudget.finishWrite(chargedCount);
+    return true;
+  }
+
+  private void decideLoggedWrite(Write write, KeyState current) {
+    // The write was logged, so a watermark that has passed it since must not refuse it.
+    long watermarkMs =
+        Math.min(
+            index.getWatermarkMs(write.key.partitionIndex()),
+            write.delta.versions().get(0).horizonMs());
+    WriteRule.Decision decision =
+        index.errors.decideWrite(write.key, current, write.delta, write.origin, watermarkMs);
+    long sequence = write.position.sequence();
+    if (decision.loggedDelta() != null) {
+      index.applyChange(write.key, current, decision.state());
+    } else {
+      index.cacheLoadedState(write.key, current);
+      // A replay must not store it either.
+      if (decision.result().equals(ApplyResult.FAILED)
+          || !current.merge(write.delta).equals(current)) {
+        resources.records.appendRefusal(log, write.deltaAddress);
+      }
+      sequence = resources.logWriter.getLastSequence();
+    }
+    writer.answerWhenDurable(sequence, decision.result(), write.callback);
+  }
+
+  /** Completes when the index holds every write that has been applied so far. */
+  public CompletableFuture<Void> awaitMerged() {
+    submitLookups(); // Behind a failing commit, the next one is not sealed.
+    return unmergedWrites.awaitEarlierOperations();
+  }
+
+  public boolean hasUnmergedWrite(PartitionKey key) {
+    return !firstWriteByKey.isEmpty() && firstWriteByKey.containsKey(key);
+  }
+
+  public List<Long> listUnmergedAddresses() {
+    var addresses = new ArrayList<Long>();
+    for (Write firstWrite : firstWriteByKey.values()) {
+      for (Write write = firstWrite; write != null; write = write.nextOfKey) {
+        addresses.add(write.deltaAddress);
+      }
+    }
+    return addresses;
+  }
+
+  /** Returns the position of the oldest log record whose effect may be missing from the index. */
+  public ReplayPosition getReplayStart() {
+    Write oldest = unmergedWrites.getOldestUnfinished();
+    return oldest == null ? log.getPosition() : oldest.position;
+  }
+}
