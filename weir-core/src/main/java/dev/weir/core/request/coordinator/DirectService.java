@@ -81,6 +81,39 @@ public final class DirectService {
     callback.onSuccess(new ClockSample(selfHash, time, isCooledDown()));
   }
 
+  /** Stores {@code batch}, and runs {@code onCompletion} once, when every record has its result. */
+  public void writeBatch(DirectWriteBatch batch, long receivedNanos, Runnable onCompletion) {
+    int[] pendingCount = {batch.getCount() + 1};
+    Runnable finishRecord =
+        () -> {
+          if (--pendingCount[0] == 0) {
+            onCompletion.run();
+          }
+        };
+    for (DirectWriteBatch.Entry entry : batch.entries) {
+      write(
+          entry.request,
+          entry.time,
+          entry.recipients,
+          receivedNanos,
+          new ResultCallback<>() {
+            @Override
+            public void onSuccess(Long ack) {
+              entry.ack = ack;
+              finishRecord.run();
+            }
+
+            @Override
+            public void onFailure(ErrorCode code, String message) {
+              entry.errorCode = code;
+              entry.errorMessage = message;
+              finishRecord.run();
+            }
+          });
+    }
+    finishRecord.run();
+  }
+
   /** Stores a write that has a writer and no context. Gives its vote or receipt once durable. */
   public void write(
       WriteRequest request,
