@@ -6,7 +6,7 @@
 
   <groupId>dev.weir</groupId>
   <artifactId>weir-parent</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A leaderless key-value store whose writes never wait for background work.</description>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>dev.weir</groupId>
     <artifactId>weir-parent</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>weir-sim</artifactId>

@@ -68,7 +68,7 @@ spec:
               app.kubernetes.io/name: weir
       containers:
         - name: weir
-          image: weir:0.4.1
+          image: weir:0.5.0
           args:
             - host
             - run

@@ -26,7 +26,7 @@
     <dependency>
       <groupId>dev.weir</groupId>
       <artifactId>weir-client</artifactId>
-      <version>0.4.1</version>
+      <version>0.5.0</version>
     </dependency>
   </dependencies>
 

@@ -268,7 +268,10 @@ class ReleaseArchiveIT {
       assertThat(
               Polling.waitUntil(
                   TIMEOUT,
-                  () -> server.queryNode(node -> node.getContext().protocol7Features().isOpen())))
+                  () ->
+                      server.queryNode(
+                          node ->
+                              node.getTopology().getView().getControl().protocol().isCurrent())))
           .isTrue();
     }
   }

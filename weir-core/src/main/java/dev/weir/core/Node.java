@@ -211,13 +211,9 @@ public final class Node {
     new ExpiryClock(context).start();
   }
 
-  /** Release 0.3.0 cannot decode the reply of a copy that needs all replicas. */
   private QuorumEligibilityCheck createEligibilityCheck() {
     return new QuorumEligibilityCheck(
-        context.selfId(),
-        topology,
-        replica,
-        index -> context.features().isOpen() && repair.countsWithAllReplicas(index));
+        context.selfId(), topology, replica, repair::countsWithAllReplicas);
   }
 
   private CompletableFuture<List<String>> listOwnLossRisks() {

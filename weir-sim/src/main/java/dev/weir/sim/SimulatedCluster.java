@@ -51,7 +51,7 @@ public final class SimulatedCluster {
     private int zoneCount;
     private int nodesPerHost = 1;
     private boolean hasPreviousRelease;
-    private int previousProtocolVersion = VersionRange.SUPPORTED.min();
+    private int previousProtocolVersion;
     private KeyLimits keyLimits = KeyLimits.DEFAULT;
     private @Nullable Consumer<String> traceOutput;
 
@@ -88,14 +88,12 @@ public final class SimulatedCluster {
       return this;
     }
 
-    /** Starts the first nodes on the oldest peer protocol, so that every feature gate is closed. */
+    /** Starts the first nodes on the peer protocol of release 0.4.1. */
     public Builder previousRelease() {
-      return previousRelease(VersionRange.SUPPORTED.min());
+      return previousRelease(7);
     }
 
-    /**
-     * Starts the first nodes on a release whose highest peer protocol is {@code protocolVersion}.
-     */
+    /** Starts the first nodes on a release whose only peer protocol is {@code protocolVersion}. */
     public Builder previousRelease(int protocolVersion) {
       previousProtocolVersion = protocolVersion;
       hasPreviousRelease = true;
@@ -267,10 +265,13 @@ public final class SimulatedCluster {
   }
 
   VersionRange getPreviousVersions() {
-    return new VersionRange(VersionRange.SUPPORTED.min(), previousProtocolVersion);
+    return new VersionRange(previousProtocolVersion, previousProtocolVersion);
   }
 
-  /** Upgrades the remaining hosts, and runs until the gates of every running member are open. */
+  /**
+   * Upgrades the remaining hosts, and runs until every running member knows that the upgrade has
+   * finished.
+   */
   public void finishUpgrade() {
     getHostsAndClones().forEach(SimulatedHost::upgrade);
     runUntil(
@@ -278,7 +279,8 @@ public final class SimulatedCluster {
             hosts.stream()
                 .filter(host -> host.isRunning() && !getView().isBanned(host.getId()))
                 .filter(host -> getView().getMember(host.getId()) != null)
-                .allMatch(host -> host.getNode().getContext().protocol7Features().isOpen()),
+                .map(host -> host.getNode().getTopology().getView())
+                .allMatch(view -> view != null && view.getControl().protocol().isCurrent()),
         CONVERGENCE_TIMEOUT);
   }
 

@@ -83,8 +83,8 @@ public final class SimulatedHost {
   }
 
   /**
-   * Selects the release from the next start on. The previous one is this code with the previous
-   * peer protocol, whose feature gate never opens.
+   * Selects the release from the next start on. The previous one is this code with another peer
+   * protocol version, so the two releases refuse each other.
    */
   public void setPreviousRelease(boolean isPrevious) {
     hasPreviousRelease = isPrevious;

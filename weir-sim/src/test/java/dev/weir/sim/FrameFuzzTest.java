@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Fuzzer;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.Messenger;
-import dev.weir.core.replication.pull.PullSource;
 import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.request.backup.RestoreCheck;
 import dev.weir.core.request.backup.RestorePage;
@@ -176,12 +175,7 @@ class FrameFuzzTest {
 
   private void runUpgrade(SimulatedCluster previous) {
     previous.getNetwork().setFrameListener(this::recordFrame);
-    previous.callNode(
-        previous.getHost(0),
-        node ->
-            node.getContext()
-                .rpc()
-                .call(previous.getHost(1).getId(), PullSource.ORPHAN_CHECK, 0, 1_000));
+
     previous.writeValue(previous.getHost(0), "key", "value");
     var partRequest = new PartRequest(Key.of("key"), KeyState.EMPTY, KeyState.EMPTY);
     previous.callNode(

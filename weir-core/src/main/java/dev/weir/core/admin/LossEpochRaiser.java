@@ -36,7 +36,7 @@ public final class LossEpochRaiser {
 
   private void raiseEpoch() {
     ClusterView view = topology.getView();
-    if (view == null || isRaising || !context.features().isOpen()) {
+    if (view == null || isRaising) {
       return;
     }
     long requiredEpoch = losses.getRequiredLossEpoch();

@@ -2,7 +2,6 @@ package dev.weir.core.context;
 
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.clock.ClusterWallClock;
-import dev.weir.core.net.FeatureGate;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
@@ -16,13 +15,7 @@ import dev.weir.core.store.Store;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.Version;
 
-/**
- * Everything outside the protocol that a node's components use.
- *
- * @param features the gate of peer protocol 6 (release 0.4.0)
- * @param protocol7Features the gate of peer protocol 7 (release 0.4.1). It never opens before
- *     {@code features}.
- */
+/** Everything outside the protocol that a node's components use. */
 public record NodeContext(
     NodeDescriptor self,
     Settings settings,
@@ -32,8 +25,6 @@ public record NodeContext(
     Network network,
     Messenger messenger,
     Rpc rpc,
-    FeatureGate features,
-    FeatureGate protocol7Features,
     Store store,
     BlobStore blobs,
     DirectoryEpoch lineage,
@@ -61,8 +52,6 @@ public record NodeContext(
         network,
         messenger,
         rpc,
-        new FeatureGate(),
-        new FeatureGate(),
         store,
         blobs,
         lineage,

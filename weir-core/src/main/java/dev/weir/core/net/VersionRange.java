@@ -5,13 +5,12 @@ import dev.weir.core.runtime.OperationException;
 /**
  * The peer protocol versions that a node speaks, both inclusive.
  *
- * <p>A release that changes a message raises {@code max}, keeps as {@code min} the version of the
- * oldest release with a rolling upgrade, and creates the new form only while the new version's
- * {@link FeatureGate} is open. A new JSON field or message type that the receiver may ignore needs
- * no new version.
+ * <p>A release that changes a message raises {@code max}. For a rolling upgrade, it keeps {@code
+ * min}, and creates the new form only once the active version in the view has reached {@code max}.
+ * A new JSON field or message type that the receiver may ignore needs no new version.
  */
 public record VersionRange(int min, int max) {
-  public static final VersionRange SUPPORTED = new VersionRange(5, 7);
+  public static final VersionRange SUPPORTED = new VersionRange(8, 8);
 
   /** Returns this range without the versions below {@code requiredVersion}. */
   public VersionRange withMinimum(int requiredVersion) {
@@ -24,7 +23,7 @@ public record VersionRange(int min, int max) {
     if (version < Math.max(min, remote.min)) {
       throw new OperationException(
           ("the remote node speaks peer protocol versions %d to %d, and this node %d to %d;"
-                  + " upgrade %s, by one release at a time")
+                  + " upgrade %s")
               .formatted(
                   remote.min, remote.max, min, max, remote.max < min ? "that node" : "this node"));
     }

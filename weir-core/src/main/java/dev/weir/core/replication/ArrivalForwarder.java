@@ -128,9 +128,7 @@ public final class ArrivalForwarder {
 
   private void startScans() {
     ClusterView view = topology.getView();
-    if (view == null
-        || context.stamps().getLag().proofs().isEmpty()
-        || !context.features().isOpen()) {
+    if (view == null || context.stamps().getLag().proofs().isEmpty()) {
       scans.clear();
       return;
     }

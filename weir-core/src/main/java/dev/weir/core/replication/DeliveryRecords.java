@@ -70,13 +70,7 @@ final class DeliveryRecords {
    * @param positions those that the other holders have reported to it
    */
   record Knowledge(
-      Period intactPeriod, long completeMs, List<Period> periods, List<HolderPosition> positions) {
-    /** Returns what is assumed of {@code holder} while a member runs an earlier release. */
-    static Knowledge assumeIntact(NodeId holder) {
-      return new Knowledge(
-          new Period(holder, 0, Long.MAX_VALUE, List.of()), 0, List.of(), List.of());
-    }
-  }
+      Period intactPeriod, long completeMs, List<Period> periods, List<HolderPosition> positions) {}
 
   /**
    * @param floorMs the sender refuses writes with a lower stamp
@@ -194,7 +188,7 @@ final class DeliveryRecords {
   /** Updates this node's report, and requests those of the other holders. */
   void runRound(@Nullable StampFloor floor) {
     ClusterView view = context.topology().getView();
-    if (view == null || !context.node().protocol7Features().isOpen()) {
+    if (view == null) {
       return;
     }
     if (floor != null) {

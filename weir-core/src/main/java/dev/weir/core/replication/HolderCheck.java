@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -69,19 +68,15 @@ final class HolderCheck implements SourceClassifier {
     NodeId selfId = context.node().selfId();
     placement = context.getPlacement(partitionIndex);
     ClusterView view = Objects.requireNonNull(context.topology().getView());
-    boolean hasRecords = context.node().protocol7Features().isOpen();
+
     holders =
         view.getHolders().getListedNodes(placement).stream()
-            .filter(it -> !it.equals(sourceId) && (hasRecords || !view.isBanned(it)))
+            .filter(it -> !it.equals(sourceId))
             .toList();
     responsiveHolders = new ArrayList<>(holders);
     responsiveHolders.removeIf(
         it -> view.isBanned(it) || !(it.equals(selfId) || context.isPeerUsable().test(it)));
-    knowledge =
-        hasRecords
-            ? fetchKnowledge(context.loop(), partitionIndex, sourceId)
-            : CompletableFuture.completedFuture(
-                holders.stream().collect(Collectors.toMap(it -> it, Knowledge::assumeIntact)));
+    knowledge = fetchKnowledge(context.loop(), partitionIndex, sourceId);
   }
 
   private CompletableFuture<Map<NodeId, Knowledge>> fetchKnowledge(

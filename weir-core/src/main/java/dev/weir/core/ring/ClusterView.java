@@ -1,6 +1,5 @@
 package dev.weir.core.ring;
 
-import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.version.ClusterOrigin;
@@ -270,12 +269,7 @@ public final class ClusterView {
   List<NodeId> getLeavingFallbacks() {
     List<NodeId> cached = leavingFallbacks;
     if (cached == null) {
-      List<Member> leaving =
-          memberList.getMembers(MemberState.LEAVING).stream()
-              .filter(
-                  member ->
-                      control.protocol().isUpgraded() || !getOwnedPartitions(member.id()).isEmpty())
-              .toList();
+      List<Member> leaving = memberList.getMembers(MemberState.LEAVING);
       List<Member> members =
           Stream.concat(memberList.getMembers(MemberState.ACTIVE).stream(), leaving.stream())
               .toList();
@@ -309,11 +303,6 @@ public final class ClusterView {
     return memberList
         .getHosts()
         .countHosts(getMembers().stream().filter(member -> acceptsHints(member.id())).toList());
-  }
-
-  /** Returns {@code node} without what this view cannot record during a rolling upgrade. */
-  public NodeDescriptor toRecordedForm(NodeDescriptor node) {
-    return control.protocol().isUpgraded() ? node : node.withHostIdentity(HostIdentity.UNKNOWN);
   }
 
   /**

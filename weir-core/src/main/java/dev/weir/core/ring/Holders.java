@@ -21,14 +21,9 @@ import java.util.stream.Stream;
  * partition, or on one after a disk is lost.
  */
 public record Holders(ClusterView view) {
-  /** Returns false while any two members may have a write, as the previous release allowed. */
+  /** Returns false while any two members may have a write, as release 0.3.0 allowed. */
   public boolean areBounded() {
-    return areEnforced() && !view.getControl().absence().unboundedHints();
-  }
-
-  /** Returns false during a rolling upgrade, in which any member's copy counts. */
-  public boolean areEnforced() {
-    return view.getControl().protocol().isUpgraded();
+    return !view.getControl().absence().unboundedHints();
   }
 
   /** Returns whether a copy of a new write on {@code node} counts towards its acknowledgement. */
@@ -36,15 +31,8 @@ public record Holders(ClusterView view) {
     Placement placement = view.getPlacement(partitionIndex);
     return (placement.isOwner(node)
             || placement.fallbacks().contains(node)
-            || view.getLeavingFallbacks().contains(node)
-            || !areEnforced())
-        && !view.isBanned(node)
-        && (countsWithdrawnCopies() || !isWithdrawn(placement, node));
-  }
-
-  /** Release 0.4.0 does not list a withdrawn node, so it would miss such a copy. */
-  private boolean countsWithdrawnCopies() {
-    return view.getControl().protocol().isCurrent();
+            || view.getLeavingFallbacks().contains(node))
+        && !view.isBanned(node);
   }
 
   /**
@@ -63,7 +51,7 @@ public record Holders(ClusterView view) {
   /** Returns the holders in order of preference. */
   public List<NodeId> listHolders(Placement placement) {
     List<NodeId> present = listPresentHolders(placement);
-    return view.getWithdrawnNodes().isEmpty() || !countsWithdrawnCopies()
+    return view.getWithdrawnNodes().isEmpty()
         ? present
         : Stream.concat(present.stream(), listAllHolders(placement).stream()).distinct().toList();
   }
@@ -118,7 +106,7 @@ public record Holders(ClusterView view) {
 
   /** Returns whether two members count as one host here, and as two copies in {@code previous}. */
   boolean mergesHosts(Holders previous) {
-    if (!areEnforced() || !view.spansThreeHosts()) {
+    if (!view.spansThreeHosts()) {
       return false;
     }
     Map<String, NodeId> firstNodesByHost = new HashMap<>();
@@ -144,9 +132,7 @@ public record Holders(ClusterView view) {
 
   /** Returns {@code placement} with the holders that it has lost since {@code previous}. */
   Placement recordFormerHolders(Holders previous, Placement placement) {
-    if (!previous.areEnforced()) {
-      return placement.withFormerHolders(new FormerHolders(view.getEpoch(), List.of()));
-    }
+
     Placement previousPlacement = previous.view.getPlacement(placement.partitionIndex());
     List<NodeId> holders = listPresentHolders(placement);
     // A withdrawn node may have acknowledged writes since its first release, so it needs a second

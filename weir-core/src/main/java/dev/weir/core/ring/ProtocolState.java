@@ -6,8 +6,8 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.weir.core.net.VersionRange;
 
 /**
- * The progress of a rolling upgrade, as peer protocol versions. Both only rise, {@code
- * requiredVersion} first.
+ * The progress of an upgrade, as peer protocol versions. Both only rise, {@code requiredVersion}
+ * first.
  *
  * @param requiredVersion a node with this view refuses every peer with a lower version
  * @param activeVersion every member durably requires this version, so its encodings are in use
@@ -15,8 +15,6 @@ import dev.weir.core.net.VersionRange;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY) // Every view update has it.
 @JsonPropertyOrder({"requiredVersion", "activeVersion"})
 public record ProtocolState(int requiredVersion, int activeVersion) {
-  /** That of every view from release 0.3.0 or earlier. */
-  public static final ProtocolState PREVIOUS = of(VersionRange.SUPPORTED.min());
 
   public static final ProtocolState CURRENT = of(VersionRange.SUPPORTED.max());
 
@@ -24,13 +22,7 @@ public record ProtocolState(int requiredVersion, int activeVersion) {
     return new ProtocolState(version, version);
   }
 
-  /** Returns whether the encodings of protocol 6, which release 0.4.0 added, are in use. */
-  @JsonIgnore
-  public boolean isUpgraded() {
-    return activeVersion >= 6;
-  }
-
-  /** Returns whether the encodings of protocol 7 are in use, so that no upgrade is pending. */
+  /** Returns whether every member has run this release, so that no upgrade is pending. */
   @JsonIgnore
   public boolean isCurrent() {
     return activeVersion >= VersionRange.SUPPORTED.max();

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Layout: format version, cluster id, base epoch, epoch, the member list or its changes, the
  * control state, changed placements. A placement names nodes by their index in the member list.
- * Format 2 adds each member's {@link HostIdentity} and each placement's {@link InSyncState}, and is
- * written once all members are upgraded.
+ * Format 2 adds each member's {@link HostIdentity} and each placement's {@link InSyncState}. Format
+ * 1 is only read.
  */
 public final class ViewCodec {
   private static final int FORMAT_WITHOUT_HOSTS = 1;
@@ -50,11 +50,11 @@ public final class ViewCodec {
   private static byte[] encodeUpdate(
       @Nullable ClusterView base, ClusterView view, List<Placement> placements) {
     ByteBuf output = Wire.createBuffer(256 + 20 * placements.size());
-    int version = view.getControl().protocol().isUpgraded() ? FORMAT_VERSION : FORMAT_WITHOUT_HOSTS;
-    output.writeByte(version).writeLong(view.getClusterId());
+
+    output.writeByte(FORMAT_VERSION).writeLong(view.getClusterId());
     Wire.writeVarLong(output, base == null ? 0 : base.getEpoch());
     Wire.writeVarLong(output, view.getEpoch());
-    new MemberListCodec(version != FORMAT_WITHOUT_HOSTS)
+    new MemberListCodec(/* isUpgraded= */ true)
         .writeMembers(base == null ? null : base.getMemberList(), view.getMemberList(), output);
     CONTROL.encode(view.getControl(), output);
     createPlacementsCodec(view.getMemberList()).encode(placements, output);

@@ -89,11 +89,8 @@ public final class ViewEditor {
     }
   }
 
-  /** The end of an upgrade leaves hints on nodes that are no holders. */
   public void setProtocol(ProtocolState protocol) {
-    if (protocol.isUpgraded() && !this.protocol.isUpgraded()) {
-      absence = AbsenceState.AFTER_UPGRADE;
-    }
+
     this.protocol = protocol;
   }
 
@@ -320,12 +317,9 @@ public final class ViewEditor {
   }
 
   private ClusterView recordFormerHolders(ClusterView next) {
-    if (!next.getHolders().areEnforced()) {
-      return next;
-    }
+
     boolean affectsAllPartitions =
-        !base.getHolders().areEnforced()
-            || !next.getBannedIds().equals(base.getBannedIds())
+        !next.getBannedIds().equals(base.getBannedIds())
             || !next.getLeavingFallbacks().equals(base.getLeavingFallbacks());
     Stream<Placement> affected =
         affectsAllPartitions

@@ -331,8 +331,8 @@ final class BackupRoutes {
         formatClusterId(view),
         coordinator.getStampOffsetMs(),
         coordinator.describeSource(view).startedAtMs(),
-        coordinator.hasChangeFeed(),
-        delivery.isSupported(),
+        /* changeFeed= */ true,
+        true,
         nodes.stream()
             .map(node -> new NodeAddress(node.id().name(), node.host(), node.clientPort()))
             .toList(),

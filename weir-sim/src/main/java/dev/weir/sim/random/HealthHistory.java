@@ -3,7 +3,6 @@ package dev.weir.sim.random;
 import static dev.weir.sim.random.FaultInjector.MAX_HOST_COUNT;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
@@ -167,21 +166,13 @@ final class HealthHistory {
 
   /**
    * Applies docs/membership.md#holders to an active member without calling {@code Holders}, which
-   * is under test. During a rolling upgrade, every member is a holder.
+   * is under test.
    */
   private boolean isHolder(NodeId node, int partitionIndex, ClusterView view) {
     Placement placement = view.getPlacement(partitionIndex);
-    // During an upgrade from release 0.4.0, a withdrawn node is no copy.
-    boolean isWithdrawn =
-        !view.getControl().protocol().isCurrent()
-            && cluster.getSimulator().getNanos() - READMISSION_NANOS < faultFreeSinceNanos
-            && view.getControl().absence().findAbsence(node).filter(Absence::withdrawn).isPresent();
-    boolean isExcluded =
-        placement.inSync().isExcluded(node) && placement.inSync().isExclusionComplete();
-    return (placement.replicas().contains(node) && !(isWithdrawn && isExcluded))
-        || (placement.fallbacks().contains(node) && !isWithdrawn)
-        || (placement.transfer() != null && placement.requireTransfer().target().equals(node))
-        || !view.getControl().protocol().isUpgraded();
+    return placement.replicas().contains(node)
+        || placement.fallbacks().contains(node)
+        || (placement.transfer() != null && placement.requireTransfer().target().equals(node));
   }
 
   /** A node that formed the cluster and kept its disk is not excused by its own report. */

@@ -305,27 +305,7 @@ class BackupTest {
   }
 
   @Test
-  void restoreDuringTheUpgradeHidesNoValueUnderFastClocks() {
-    var target = new RepairFixture(configureThreeNodes().previousRelease(6));
-    submitWrite(target, "unrelated", "value", "a", 1, 0).getResult();
-    List<KeyEntry> backup = readBackup(target, () -> {});
-    restoreBackup(target, backup, () -> {});
-    target.runSeconds(5);
-    submitWrite(target, "expiring", "value", "a", 1, 60).getResult();
-    target.cluster.getHosts().forEach(host -> host.setClockSkewMs(3_600_000));
-    target.runSeconds(5);
-    assertThat(target.cluster.readValues(target.first, "expiring")).containsExactly("value");
-
-    restoreBackup(target, backup, () -> {});
-
-    assertThat(target.cluster.readValues(target.first, "expiring"))
-        .as("values after the restore")
-        .containsExactly("value");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {6, 7})
-  void rangeReadSkipsExpiredImportsInOnePage(int protocolVersion) {
+  void rangeReadSkipsExpiredImportsInOnePage() {
     var source = new RepairFixture(configureThreeNodes());
     for (int index = 0; index < 300; index++) {
       submitWrite(source, "{tag}a" + index, "value", "a", 1, 30).getResult();
@@ -333,7 +313,7 @@ class BackupTest {
     submitWrite(source, "{tag}b", "value", "a", 1, 0).getResult();
     List<KeyEntry> backup = readBackup(source, () -> {});
     SimulatedCluster.Builder builder = configureThreeNodes().seed(2);
-    var target = new RepairFixture(protocolVersion == 6 ? builder.previousRelease(6) : builder);
+    var target = new RepairFixture(builder);
     target.runSeconds(45);
     restoreBackup(target, backup, () -> {});
     Key tagKey = Key.of("{tag}");
@@ -373,19 +353,6 @@ class BackupTest {
     for (SimulatedHost host : target.cluster.getHosts()) {
       assertThat(target.cluster.readValues(host, "key").size()).isEqualTo(7);
     }
-  }
-
-  /** Release 0.4.0 applies the restore period only with {@code ttl.count_downtime=false}. */
-  @Test
-  void restoreDuringTheUpgradeIsAlsoRecordedAsDowntime() {
-    var target = new RepairFixture(configureThreeNodes().previousRelease(6));
-    submitWrite(target, "key", "value", "a", 1, 60).getResult();
-    List<KeyEntry> backup = readBackup(target, () -> {});
-
-    restoreBackup(target, backup, () -> {});
-
-    Downtime downtime = target.first.getNode().getContext().stamps().getState().downtime();
-    assertThat(downtime.endStampMs()).isPositive().isEqualTo(downtime.importEndStampMs());
   }
 
   private void assertRestoredValueIsExpired(

@@ -20,7 +20,7 @@ class SkippedWriteUnboundedHoldersTest extends SkippedWriteScenario {
       fallbacks.stream().filter(it -> it != voter).findFirst().orElseThrow();
 
   SkippedWriteUnboundedHoldersTest() {
-    super(SimulatedCluster.builder().nodeCount(5).partitionCount(8).previousRelease());
+    super(SimulatedCluster.builder().nodeCount(5).partitionCount(8).previousRelease(5));
   }
 
   @ParameterizedTest

@@ -439,11 +439,9 @@ public class ChangeFeedTest {
     assertThat(entries).containsExactlyInAnyOrderElementsOf(expected);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {6, 7})
-  void startSkipsNoKeyWhoseDeleteACrashUndoes(int protocolVersion) {
-    SimulatedCluster.Builder builder = RepairFixture.configureThreeNodes();
-    startCluster(protocolVersion == 6 ? builder.previousRelease(6) : builder);
+  @Test
+  void startSkipsNoKeyWhoseDeleteACrashUndoes() {
+    startCluster(RepairFixture.configureThreeNodes());
     fixture.storeKeys("k", 1, fixture.first, fixture.second, fixture.third);
     cluster.getHosts().forEach(host -> host.getStore().getChangeLog().sealBlock());
     cluster.getHosts().forEach(host -> host.getDisk().setSyncLatency(Duration.ofSeconds(30)));
@@ -473,10 +471,9 @@ public class ChangeFeedTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, false", "7, false", "7, true"})
-  void deliveredWriteSurvivesTheLossOfItsFirstDisk(int protocolVersion, boolean usesScan) {
-    SimulatedCluster.Builder builder = RepairFixture.configureThreeNodes();
-    startCluster(protocolVersion == 6 ? builder.previousRelease(6) : builder);
+  @ValueSource(booleans = {false, true})
+  void deliveredWriteSurvivesTheLossOfItsFirstDisk(boolean usesScan) {
+    startCluster(RepairFixture.configureThreeNodes());
     fixture.disableExchange();
     fixture.storeKeys("k", 1, fixture.first);
 

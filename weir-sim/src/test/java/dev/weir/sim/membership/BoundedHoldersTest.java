@@ -185,7 +185,7 @@ class BoundedHoldersTest {
 
   @Test
   void hintFromBeforeTheUpgradeKeepsAllMembersRelated() {
-    startCluster(SimulatedCluster.builder().previousRelease());
+    startCluster(SimulatedCluster.builder().previousRelease(5));
     fixture.isolateHosts(List.of(replica, unrelated));
     cluster.writeValue(unrelated, KEY, "value");
     cluster.getNetwork().heal();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.net.HostIdentity;
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
@@ -197,20 +196,6 @@ class HostIdentityTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(removed.getNode().getTopology().awaitUnusableName()).isDone();
-  }
-
-  @Test
-  void hostsAreRecordedOnceTheUpgradeHasFinished() {
-    cluster = SimulatedCluster.builder().previousRelease().build();
-    getPair().forEach(SimulatedHost::upgrade);
-    getPair().forEach(host -> restartNode(host, KERNEL));
-    assertThat(cluster.getView().countHosts()).isEqualTo(5);
-    assertThat(ViewCodec.encodeSnapshot(cluster.getView())).startsWith(1);
-
-    cluster.finishUpgrade();
-    cluster.runFor(SETTLE_TIME);
-
-    assertPairSharesNoPartition();
   }
 
   private static WriteRequest createRequest(String key) {

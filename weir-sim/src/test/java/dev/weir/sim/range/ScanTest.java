@@ -160,16 +160,4 @@ public class ScanTest {
     assertThat(readPage(cluster, 0, new ScanQuery(ALL_KEYS, cursor, 1)).getErrorCode())
         .isEqualTo(ErrorCode.ERR);
   }
-
-  @Test
-  void isRefusedUntilTheUpgradeHasFinished() {
-    SimulatedCluster cluster = RepairFixture.configureThreeNodes().previousRelease().build();
-    assertThat(readFirstPage(cluster).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-
-    cluster.finishUpgrade();
-    cluster.waitUntilConverged();
-
-    assertThat(readFirstPage(cluster).getResult())
-        .isEqualTo(new RangeResult(List.of(), null, null));
-  }
 }

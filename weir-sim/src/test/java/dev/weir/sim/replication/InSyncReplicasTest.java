@@ -208,17 +208,12 @@ class InSyncReplicasTest extends SingleKeyScenario {
   }
 
   @Test
-  void noReplicaIsExcludedBeforeTheUpgradeOrAmongThreeNodes() {
-    for (SimulatedCluster.Builder builder :
-        List.of(
-            SimulatedCluster.builder().nodeCount(5).previousRelease(),
-            SimulatedCluster.builder().nodeCount(3))) {
-      SimulatedCluster other = builder.partitionCount(2).build();
-      other.getReplicas(KEY).get(0).crash();
-      other.runFor(Duration.ofSeconds(25));
+  void noReplicaIsExcludedAmongThreeNodes() {
+    SimulatedCluster other = SimulatedCluster.builder().nodeCount(3).partitionCount(2).build();
+    other.getReplicas(KEY).get(0).crash();
+    other.runFor(Duration.ofSeconds(25));
 
-      assertThat(other.getPlacement(KEY).inSync()).isEqualTo(InSyncState.FULL);
-    }
+    assertThat(other.getPlacement(KEY).inSync()).isEqualTo(InSyncState.FULL);
   }
 
   private void writeWithoutFirst() {

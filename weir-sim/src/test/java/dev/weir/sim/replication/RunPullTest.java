@@ -69,21 +69,6 @@ public class RunPullTest {
     assertThat(RepairFixture.getStatus(fixture.third).keysScanned()).isLessThan(KEY_COUNT * 3 / 2);
   }
 
-  @Test
-  void pullsNoRunBeforeEveryMemberIsUpgraded() {
-    var fixture = new RepairFixture(configureCluster().previousRelease());
-    fixture
-        .cluster
-        .getNetwork()
-        .setFrameListener(frame -> pageCount += frame[0] == LIST_RUNS_MESSAGE_ID ? 1 : 0);
-    storeHistory(fixture, fixture.first, fixture.second);
-
-    fixture.waitUntil(
-        () -> fixture.third.getStore().getKeyCount(0) == KEY_COUNT, Duration.ofSeconds(30));
-
-    assertThat(pageCount).isZero();
-  }
-
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("weir.seedCount", 12));
   }

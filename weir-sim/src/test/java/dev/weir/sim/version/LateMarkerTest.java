@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.pull.PullSource;
 import dev.weir.core.request.replica.CopyMerger;
 import dev.weir.core.request.replica.ReplicaCopy;
 import dev.weir.core.request.replica.ReplicaProtocol;
@@ -641,17 +640,6 @@ class LateMarkerTest extends SingleKeyScenario {
     restored.start();
 
     assertReplicasHold("writer:50");
-  }
-
-  @Test
-  void orphanCheckOfThePreviousReleaseIsToldToKeepItsValues() {
-    long answer =
-        cluster.callNode(
-            first,
-            node ->
-                node.getContext().rpc().call(second.getId(), PullSource.ORPHAN_CHECK, 0, 1_000));
-
-    assertThat(answer).as("that release's answer for a partition with DATA_LOSS").isEqualTo(-1);
   }
 
   /** Returns the old disk, once the key has forgotten sequence 100. */

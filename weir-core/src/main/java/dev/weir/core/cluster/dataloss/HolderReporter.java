@@ -68,7 +68,7 @@ public final class HolderReporter {
   public HolderReport createReport() {
     ClusterView view = topology.getView();
     ClusterView durableView = topology.getDurableView();
-    if (view == null || durableView == null || !durableView.getHolders().areEnforced()) {
+    if (view == null || durableView == null) {
       return HolderReport.EMPTY;
     }
     return view.getHolders().areBounded()

@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -92,7 +91,7 @@ public final class LastCopyTracker implements DataLossCheck {
   /** The fields of a {@link Loss} that hold for every later process of {@code lineageId}. */
   record Progress(long lineageId, Set<NodeId> confirmedNodes, @Nullable Set<NodeId> relatedNodes) {}
 
-  /** {@code lastCopyHolders} is the sender's {@link #listLastCopyHolders}; 0.4.0 omits it. */
+  /** {@code lastCopyHolders} is the sender's {@link #listLastCopyHolders}. */
   private record LossQuery(
       long lossId, NodeId node, @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> lastCopyHolders) {}
 
@@ -124,7 +123,7 @@ public final class LastCopyTracker implements DataLossCheck {
   private static final Command<LossQuery, Unreplicated> LIST_UNREPLICATED =
       Command.ofJson("list-unreplicated", LossQuery.class, Unreplicated.class);
 
-  /** The same for all partitions. The argument is the loss id. Release 0.3.0 answers too. */
+  /** The same for all partitions. The argument is the loss id. */
   private static final Command<Long, Unreplicated> LIST_ALL_UNREPLICATED =
       Command.ofJson("list-holders", Long.class, Unreplicated.class);
 
@@ -720,35 +719,7 @@ public final class LastCopyTracker implements DataLossCheck {
       return completedFuture(responses);
     }
     responses.forEach((node, it) -> checkPartnerLoss(view, node, it.lastCopyHolders()));
-    Map<NodeId, Unreplicated> checked = new TreeMap<>(responses);
-    CompletableFuture<Void> check =
-        context.protocol7Features().isOpen()
-            ? completedFuture(null)
-            : checkEarlierReleases(view, checked.keySet());
-    return check
-        .thenCompose(unused -> repair.getCatchUp().getLossRecords().awaitDurability())
-        .thenApply(unused -> checked);
-  }
-
-  /** They send no {@code lastCopyHolders}. Removes from {@code nodes} those that do not answer. */
-  private CompletableFuture<Void> checkEarlierReleases(ClusterView view, Set<NodeId> nodes) {
-    NodeId selfId = context.selfId();
-    List<NodeId> partners = nodes.stream().filter(this::isUnconfirmed).toList();
-    return fanOut
-        .callNodes(partners, GET_RISKS, selfId, QUERY_TIMEOUT_MS)
-        .thenAcceptBoth(
-            fanOut.callNodes(partners, GET_POSITIONS, selfId, QUERY_TIMEOUT_MS),
-            (riskResult, positionResult) -> {
-              for (NodeId partner : partners) {
-                Risks risks = riskResult.responses().get(partner);
-                Positions positions = positionResult.responses().get(partner);
-                if (risks == null || positions == null) {
-                  nodes.remove(partner);
-                } else if (risks.unconfirmed() && positions.hasRecentDiskLoss()) {
-                  recordLostPartner(view, partner);
-                }
-              }
-            });
+    return repair.getCatchUp().getLossRecords().awaitDurability().thenApply(unused -> responses);
   }
 
   private void recordCommittedEpoch(Loss tracked, long epoch) {

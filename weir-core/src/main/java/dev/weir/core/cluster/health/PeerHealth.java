@@ -358,7 +358,7 @@ public final class PeerHealth {
           stamps
               .getHiddenPauses()
               .createNonce(replicationPeers, stamps.getMillis(), context.loop().getNanos());
-      if (context.features().isOpen() && stamps.isStarted()) {
+      if (stamps.isStarted()) {
         heartbeat = new Heartbeat(heartbeat.oldestPendingSyncMs(), heartbeat.hasDiskError(), nonce);
       }
       for (NodeId node : replicationPeers) {

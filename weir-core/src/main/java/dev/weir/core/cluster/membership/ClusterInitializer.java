@@ -176,7 +176,7 @@ final class ClusterInitializer {
           responses.values().stream()
               .mapToInt(Discovery.KnownNodes::protocolVersion)
               .reduce(ProtocolState.CURRENT.activeVersion(), Math::min);
-      return ProtocolState.of(Math.max(commonVersion, ProtocolState.PREVIOUS.activeVersion()));
+      return ProtocolState.of(commonVersion);
     }
 
     private CompletableFuture<OperationResult> planCluster(List<NodeDescriptor> nodes) {

@@ -134,7 +134,7 @@ public final class ClusterOperations implements TransferLog {
   /** As {@link #removeNode}, for all nodes of a host in one update. */
   public CompletableFuture<OperationResult> removeHost(
       String hostId, boolean force, boolean acceptDataLoss, boolean dryRun) {
-    context.features().requireOpen("the removal of a host");
+
     return client.sendCommand(
         new MetadataCommand.RemoveHost(hostId, force, acceptDataLoss, dryRun));
   }

@@ -65,7 +65,7 @@ final class DescriptorPublisher {
       return CompletableFuture.completedFuture(null);
     }
     Member member = view.getMember(context.selfId());
-    if (member == null || member.descriptor().equals(view.toRecordedForm(context.self()))) {
+    if (member == null || member.descriptor().equals(context.self())) {
       return CompletableFuture.completedFuture(null);
     }
     var command = new MetadataCommand.UpdateNode(context.self(), false);

@@ -32,11 +32,10 @@ final class HostRecorder {
     this.leader = leader;
   }
 
-  /** Returns whether {@code view} can record, and lacks, the identity of {@code process}. */
+  /** Returns whether {@code view} lacks the identity of {@code process}. */
   static boolean hasNewIdentity(ClusterView view, NodeDescriptor process) {
     Member member = view.getMember(process.id());
-    return view.getControl().protocol().isUpgraded()
-        && member != null
+    return member != null
         && member.descriptor().hasSameNameAndAddress(process)
         && !member.descriptor().hostIdentity().equals(process.hostIdentity());
   }

@@ -7,7 +7,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberList;
-import dev.weir.core.ring.ProtocolState;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.ring.Voter;
 import java.util.List;
@@ -181,21 +180,12 @@ public final class Membership implements Topology {
     registeredMemberList = view.getMemberList();
   }
 
-  /** The gates follow the view that a restart recovers, and a node's first view at once. */
   private void followProtocol() {
     ClusterView view = getView();
     if (view == null) {
       return;
     }
     context.network().requireProtocolVersion(view.getControl().protocol().requiredVersion());
-    ProtocolState protocol =
-        Objects.requireNonNullElse(getDurableView(), view).getControl().protocol();
-    if (protocol.isUpgraded()) {
-      context.features().open();
-    }
-    if (protocol.isCurrent()) {
-      context.protocol7Features().open();
-    }
   }
 
   private void onForeignFrame(NodeId sender, long clusterId) {

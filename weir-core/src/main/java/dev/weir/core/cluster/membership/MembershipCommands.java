@@ -214,7 +214,7 @@ final class MembershipCommands {
     checkNotBanned(view, node.id());
     Member member = getMember(view, node.id());
     String address = "%s:%d, zone '%s'".formatted(node.host(), node.clientPort(), node.zone());
-    if (member.descriptor().equals(view.toRecordedForm(node))) {
+    if (member.descriptor().equals(node)) {
       return confirmUnchanged("node " + node.id() + " is at " + address + " already");
     }
     MemberList memberList = view.getMemberList().withMember(new Member(node, member.state()));

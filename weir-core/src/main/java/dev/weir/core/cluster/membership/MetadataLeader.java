@@ -94,7 +94,7 @@ final class MetadataLeader {
           ready = true;
           commitNextUpdate();
           repeatRound(this::superviseTransfers);
-          context.features().runWhenOpen(() -> repeatRound(this::superviseAbsences));
+          repeatRound(this::superviseAbsences);
           repeatRound(() -> voterSelector.runRound(getView()));
           if (!getView().getControl().protocol().isCurrent()) {
             repeatRound(() -> upgrade.collectReports(getView()));

@@ -42,7 +42,7 @@ final class PresentHosts {
 
   @SuppressWarnings("ReferenceEquality") // Member lists are immutable.
   boolean sharesHost(ClusterView view, NodeId left, NodeId right) {
-    if (!view.getControl().protocol().isUpgraded() || !view.spansThreeHosts()) {
+    if (!view.spansThreeHosts()) {
       return false;
     }
     if (view.getMemberList() != cachedMemberList) {

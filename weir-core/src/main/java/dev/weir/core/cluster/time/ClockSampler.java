@@ -271,7 +271,7 @@ public final class ClockSampler {
           .forEach(this::sampleSource);
       receipts.fetchReceipts(members);
     }
-    stamps.advanceJumpCheck(members, context.features().isOpen());
+    stamps.advanceJumpCheck(members, /* needsReceipts= */ true);
   }
 
   /** Selects the replication peers, and this node's successors on the ring if those are few. */

@@ -55,7 +55,7 @@ final class ReceiptExchange {
   void fetchReceipts(List<NodeId> members) {
     List<NodeId> peers = members.stream().filter(hiddenPauses::awaitsReceipts).toList();
     List<Receipts.Filter> filters = peers.isEmpty() ? List.of() : hiddenPauses.listReceiptFilters();
-    if (filters.isEmpty() || !context.features().isOpen()) {
+    if (filters.isEmpty()) {
       return;
     }
     long sinceMs = hiddenPauses.getContinuousSinceMs();

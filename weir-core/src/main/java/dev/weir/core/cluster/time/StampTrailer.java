@@ -92,7 +92,7 @@ public final class StampTrailer implements FrameTrailer {
             ? stamps.getState()
             : stamps.getStateIfLagging();
     if (state != null) {
-      codec.encodeState(destination, state, context.protocol7Features().isOpen(), output);
+      codec.encodeState(destination, state, true, output);
     }
   }
 

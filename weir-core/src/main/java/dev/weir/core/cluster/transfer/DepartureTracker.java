@@ -106,14 +106,11 @@ public final class DepartureTracker {
           Long emptyNanos = emptySinceNanos.get(node);
           if (view.isBanned(node)
               || (emptyNanos != null
-                  && (mustDrain(view, departure.state()) || now - emptyNanos >= QUIET_NANOS))) {
+                  && (departure.state() == MemberState.LEAVING
+                      || now - emptyNanos >= QUIET_NANOS))) {
             finishedStates.put(node, departure.state());
           }
         });
-  }
-
-  private static boolean mustDrain(ClusterView view, MemberState state) {
-    return state == MemberState.LEAVING && view.getControl().protocol().isUpgraded();
   }
 
   /** Adds the next step of each departure to {@code editor}. */
@@ -130,7 +127,7 @@ public final class DepartureTracker {
           if (member.state() != state) {
             return;
           }
-          if (mustDrain(editor.getBase(), state)) {
+          if (state == MemberState.LEAVING) {
             editor.setMemberList(
                 members.withMember(new Member(member.descriptor(), MemberState.DRAINING)));
           } else {

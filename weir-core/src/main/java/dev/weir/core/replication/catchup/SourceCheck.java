@@ -80,16 +80,14 @@ final class SourceCheck {
 
   /** No catch-up waits for a link that this node cannot check. */
   boolean canCheck(Link link, boolean hasSavedHistory) {
-    return context.protocol7Features().isOpen()
-        && diskCheck.hasLeaseFrom(link.source())
+    return diskCheck.hasLeaseFrom(link.source())
         && (hasSavedHistory || diskCheck.hasLeaseFrom(link.witness()));
   }
 
   /** Returns whether the source of {@code link} may not have heard from its witness. */
   boolean mayNeedCheck(Link link) {
-    return context.protocol7Features().isOpen()
-        && (!diskCheck.hasLeaseFrom(link.source())
-            || diskCheck.listSilentPeersOf(link.source()).contains(link.witness()));
+    return !diskCheck.hasLeaseFrom(link.source())
+        || diskCheck.listSilentPeersOf(link.source()).contains(link.witness());
   }
 
   CompletableFuture<NameHistory> fetchHistory(Link link) {

@@ -8,7 +8,6 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.LateMarkers.Source;
 import dev.weir.core.version.ReplacedOriginals;
-import dev.weir.core.version.RestartFlags;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,21 +39,19 @@ final class LateMarkerGuard {
   /**
    * Returns {@code deltas}, each with the local values that its late markers would remove, and with
    * the flags of its late values. It completes at once unless one has a marker below this node's
-   * write horizon, or a member runs an earlier release.
+   * write horizon.
    */
   CompletableFuture<List<KeyEntry>> addPreservedValues(
       int partitionIndex, NodeId sourceId, List<KeyEntry> deltas) {
     long completeMs = context.partitions().getCompleteTimeMs(partitionIndex);
     long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
     long horizonMs = context.node().stamps().getWriteTime().horizonMs();
-    long watermarkMs = context.store().getWatermarkMs(partitionIndex);
-    boolean isUpgraded = context.node().protocol7Features().isOpen();
+
     List<Integer> oldIndexes =
         IntStream.range(0, deltas.size())
             .filter(
                 index ->
-                    !isUpgraded
-                        || LateMarkers.hasMarkerBefore(deltas.get(index).state(), horizonMs)
+                    LateMarkers.hasMarkerBefore(deltas.get(index).state(), horizonMs)
                         || !LateMarkers.flagLateValues(
                                 KeyState.EMPTY, purgeTimeMs, deltas.get(index).state())
                             .isEmpty())
@@ -80,12 +77,10 @@ final class LateMarkerGuard {
               KeyState added = LateMarkers.flagLateValues(local, purgeTimeMs, remote);
               added =
                   added.merge(
-                      isUpgraded
-                          ? ReplacedOriginals.preserveMarkers(local, completeMs, nowMs, remote)
-                              .merge(
-                                  ReplacedOriginals.preserveMarkers(
-                                      remote, /* completeMs= */ 0, nowMs, local))
-                          : RestartFlags.createFlags(local.merge(remote), watermarkMs));
+                      ReplacedOriginals.preserveMarkers(local, completeMs, nowMs, remote)
+                          .merge(
+                              ReplacedOriginals.preserveMarkers(
+                                  remote, /* completeMs= */ 0, nowMs, local)));
               if (!added.isEmpty()) {
                 extended.set(index, new KeyEntry(deltas.get(index).key(), remote.merge(added)));
               }
@@ -198,6 +193,6 @@ final class LateMarkerGuard {
                             nowMs,
                             remote,
                             source,
-                            context.node().protocol7Features().isOpen()))));
+                            /* keepsWriter= */ true))));
   }
 }

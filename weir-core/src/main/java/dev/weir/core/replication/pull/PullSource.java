@@ -1,10 +1,7 @@
 package dev.weir.core.replication.pull;
 
-import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
-import dev.weir.core.net.RpcMethod;
-import dev.weir.core.net.TrafficClass;
 import dev.weir.core.replication.pull.PullProtocol.DescribeRequest;
 import dev.weir.core.replication.pull.PullProtocol.Description;
 import dev.weir.core.replication.pull.PullProtocol.FetchPartRequest;
@@ -45,22 +42,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class PullSource {
-  /**
-   * A restarted node of protocol version 5 syncs a partition with a replica only after this call,
-   * which takes the partition index. Any other answer than {@link #KEEP_ORPHANS} lets it discard
-   * the values that only it holds.
-   */
-  public static final RpcMethod<Integer, Long> ORPHAN_CHECK =
-      RpcMethod.ofJson(
-          62,
-          "repair.hold",
-          TrafficClass.CONTROL,
-          MessageSafety.REPAIR,
-          MessageSafety.REPAIR,
-          Integer.class,
-          Long.class);
-
-  private static final long KEEP_ORPHANS = -1;
 
   private record TreeSnapshot(
       HashTree liveTree,
@@ -92,8 +73,7 @@ public final class PullSource {
   public void start() {
     Rpc rpc = context.node().rpc();
     rpc.register(PullProtocol.DESCRIBE, this::describeTree);
-    rpc.register(
-        ORPHAN_CHECK, (sender, partitionIndex) -> CompletableFuture.completedFuture(KEEP_ORPHANS));
+
     rpc.registerQuery(PullProtocol.SCAN, (sender, request) -> scanRange(request));
     rpc.register(PullProtocol.FINISH, (sender, request) -> finishPass(request));
     rpc.registerQuery(PullProtocol.LIST_RUNS, (sender, partitionIndex) -> listRuns(partitionIndex));
@@ -163,8 +143,6 @@ public final class PullSource {
                     .range()
                     .scanPage(
                         store, request.partitionIndex(), request.cursor(), request.skippedRunIds()))
-        .thenApply(
-            page -> context.node().protocol7Features().isOpen() ? page : page.requireComplete())
         .thenCompose(page -> loadValues(request, page));
   }
 

@@ -302,7 +302,7 @@ final class PullTask {
       Supplier<CompletableFuture<List<ScanRange>>> comparison,
       BiConsumer<KeyEntry, KeyState> observer) {
     var puller = new PagePuller(session, fetcher, observer);
-    if (missingKeyCount < RunPuller.MIN_MISSING_KEY_COUNT || !context.node().features().isOpen()) {
+    if (missingKeyCount < RunPuller.MIN_MISSING_KEY_COUNT) {
       return session.pullRanges(ranges, puller, Set.of());
     }
     return new RunPuller(session, fetcher, ranges, observer)

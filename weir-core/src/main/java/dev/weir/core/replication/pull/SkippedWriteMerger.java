@@ -111,7 +111,7 @@ public final class SkippedWriteMerger implements SkippedWriteSink {
   /** Returns the number of deltas that {@code replica} has omitted. */
   private CompletableFuture<Integer> sendPage(NodeId replica, SkippedPage page) {
     NodeId selfId = context.node().selfId();
-    if (page.deltas().isEmpty() || !context.node().protocol7Features().isOpen()) {
+    if (page.deltas().isEmpty()) {
       return sync.applyEntries(selfId, page.partitionIndex(), page.deltas()).thenApply(unused -> 0);
     }
     return replica.equals(selfId)

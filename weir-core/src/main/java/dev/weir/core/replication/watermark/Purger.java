@@ -62,7 +62,7 @@ final class Purger {
   }
 
   private boolean isEnabled() {
-    return timeoutMs.isPresent() && context.node().features().isOpen();
+    return timeoutMs.isPresent();
   }
 
   private long computeHorizonMs() {

@@ -109,7 +109,7 @@ public final class Watermarks {
               runRound();
             });
     raiseFirstWriteHorizon();
-    context.node().protocol7Features().runWhenOpen(context.node().stamps()::enableTrailingHorizon);
+    context.node().stamps().enableTrailingHorizon();
   }
 
   /**
@@ -129,15 +129,13 @@ public final class Watermarks {
    * A replica has the loss records of a partition once it is caught up.
    *
    * <p>A node without partitions has no catch-up that would end the loss of its disk. It finds a
-   * lost partner in that partner's queries, unless those are of an earlier release.
+   * lost partner in that partner's queries.
    */
   public boolean mayHoldSkippedLastCopy() {
     if (!context.store().hasSkippedWrites()) {
       return false;
     }
-    if (context.topology().getView() != null
-        && context.getOwnedPartitions().isEmpty()
-        && context.node().protocol7Features().isOpen()) {
+    if (context.topology().getView() != null && context.getOwnedPartitions().isEmpty()) {
       return !catchUp.getLossRecords().listLosses().isEmpty();
     }
     return catchUp.hasOpenLoss()

@@ -47,10 +47,6 @@ public final class BackupCoordinator {
     calls = new ReplicaCalls(context.loop());
   }
 
-  public boolean hasChangeFeed() {
-    return context.features().isOpen();
-  }
-
   /** Lists the degraded replicas last, so that a command tries them last. */
   public List<NodeId> listReplicas(Placement placement) {
     return placement.replicas().stream()

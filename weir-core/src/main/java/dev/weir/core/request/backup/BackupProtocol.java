@@ -2,7 +2,6 @@ package dev.weir.core.request.backup;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
-import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -92,28 +91,6 @@ final class BackupProtocol {
                   KeyPage.readOptionalKey(input),
                   METADATA.decode(input)));
 
-  static final RpcMethod<ReadRequest, ReadResponse> READ_SMALL =
-      new RpcMethod<>(
-          115,
-          "backup.read_small",
-          TrafficClass.BACKGROUND,
-          MessageSafety.CONTROL,
-          MessageSafety.REPLICA_DATA,
-          READ_REQUEST,
-          Codec.of(
-              (response, output) -> {
-                BackupPage.CODEC.encode(response.page(), output);
-                output.writeByte(
-                    PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
-              },
-              input -> {
-                BackupPage page = BackupPage.CODEC.decode(input);
-                int flags = input.readByte();
-                return new ReadResponse(
-                    page, PageFlags.omitsLastKey(flags), PageFlags.needsAllReplicas(flags));
-              }));
-
-  /** {@link #READ_SMALL} of peer protocol 7, with all components of the response. */
   static final RpcMethod<ReadRequest, ReadResponse> READ_PAGE =
       new RpcMethod<>(
           125,
@@ -124,16 +101,19 @@ final class BackupProtocol {
           READ_REQUEST,
           Codec.of(
               (response, output) -> {
-                READ_SMALL.responseCodec().encode(response, output);
+                BackupPage.CODEC.encode(response.page(), output);
+                output.writeByte(
+                    PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
                 Wire.writeBytes(output, response.equalIndexes().toByteArray());
                 output.writeLong(response.watermarkMs());
               },
               input -> {
-                ReadResponse response = READ_SMALL.responseCodec().decode(input);
+                BackupPage page = BackupPage.CODEC.decode(input);
+                int flags = input.readByte();
                 return new ReadResponse(
-                    response.page(),
-                    response.omitsLastKey(),
-                    response.needsAllReplicas(),
+                    page,
+                    PageFlags.omitsLastKey(flags),
+                    PageFlags.needsAllReplicas(flags),
                     BitSet.valueOf(Wire.readBytes(input)),
                     input.readLong());
               }));
@@ -156,28 +136,6 @@ final class BackupProtocol {
               input ->
                   new ReadPartRequest(
                       Wire.readVarInt(input), input.readLong(), PartRequest.CODEC.decode(input))),
-          Codec.of(
-              (response, output) -> {
-                KeyStateCodec.WITH_LOADED_VALUES.encode(response.part(), output);
-                if (response.needsAllReplicas()) { // Protocol version 5 has no suffix.
-                  output.writeBoolean(true);
-                }
-              },
-              input ->
-                  new PartResponse(
-                      KeyStateCodec.WITH_LOADED_VALUES.decode(input),
-                      FrameTrailer.hasSuffix(input) && input.readBoolean(),
-                      /* watermarkMs= */ 0)));
-
-  /** {@link #READ_PART} of peer protocol 7. */
-  static final RpcMethod<ReadPartRequest, PartResponse> READ_PART_WITH_WATERMARK =
-      new RpcMethod<>(
-          122,
-          "backup.read_part_with_watermark",
-          TrafficClass.BACKGROUND,
-          MessageSafety.CONTROL,
-          MessageSafety.REPLICA_DATA,
-          READ_PART.requestCodec(),
           Codec.of(
               (response, output) -> {
                 KeyStateCodec.WITH_LOADED_VALUES.encode(response.part(), output);

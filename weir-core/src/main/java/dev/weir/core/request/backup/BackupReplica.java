@@ -23,7 +23,6 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.ValueBudget;
-import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LossPeriod;
@@ -86,10 +85,10 @@ public final class BackupReplica {
   }
 
   public void start() {
-    context.rpc().registerQuery(BackupProtocol.READ_SMALL, this::readRange);
+
     context.rpc().registerQuery(BackupProtocol.READ_PAGE, this::readRange);
     context.rpc().registerQuery(BackupProtocol.READ_PART, this::readPart);
-    context.rpc().registerQuery(BackupProtocol.READ_PART_WITH_WATERMARK, this::readPart);
+
     context.rpc().registerQuery(BackupProtocol.CHECK_RESTORE, this::checkRestore);
     context
         .rpc()
@@ -341,7 +340,7 @@ public final class BackupReplica {
    * The page's frame has brought the record of the import, which must be durable before its values.
    */
   private CompletableFuture<RestoreReply> restorePage(NodeId sender, RestoreRequest request) {
-    context.features().requireOpen("a restore");
+
     int partitionIndex = request.partitionIndex();
     guard.checkOwnership(sender, partitionIndex);
     RestoreRule rule = request.createRule(context, lossPeriods.apply(partitionIndex));
@@ -362,12 +361,7 @@ public final class BackupReplica {
                   (state, index) -> {
                     KeyEntry entry = entries.get(index);
                     KeyState delta = rule.createDelta(entry.state(), state);
-                    deltas.add(
-                        new KeyEntry(
-                            entry.key(),
-                            context.protocol7Features().isOpen()
-                                ? delta
-                                : CoverBounds.removeCopyTimes(delta)));
+                    deltas.add(new KeyEntry(entry.key(), delta));
                     presumedReplacedCount.addAndGet(
                         rule.countPresumedReplacedValues(entry.state(), state));
                   });

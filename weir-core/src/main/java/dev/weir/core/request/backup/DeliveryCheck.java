@@ -93,11 +93,6 @@ public final class DeliveryCheck {
         REPORT, request -> CompletableFuture.completedFuture(createReport(request)));
   }
 
-  /** Returns whether every member answers the check. */
-  public boolean isSupported() {
-    return context.protocol7Features().isOpen();
-  }
-
   /** A partition that one call omits has no gap for {@code checkId}, whatever later calls say. */
   public CompletableFuture<List<Gap>> findGaps(
       ClusterView view, long checkId, int firstPartitionIndex, int lastPartitionIndex) {

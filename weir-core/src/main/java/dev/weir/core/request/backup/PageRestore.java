@@ -54,7 +54,7 @@ final class PageRestore {
   CompletableFuture<Integer> restorePage() {
     RestoreRequest request = createRequest();
     // A restored value keeps its expiry time, which its new stamp does not show.
-    context.stamps().recordImport(!context.protocol7Features().isOpen());
+    context.stamps().recordImport(/* mayHaveProtocol6Member= */ false);
     return callQuorum(node -> sendPage(node, request).thenAccept(reply -> acceptReply(node, reply)))
         .thenApply(durable -> presumedReplacedCount);
   }
@@ -75,7 +75,7 @@ final class PageRestore {
   }
 
   private RestoreRequest createRequest() {
-    context.features().requireOpen("a restore");
+
     if (!context.clock().isConfirmed() || !context.stamps().isStarted()) {
       throw new OperationException(context.describeUnconfirmedClock());
     }

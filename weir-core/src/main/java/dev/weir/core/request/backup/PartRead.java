@@ -36,15 +36,12 @@ final class PartRead extends QuorumExport<KeyState> {
 
   @Override
   CompletableFuture<Void> readCopy(NodeId source) {
-    var method =
-        context.protocol7Features().isOpen()
-            ? BackupProtocol.READ_PART_WITH_WATERMARK
-            : BackupProtocol.READ_PART;
+
     var message =
         new BackupProtocol.ReadPartRequest(placement.partitionIndex(), placement.epoch(), request);
     return context
         .rpc()
-        .call(source, method, message, BackupProtocol.TIMEOUT_MS)
+        .call(source, BackupProtocol.READ_PART, message, BackupProtocol.TIMEOUT_MS)
         .thenAccept(
             response -> {
               if (copies.stream().noneMatch(it -> it.node().equals(source))) {

@@ -54,22 +54,16 @@ final class QuorumPageRead extends QuorumExport<BackupPage> {
     this.afterKey = afterKey;
   }
 
-  /** An earlier release does not say which known entries it has, so it sends all its values. */
   @Override
   CompletableFuture<Void> readCopy(NodeId source) {
-    boolean isCurrent = context.protocol7Features().isOpen();
-    List<KeyEntry> knownEntries =
-        copies.isEmpty() || !isCurrent ? List.of() : copies.get(0).page().entries();
+
+    List<KeyEntry> knownEntries = copies.isEmpty() ? List.of() : copies.get(0).page().entries();
     var request =
         new ReadRequest(
             placement.partitionIndex(), placement.epoch(), afterKey, lastKey, knownEntries);
     return context
         .rpc()
-        .call(
-            source,
-            isCurrent ? BackupProtocol.READ_PAGE : BackupProtocol.READ_SMALL,
-            request,
-            BackupProtocol.TIMEOUT_MS)
+        .call(source, BackupProtocol.READ_PAGE, request, BackupProtocol.TIMEOUT_MS)
         .thenAccept(response -> addCopy(source, request, response));
   }
 

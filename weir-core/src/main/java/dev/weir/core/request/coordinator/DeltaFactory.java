@@ -162,10 +162,7 @@ final class DeltaFactory {
                 ? Version.ofTombstone(dot, time.wallMs())
                 : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
             .withStamp(time.stampMs(), time.horizonMs())
-            .withTimelineTag(
-                hasTtl && context.features().isOpen()
-                    ? context.stamps().getTimelineTag(issuerHash)
-                    : 0);
+            .withTimelineTag(hasTtl ? context.stamps().getTimelineTag(issuerHash) : 0);
     if (findRefusal(replaced, version) != null) {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;
@@ -174,10 +171,7 @@ final class DeltaFactory {
         context.keyLimits().hasPermanentDeletes()
             ? Bounds.computeNewWriteBoundMs(version, graceMs)
             : Bounds.computeBoundMs(version, time.stampMs(), graceMs);
-    KeyState delta =
-        context.features().isOpen()
-            ? KeyState.ofDatedWrite(version, boundMs, replaced)
-            : KeyState.ofWrite(version, boundMs, replaced);
+    KeyState delta = KeyState.ofDatedWrite(version, boundMs, replaced);
     // No read can have seen the dot that was just generated.
     if (delta.versions().isEmpty()) {
       throw createContextRefusal();

@@ -104,17 +104,8 @@ final class DotAllocator {
 
   /** Calls {@link WriteOperation#acceptDelta}, possibly at once, unless the write ends first. */
   void addWrite(WriteOperation write) {
-    if (context.features().isOpen()) {
-      waitingWrites.put(write, null);
-      advanceWrite(write);
-      return;
-    }
-    // Release 0.3.0 issues no tokens.
-    KeyState delta =
-        write.tryGenerateDelta(it -> it.generateDelta(generator, DotGenerator.DEFAULT_SCOPE));
-    if (delta != null) {
-      write.acceptDelta(generator, null, delta);
-    }
+    waitingWrites.put(write, null);
+    advanceWrite(write);
   }
 
   /**

@@ -7,15 +7,12 @@ import dev.weir.core.cluster.health.PeerHealth;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Placement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class FallbackSelector {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Includes several members of this node's zone, since the ring interleaves the zones. */
-  private static final int UPGRADE_CANDIDATE_COUNT = 16;
-
   private final NodeId selfId;
+
   private final PeerHealth health;
 
   /** Those probed in the interval that ends at {@link #nextProbeNanos}. */
@@ -100,19 +95,8 @@ final class FallbackSelector {
         .toList();
   }
 
-  /** The fallbacks that the previous release chose do not let an isolated zone write. */
   List<NodeId> listHolders(ClusterView view, int partitionIndex) {
-    List<NodeId> holders = view.getHolders().listHolders(view.getPlacement(partitionIndex));
-    if (view.getHolders().areEnforced()) {
-      return holders;
-    }
-    List<Member> members = view.getMembers();
-    int ownIndex = view.getMemberList().getIndex(selfId);
-    Stream<NodeId> successors =
-        IntStream.range(ownIndex, ownIndex + UPGRADE_CANDIDATE_COUNT)
-            .mapToObj(index -> members.get(Math.floorMod(index, members.size())).id())
-            .filter(view::acceptsHints);
-    return Stream.concat(holders.stream(), successors).distinct().toList();
+    return view.getHolders().listHolders(view.getPlacement(partitionIndex));
   }
 
   private boolean isResponsive(Peer peer, long nowNanos) {

@@ -180,7 +180,7 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
             delta,
             isSpare,
             placement.formerHolders().viewEpoch(),
-            isSpare && dispatcher.context.protocol7Features().isOpen() ? spareHolder : null);
+            isSpare ? spareHolder : null);
     dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, getWriteBytes(delta), nowNanos);
     return attempt;
   }

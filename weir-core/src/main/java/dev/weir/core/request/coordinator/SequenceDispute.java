@@ -82,11 +82,6 @@ final class SequenceDispute {
     return (markerRequestMask & ~markerMask) != 0;
   }
 
-  /** An owner reports a {@link PriorAttemptOutcome} only once no member runs release 0.3.0. */
-  boolean hasReportedEffect() {
-    return unreadMask != refusingMask;
-  }
-
   boolean isRefused(Attempt attempt) {
     return refusals.containsKey(attempt);
   }

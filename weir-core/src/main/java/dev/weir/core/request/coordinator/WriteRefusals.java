@@ -190,9 +190,7 @@ final class WriteRefusals {
   }
 
   private void requestMarkers(SequenceDispute current) {
-    if (write.dispatcher.context.features().isOpen() || current.hasReportedEffect()) {
-      current.startMarkerRequests().forEach(owner -> sendMarker(current, owner));
-    }
+    current.startMarkerRequests().forEach(owner -> sendMarker(current, owner));
   }
 
   /** Sends the value too, because an owner that has lost the higher sequence must keep it. */

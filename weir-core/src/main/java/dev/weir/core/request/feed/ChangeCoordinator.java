@@ -203,8 +203,7 @@ public final class ChangeCoordinator {
 
     private CompletableFuture<ChangeResult> readPage(
         @Nullable ChangeCursor cursor, long deadlineNanos) {
-      ClusterView view =
-          ranges.requireUpgradedView("the change feed", cursor == null ? null : cursor.clusterId());
+      ClusterView view = ranges.requireCursorView(cursor == null ? null : cursor.clusterId());
       var scope =
           new NodeCalls.Scope(
               context, isUsable, deadlineNanos, context.stamps().getSuspensionCount());

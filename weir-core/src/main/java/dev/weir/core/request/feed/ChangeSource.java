@@ -143,7 +143,7 @@ public final class ChangeSource {
         watermarkMs,
         countsForQuorums,
         log.findPositionBefore(request.resolvedMs()),
-        context.protocol7Features().isOpen() ? lossStampMs : 0,
+        lossStampMs,
         describeHistory(request, hasDiverged));
   }
 
@@ -199,10 +199,7 @@ public final class ChangeSource {
         .thenApply(
             states ->
                 new ReadReply(
-                    createReplies(requests, starts, states),
-                    context.protocol7Features().isOpen()
-                        ? context.store().getDurablePosition()
-                        : null));
+                    createReplies(requests, starts, states), context.store().getDurablePosition()));
   }
 
   /**

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * CursorLogPosition} positions, or in that of a node whose witness records a sole copy. A replica
  * that lacks its position has recovered the state from the other, unless both were lost together.
  * The cluster reports that as a {@code DATA_LOSS} if peers remember the positions, and this class
- * if they do not. It uses no clock, and needs protocol 7.
+ * if they do not. It uses no clock.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -59,19 +59,11 @@ final class HistoryCheck {
   }
 
   /** Returns the value of {@link ListRequest#witnessPosition}. */
-  @Nullable LogPosition findWitnessPosition(@Nullable ChangeCursor cursor, NodeId node) {
-    if (context.protocol7Features().isOpen()) {
-      CursorLogPosition witness =
-          cursor == null ? null : cursor.witnesses().get(ChangeCursor.hashNode(node));
-      return witness == null ? LogPosition.EMPTY : witness.position();
-    }
-    if (cursor != null && !cursor.witnesses().isEmpty()) {
-      throw new RangeException(
-          ErrorCode.UNAVAILABLE,
-          "the cursor needs release 0.4.1 on all members, which node %s has not confirmed"
-              .formatted(context.selfId()));
-    }
-    return null;
+  LogPosition findWitnessPosition(@Nullable ChangeCursor cursor, NodeId node) {
+
+    CursorLogPosition witness =
+        cursor == null ? null : cursor.witnesses().get(ChangeCursor.hashNode(node));
+    return witness == null ? LogPosition.EMPTY : witness.position();
   }
 
   /**
@@ -383,7 +375,7 @@ final class HistoryCheck {
    */
   CompletableFuture<ChangeResult> confirmPage(
       ChangeCursor previous, ChangeResult page, Collection<Key> keys, PageReads reads) {
-    if (keys.isEmpty() || !context.protocol7Features().isOpen()) {
+    if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(page);
     }
     ChangeCursor extended = extendWitnesses(page.cursor(), reads.findDurablePositions());

@@ -248,12 +248,9 @@ final class PageReads {
             });
   }
 
-  /** Any other refusal is temporary. Before protocol 7, no replica reports the cause of one. */
+  /** Any other refusal is temporary. */
   private CompletableFuture<Void> addReadsThatDisksRefuse() {
-    if (unstoredReads.isEmpty() || !context.protocol7Features().isOpen()) {
-      unstoredReads.stream()
-          .filter(it -> !isOversized(it.merged))
-          .forEach(it -> addRefusedRead(it.read, it.merged));
+    if (unstoredReads.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     List<Placement> placements =

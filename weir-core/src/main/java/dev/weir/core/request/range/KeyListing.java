@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the next keys of a scan of which any replica of a quorum has a state, also the deleted
- * ones. Only release 0.4.0 has to load their values for that. Thread ownership: the event loop.
+ * ones. Thread ownership: the event loop.
  */
 public final class KeyListing {
   /** Keeps each task on an event loop near a millisecond. */
@@ -58,7 +58,7 @@ public final class KeyListing {
         liveKeyCount,
         MAX_PAGE_BYTES,
         dependencies.context().stamps().getReadTime(),
-        /* loadsValues= */ !dependencies.context().protocol7Features().isOpen());
+        /* loadsValues= */ false);
   }
 
   CompletableFuture<Result> listKeys() {

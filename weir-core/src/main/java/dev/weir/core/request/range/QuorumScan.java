@@ -20,7 +20,6 @@ import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.RestorePeriod;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -103,7 +102,7 @@ final class QuorumScan {
       loop.execute(this::failWithoutQuorum);
       return result;
     }
-    boolean canList = range.filter() == null && dependencies.context().features().isOpen();
+    boolean canList = range.filter() == null;
     askOwners(false, canList ? limit.withoutValues() : limit);
     scheduleHedge(HEDGE_DELAY_NANOS);
     return result;
@@ -196,11 +195,8 @@ final class QuorumScan {
 
   private void askOwner(NodeId owner, PageLimit ownerLimit) {
     pendingMask |= placement.getOwnerBit(owner);
-    PageLimit sentLimit =
-        dependencies.context().protocol7Features().isOpen()
-            ? ownerLimit
-            : ownerLimit.withRestores(RestorePeriod.NONE);
-    var request = new Request(placement.partitionIndex(), placement.epoch(), range, sentLimit);
+
+    var request = new Request(placement.partitionIndex(), placement.epoch(), range, ownerLimit);
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
     CompletableFuture<Response> call =
         dependencies

@@ -6,7 +6,6 @@ import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.ReadQueue;
 import dev.weir.protocol.ErrorCode;
 import java.util.HashMap;
@@ -60,7 +59,7 @@ public final class RangeCoordinator {
         context.loop(), () -> admitQuery(query, receivedNanos, callback), callback);
   }
 
-  /** The caller limits the number of concurrent listings, and has checked the feature gate. */
+  /** The caller limits the number of concurrent listings. */
   public CompletableFuture<KeyListing.Result> listKeys(
       ClusterView view, ScanQuery query, long deadlineNanos) {
     return new KeyListing(dependencies, view, query, deadlineNanos).listKeys();
@@ -104,17 +103,13 @@ public final class RangeCoordinator {
   }
 
   private ClusterView requireScanView(@Nullable ScanCursor cursor) {
-    return requireUpgradedView("a scan", cursor == null ? null : cursor.clusterId());
+    return requireCursorView(cursor == null ? null : cursor.clusterId());
   }
 
-  /** Throws {@link RangeException}, whose message has the subject {@code operation}. */
-  public ClusterView requireUpgradedView(String operation, @Nullable Long cursorClusterId) {
+  /** Throws {@link RangeException} if {@code cursorClusterId} is that of another cluster. */
+  public ClusterView requireCursorView(@Nullable Long cursorClusterId) {
     ClusterView view = requireView();
-    try {
-      context.features().requireOpen(operation);
-    } catch (OperationException e) {
-      throw new RangeException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
-    }
+
     if (cursorClusterId != null && cursorClusterId != view.getClusterId()) {
       throw new RangeException(ErrorCode.ERR, "CURSOR is invalid: it comes from another cluster");
     }

@@ -7,7 +7,6 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.ReplacedOriginals;
-import dev.weir.core.version.RestartFlags;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
@@ -35,7 +34,7 @@ public record CopyMerger(long nowMs, boolean keepsWriter, long maxCompleteMs) {
   public static CopyMerger of(NodeContext context) {
     return new CopyMerger(
         context.stamps().getMillis(),
-        context.protocol7Features().isOpen(),
+        /* keepsWriter= */ true,
         context.stamps().getHorizonFloorMs());
   }
 
@@ -59,11 +58,7 @@ public record CopyMerger(long nowMs, boolean keepsWriter, long maxCompleteMs) {
     for (int i = 0; i < copies.size(); i++) {
       merged = ReplacedOriginals.removeCopies(merged, copies.get(i).state());
     }
-    if (keepsWriter) {
-      return merged;
-    }
-    KeyState flags = RestartFlags.createFlags(merged, ReplicaCopy.getWatermarkMs(copies));
-    return flags.isEmpty() ? merged : merged.merge(flags);
+    return merged;
   }
 
   /**

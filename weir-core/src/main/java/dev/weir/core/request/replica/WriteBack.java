@@ -87,7 +87,7 @@ public record WriteBack(NodeContext context, long timeoutMs) {
       return CompletableFuture.completedFuture(Outcome.STORED);
     }
     var entry = new KeyEntry(merged.key(), PinnedLosses.removeEntry(merged.state()));
-    var method = context.protocol7Features().isOpen() ? METHOD : ReplicaProtocol.READ_REPAIR;
+
     var result = new CompletableFuture<Outcome>();
     Outcome[] failure = {Outcome.REFUSED};
     List<CompletableFuture<?>> calls = new ArrayList<>();
@@ -96,7 +96,7 @@ public record WriteBack(NodeContext context, long timeoutMs) {
       if ((holderMask[0] & ownerBit) == 0) {
         calls.add(
             Futures.toOptional(
-                    context.loop(), context.rpc().call(copy.node(), method, entry, timeoutMs))
+                    context.loop(), context.rpc().call(copy.node(), METHOD, entry, timeoutMs))
                 .thenAccept(
                     isStored -> {
                       failure[0] = isStored.isEmpty() ? Outcome.UNANSWERED : failure[0];

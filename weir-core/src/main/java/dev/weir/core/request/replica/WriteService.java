@@ -280,11 +280,9 @@ public final class WriteService {
   private void sendWriteReply(
       NodeId coordinator, WriteHeader header, ApplyResult result, PriorAttemptOutcome effect) {
     int partitionIndex = header.partitionIndex();
-    // A coordinator of release 0.3.0 takes each counted refusal for one without an effect.
-    PriorAttemptOutcome sentEffect =
-        context.features().isOpen() ? effect : PriorAttemptOutcome.NONE;
+
     long epoch =
-        result.isQuorumEligible() && sentEffect == effect
+        result.isQuorumEligible()
             ? replica.getQuorumEpoch(partitionIndex)
             : ReplicaProtocol.NO_EPOCH;
     boolean mayCountAsCopy =
@@ -295,7 +293,7 @@ public final class WriteService {
             header.requestId(),
             epoch,
             result,
-            sentEffect,
+            effect,
             null,
             getFenceEpoch(coordinator),
             mayCountAsCopy ? findNewerHolders(header) : null);
@@ -305,9 +303,7 @@ public final class WriteService {
   /** A displaced {@code coordinator} must learn of the move before it counts its own copy. */
   private long getFenceEpoch(NodeId coordinator) {
     ClusterView view = topology.getView();
-    return view != null && topology.isUnrecorded(coordinator) && context.features().isOpen()
-        ? view.getEpoch()
-        : 0;
+    return view != null && topology.isUnrecorded(coordinator) ? view.getEpoch() : 0;
   }
 
   private ReplicaProtocol.@Nullable NewerHolders findNewerHolders(WriteHeader header) {
@@ -363,7 +359,7 @@ public final class WriteService {
             context.stamps().getMillis(),
             remote,
             LateMarkers.Source.ONLY_HOLDER,
-            context.protocol7Features().isOpen()));
+            /* keepsWriter= */ true));
   }
 
   private CompletableFuture<Boolean> storeEntry(Placement placement, KeyEntry entry) {

@@ -110,17 +110,6 @@ class CopyMergerTest {
     assertThat(listSequences(deleted.merge(stale))).containsExactly(50L);
   }
 
-  @Test
-  void preservedValueHasTheFormOfThePreviousReleaseDuringAnUpgrade() {
-    KeyState merged =
-        mergeWithLateMarker(
-            new CopyMerger(NOW_MS, /* keepsWriter= */ false),
-            createWrite(0, 1, 200_000, Version.NEVER_EXPIRES));
-
-    assertThat(merged.vector().hasOrigins()).isFalse();
-    assertThat(listValues(merged)).hasSize(2);
-  }
-
   /** The late marker has a TTL, so the key keeps the marker of the original. */
   @ParameterizedTest
   @ValueSource(longs = {1_000_000, Version.NEVER_EXPIRES})

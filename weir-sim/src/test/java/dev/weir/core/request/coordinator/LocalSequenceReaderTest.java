@@ -105,8 +105,6 @@ class LocalSequenceReaderTest {
             context.network(),
             context.messenger(),
             context.rpc(),
-            context.features(),
-            context.protocol7Features(),
             store,
             context.blobs(),
             context.lineage(),
