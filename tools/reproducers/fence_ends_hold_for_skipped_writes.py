@@ -8,11 +8,9 @@ The operator stops n0 to make the blocks readable, and starts it again. tombston
 --long-wait  lets n0 run for 30 s more before its restart.
 --control    with either option, keeps the default absence timeout.
 --replace    writes only keys of which n0 is no replica, and finishes the procedure: verify, acknowledge-loss, replace the disk.
---mixed      runs release 0.4.0 on n2, n3 and n4.
 --late       starts n1 20 s after the others.
 --remove     removes n1 instead of starting it on an empty disk.
 """
-import os
 import signal
 import sys
 import time
@@ -20,7 +18,6 @@ import time
 from lib.cluster import Cluster
 from lib.harness import (
     IS_CONTROL,
-    LAUNCHER,
     build_keys,
     log_message,
     read_keys,
@@ -31,21 +28,14 @@ from lib.harness import (
 from lib.storage_ranges import BadRange, destroy_disk, set_marked_range, write_marked_range
 
 
-class MixedCluster(Cluster):
-    def start_node(self, node, settings=(), **options):
-        is_old = "--mixed" in sys.argv and node in ("n2", "n3", "n4")
-        self.launcher = os.environ["WEIR_0_4_0_LAUNCHER"] if is_old else LAUNCHER
-        super().start_node(node, [] if is_old else ["storage.read_error_timeout_ms=1000"], **options)
-        self.launcher = LAUNCHER
-
-    def is_healthy(self, node="n0"):
-        return not [it for it in self.get_failed_checks(node) if "VERSION" not in it and "UPGRADE" not in it]
-
-
 def run_scenario():
     has_short_timeout = bool({"--long-stop", "--long-wait"} & set(sys.argv)) and not IS_CONTROL
-    with MixedCluster(
-        ["tombstone.grace_ms=5000", *(["node.absence_timeout_ms=10000"] if has_short_timeout else [])]
+    with Cluster(
+        [
+            "tombstone.grace_ms=5000",
+            "storage.read_error_timeout_ms=1000",
+            *(["node.absence_timeout_ms=10000"] if has_short_timeout else []),
+        ]
     ) as cluster:
         bad_range = BadRange(cluster, "n0")
         settings = cluster.settings

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Compares random writes without a writer, two-disk losses and restores with a set model.
 
---mixed runs n2 on LAST_WEIR_LAUNCHER until the rewrites end. --faults kills and rolls back nodes after the acknowledgement.
+--faults kills and rolls back nodes after the acknowledgement.
 --two-losses repeats the loss. --old-contexts also uses contexts from before the loss. --short ends after the first restore.
  TEST_LAUNCHER selects another build.
 """
@@ -91,9 +91,7 @@ def run_scenario():
 
         def start_nodes(selected):
             for name in selected:
-                cluster.launcher = os.environ["LAST_WEIR_LAUNCHER"] if name == old_name else launcher
                 cluster.start_node(name)
-            cluster.launcher = launcher
             for name in selected:
                 require_precondition(
                     wait_until(lambda: execute_commands(cluster.ports[name], [("PING",)]) == ["PONG"], 60), "no start"
@@ -105,7 +103,7 @@ def run_scenario():
                 failures.append(f"the watermark stalls: {cluster.get_watermarks_ms()} {cluster.get_failed_checks()}")
                 log_message(failures[-1])
 
-        names, old_name = ["n0", "n1", "n2"], os.environ.get("OLD_NAME", "n2") if "--mixed" in sys.argv else None
+        names = ["n0", "n1", "n2"]
         for index, name in enumerate(names):
             cluster.assign_port(name, index)
         start_nodes(names)
@@ -160,9 +158,6 @@ def run_scenario():
                 wait_for_watermark()
             for name in names:
                 write_round(name)
-            if old_name:
-                cluster.upgrade_nodes([old_name])
-                old_name = None
         for backup in backups[::-1] + backups:
             cluster.require_cli("n0", "restore", "--dir", backup)
             if backup == backups[0]:

@@ -7,7 +7,6 @@ destroyed and no command accepted data loss, so no quorum read may miss a write.
 
 --control leaves the replaced node stopped.
 --restart-only has no fault: it restarts the successor while the replaced node runs. The successor must rejoin.
---mixed runs all nodes but n2 on release 0.3.0, and so the metadata leader.
 """
 import shutil
 import signal
@@ -17,7 +16,6 @@ import time
 from lib.cluster import Cluster
 from lib.harness import (
     IS_CONTROL,
-    LAUNCHER,
     build_keys,
     build_put,
     execute_commands,
@@ -27,13 +25,6 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.operator_tools import get_last_launcher
-
-
-class MixedCluster(Cluster):
-    def start_node(self, name):
-        self.launcher = LAUNCHER if name == "n2" else get_last_launcher()
-        super().start_node(name)
 
 
 def get_recorded_port(cluster):
@@ -43,8 +34,7 @@ def get_recorded_port(cluster):
 
 
 def run_scenario():
-    cluster_class = MixedCluster if "--mixed" in sys.argv else Cluster
-    with cluster_class() as cluster, Cluster() as successor:
+    with Cluster() as cluster, Cluster() as successor:
         cluster.form_cluster(5)
         port, original_port = cluster.ports["n0"], cluster.ports["n2"]
         cluster.stop_node("n2", signal.SIGKILL)

@@ -3,12 +3,10 @@
 
 Five nodes acknowledge keys. n0 is killed and skips its log blocks. No other disk has a fault.
 
---0.3.0, --0.4.0  run that release on all nodes but n0, which is upgraded before the writes.
 --reboot          all nodes lose power together with n0.
 --remove          n4 is killed and removed by force once the cluster is healthy again.
 --control         leaves the log of n0 readable.
 """
-import os
 import signal
 import sys
 import time
@@ -16,7 +14,6 @@ import time
 from lib.cluster import Cluster, delete_evidence
 from lib.harness import (
     IS_CONTROL,
-    LAUNCHER,
     build_keys,
     log_message,
     read_keys,
@@ -27,28 +24,13 @@ from lib.harness import (
 from lib.storage_ranges import BadRange, set_marked_range, write_marked_range
 
 KEYS = build_keys("vehicle", 300)
-VARIABLES = {"--0.3.0": "LAST_WEIR_LAUNCHER", "--0.4.0": "WEIR_0_4_0_LAUNCHER"}
-OLD_LAUNCHER = next((os.environ[name] for option, name in VARIABLES.items() if option in sys.argv), LAUNCHER)
-
-
-class MixedCluster(Cluster):
-    upgraded_nodes = ()
-
-    def start_node(self, node, settings=(), **options):
-        self.launcher = LAUNCHER if node in self.upgraded_nodes else OLD_LAUNCHER
-        is_new = self.launcher == LAUNCHER
-        super().start_node(node, ["storage.read_error_timeout_ms=1000"] if is_new else [], **options)
+SETTINGS = ["tombstone.grace_ms=5000", "storage.checkpoint_interval_ms=3600000", "storage.read_error_timeout_ms=1000"]
 
 
 def run_scenario():
-    with MixedCluster(["tombstone.grace_ms=5000", "storage.checkpoint_interval_ms=3600000"]) as cluster:
+    with Cluster(SETTINGS) as cluster:
         bad_range = BadRange(cluster, "n0")
         names = cluster.form_cluster(5, 32, 90)
-        cluster.upgraded_nodes = ("n0",)
-        if OLD_LAUNCHER != LAUNCHER:
-            cluster.stop_node("n0")
-            cluster.start_nodes(["n0"])
-            cluster.require_cli("n0", "status", "--wait", "--timeout", 40)
         failures = []
 
         def check_health(step):

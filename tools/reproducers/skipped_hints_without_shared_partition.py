@@ -4,17 +4,14 @@
 Of nine nodes, n0 and a fallback acknowledge keys and are killed. The fallback's disk is destroyed, and n0 skips its log
 blocks. The blocks recover 40 s later, and n0 restarts. tombstone.grace_ms is 5,000.
 
---old-partner  starts release 0.4.0 on all nodes, and upgrades only n0.
 --control      keeps the fallback's disk.
 """
 import signal
-import sys
 import time
 
 from lib.cluster import Cluster
 from lib.harness import (
     IS_CONTROL,
-    LAUNCHER,
     build_keys,
     build_put,
     log_message,
@@ -24,7 +21,6 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.operator_tools import get_0_4_0_launcher
 from lib.storage_ranges import BadRange, destroy_disk, set_marked_range
 
 
@@ -37,15 +33,11 @@ def select_partner(replica_sets, names):
 
 
 def start_upgraded_node(cluster):
-    launcher, cluster.launcher = cluster.launcher, LAUNCHER
     cluster.start_node("n0", ["storage.read_error_timeout_ms=1000"])
-    cluster.launcher = launcher
 
 
 def run_scenario():
     with Cluster(["tombstone.grace_ms=5000", "storage.checkpoint_interval_ms=3600000"]) as cluster:
-        if "--old-partner" in sys.argv:
-            cluster.launcher = get_0_4_0_launcher()
         bad_range = BadRange(cluster, "n0")
         names = cluster.form_cluster(9, 32, 90)
         replicas_by_tag = cluster.locate_replicas("n0", [f"{{{key}}}" for key in build_keys("vehicle", 300)])

@@ -7,7 +7,6 @@ and n0 starts on an empty mount point. After the watermark has advanced, n0 gets
 --graceful stops n0 and n1 with SIGTERM.
 --unrecorded takes the copy so shortly before the stop that the volume of n0 has no record of a later state of n1.
 --control leaves the rollback out.
---mixed runs n0 and n1 on release 0.3.0, whose orphan check must keep the values. It needs LAST_WEIR_LAUNCHER.
 """
 import json
 import shutil
@@ -17,7 +16,6 @@ import time
 
 from lib.cluster import Cluster, delete_evidence
 from lib.harness import (
-    LAUNCHER,
     build_keys,
     execute_commands,
     log_message,
@@ -27,16 +25,8 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.operator_tools import get_last_launcher
 
 LARGE_VALUES = [bytes([index]) * 1_000_000 for index in range(5)]
-
-
-class MixedCluster(Cluster):
-    def start_node(self, name):
-        self.launcher = get_last_launcher() if "--mixed" in sys.argv and name != "n2" else LAUNCHER
-        super().start_node(name)
-        self.launcher = LAUNCHER
 
 
 def get_oldest_watermark_ms(cluster):
@@ -45,7 +35,7 @@ def get_oldest_watermark_ms(cluster):
 
 
 def run_scenario():
-    with MixedCluster(["tombstone.grace_ms=5000"]) as cluster:
+    with Cluster(["tombstone.grace_ms=5000"]) as cluster:
         names = cluster.form_cluster(3, 8)
         directory, port = cluster.directory, cluster.ports["n0"]
         cluster.stop_node("n2")

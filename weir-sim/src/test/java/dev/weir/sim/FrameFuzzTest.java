@@ -177,11 +177,7 @@ class FrameFuzzTest {
     previous.getNetwork().setFrameListener(this::recordFrame);
 
     previous.writeValue(previous.getHost(0), "key", "value");
-    var partRequest = new PartRequest(Key.of("key"), KeyState.EMPTY, KeyState.EMPTY);
-    previous.callNode(
-        previous.getHost(0), node -> node.getBackup().readPart(previous.getView(), partRequest));
-    previous.callNode(
-        previous.getHost(0), node -> node.getBackup().readPage(previous.getView(), 0, null));
+
     previous.finishUpgrade();
   }
 

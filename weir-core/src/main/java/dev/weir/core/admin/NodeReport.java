@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachablePeers those of {@code cooledPeers} from which it hears nothing
  * @param clockOffsetMs the host's wall clock minus the cluster's time, or 0 if they are close
  * @param version the release that the node runs
- * @param protocolVersion the highest peer protocol that it speaks; 0 from release 0.3.0
+ * @param protocolVersion the highest peer protocol that it speaks
  */
 public record NodeReport(
     String name,

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A self-delimiting binary form of {@code T}. On malformed input {@link #decode} throws {@link
@@ -41,6 +42,18 @@ public interface Codec<T> {
 
   static <T> Codec<T> json(ObjectMapper mapper, Class<T> type) {
     return new JsonCodec<>(mapper, type);
+  }
+
+  /** Writes a presence byte, and then {@code value} unless it is null. */
+  default void encodeNullable(@Nullable T value, ByteBuf output) {
+    output.writeBoolean(value != null);
+    if (value != null) {
+      encode(value, output);
+    }
+  }
+
+  default @Nullable T decodeNullable(ByteBuf input) {
+    return input.readBoolean() ? decode(input) : null;
   }
 
   static <T> Codec<List<T>> listOf(Codec<T> elementCodec) {

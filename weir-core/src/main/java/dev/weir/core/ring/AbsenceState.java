@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The part of a view that concerns absent members. It stays empty until the feature gate opens.
+ * The part of a view that concerns absent members.
  *
  * @param actions the latest ones, oldest first
  * @param purgeHeld whether a restore may still bring values that expired writes have replaced
@@ -26,8 +26,6 @@ public record AbsenceState(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sameHostCopies) {
   public static final AbsenceState EMPTY =
       new AbsenceState(List.of(), List.of(), false, false, false);
-  static final AbsenceState AFTER_UPGRADE =
-      new AbsenceState(List.of(), List.of(), false, true, false);
 
   /** Every view update carries the actions. */
   private static final int MAX_ACTION_COUNT = 16;
@@ -40,6 +38,10 @@ public record AbsenceState(
 
   public Optional<Absence> findAbsence(NodeId node) {
     return absences.stream().filter(absence -> absence.node().equals(node)).findFirst();
+  }
+
+  AbsenceState withUnboundedHints() {
+    return new AbsenceState(absences, actions, purgeHeld, true, sameHostCopies);
   }
 
   AbsenceState withSameHostCopies() {

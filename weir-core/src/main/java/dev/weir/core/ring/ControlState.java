@@ -29,9 +29,6 @@ public record ControlState(
   /** Every view update carries the ids. */
   private static final int MAX_DISPLACED_COUNT = 64;
 
-  /** A cluster with a lower active peer protocol version stored hints on any member. */
-  private static final int BOUNDED_HOLDERS_VERSION = 6;
-
   public static final ControlState EMPTY = new ControlState(List.of(), 1, HangFault.NONE);
 
   public ControlState {
@@ -40,10 +37,7 @@ public record ControlState(
     replacementCounts =
         Collections.unmodifiableMap(
             new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
-    if (protocol == null || protocol.activeVersion() < BOUNDED_HOLDERS_VERSION) {
-      protocol = ProtocolState.of(BOUNDED_HOLDERS_VERSION);
-      absence = AbsenceState.AFTER_UPGRADE;
-    }
+    protocol = Objects.requireNonNullElse(protocol, ProtocolState.FIRST);
     absence = Objects.requireNonNullElse(absence, AbsenceState.EMPTY);
     displacedProcesses = Objects.requireNonNullElse(displacedProcesses, List.of());
     displacedProcesses =

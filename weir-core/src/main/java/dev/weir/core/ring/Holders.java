@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 public record Holders(ClusterView view) {
   /** Returns false while any two members may have a write, as release 0.3.0 allowed. */
   public boolean areBounded() {
-    return !view.getControl().absence().unboundedHints();
+    return !view.getControl().protocol().allowsUnboundedHints()
+        && !view.getControl().absence().unboundedHints();
   }
 
   /** Returns whether a copy of a new write on {@code node} counts towards its acknowledgement. */

@@ -7,8 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which replicas of one partition count for quorums. It stays {@link #FULL} until the feature gate
- * opens. See journal/in-sync-replicas.md.
+ * Which replicas of one partition count for quorums. See journal/in-sync-replicas.md.
  *
  * <p>Invariant: while the newest placement has a complete exclusion, both other replicas have
  * stored every {@code OK} write.

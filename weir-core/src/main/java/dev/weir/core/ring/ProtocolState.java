@@ -16,10 +16,18 @@ import dev.weir.core.net.VersionRange;
 @JsonPropertyOrder({"requiredVersion", "activeVersion"})
 public record ProtocolState(int requiredVersion, int activeVersion) {
 
+  /** That of every view from release 0.3.0 or earlier. */
+  static final ProtocolState FIRST = of(5);
+
   public static final ProtocolState CURRENT = of(VersionRange.SUPPORTED.max());
 
   public static ProtocolState of(int version) {
     return new ProtocolState(version, version);
+  }
+
+  /** Returns whether a member may still run a release that stores hints on any member. */
+  boolean allowsUnboundedHints() {
+    return activeVersion <= FIRST.activeVersion;
   }
 
   /** Returns whether every member has run this release, so that no upgrade is pending. */

@@ -89,7 +89,11 @@ public final class ViewEditor {
     }
   }
 
+  /** The upgrade from release 0.3.0 leaves hints on nodes that are no holders. */
   public void setProtocol(ProtocolState protocol) {
+    if (this.protocol.allowsUnboundedHints() && !protocol.allowsUnboundedHints()) {
+      absence = absence.withUnboundedHints();
+    }
 
     this.protocol = protocol;
   }

@@ -54,7 +54,7 @@ public record KeyRange(
     return new KeyRange(lower, upper, isReversed, key, filter);
   }
 
-  public KeyRange withFilter(ScanFilter newFilter) {
+  public KeyRange withFilter(@Nullable ScanFilter newFilter) {
     return new KeyRange(lower, upper, isReversed, tagKey, newFilter);
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PageLimit(
     int keyCount, int liveKeyCount, int byteCount, ReadTime time, boolean loadsValues) {
-  /** Release 0.4.0 decodes only a limit whose time has no {@link ReadTime#restores}. */
+
   public static final Codec<PageLimit> CODEC = Codec.of(PageLimit::encode, PageLimit::decode);
 
   /** In the encoded {@code keyCount}. */

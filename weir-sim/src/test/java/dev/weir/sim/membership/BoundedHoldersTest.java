@@ -7,9 +7,13 @@ import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.request.replica.ReplicaProtocol;
 import dev.weir.core.ring.Absence.Phase;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.store.Origin;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.DirectClient;
+import dev.weir.sim.RepairFixture;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -186,12 +190,22 @@ class BoundedHoldersTest {
   @Test
   void hintFromBeforeTheUpgradeKeepsAllMembersRelated() {
     startCluster(SimulatedCluster.builder().previousRelease(5));
-    fixture.isolateHosts(List.of(replica, unrelated));
-    cluster.writeValue(unrelated, KEY, "value");
-    cluster.getNetwork().heal();
+
     cluster
         .getNetwork()
         .setFrameFilter((sender, receiver, id) -> id != DataLossCheckTest.HINT_OFFER_MESSAGE_ID);
+
+    WriteTime time = unrelated.getNode().getContext().stamps().getWriteTime();
+    KeyState hint = RepairFixture.createWrite("writer", 1, time.stampMs());
+    unrelated
+        .getStore()
+        .apply(
+            cluster.getPlacement(KEY).partitionIndex(),
+            Key.of(KEY),
+            hint,
+            Origin.HINT,
+            result -> {});
+    cluster.runFor(Duration.ofSeconds(1));
 
     cluster.finishUpgrade();
     cluster.runFor(Duration.ofSeconds(10));

@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Excludes, on the metadata leader, a member that fails its polls from the in-sync replica sets.
- * The polls start when the feature gate opens. A wrong decision costs only the member's vote, until
- * it asks for its readmission. See journal/in-sync-replicas.md.
+ * Excludes, on the metadata leader, a member that fails its polls from the in-sync replica sets. A
+ * wrong decision costs only the member's vote, until it asks for its readmission. See
+ * journal/in-sync-replicas.md.
  *
  * <p>Thread ownership: the event loop.
  */

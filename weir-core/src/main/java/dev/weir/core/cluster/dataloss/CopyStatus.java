@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsyncedOutage whether writes may have bypassed the node since then
  * @param unconfirmedNodeCount members that may hold a last copy, and banned former holders; see
  *     {@link LastCopyTracker}
- * @param laggingPeers those from which the node may lack writes; empty from release 0.4.0
+ * @param laggingPeers those from which the node may lack writes
  */
 public record CopyStatus(
     @Nullable Long hintAgeMs,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's report on itself, sent to its replication peers.
  *
- * @param nonce null while a member may use peer protocol 5
+ * @param nonce null until the stamp clock has started
  */
 record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError, @Nullable StampNonce nonce) {
   static final MessageType<Heartbeat> TYPE =

@@ -53,7 +53,7 @@ final class Discovery {
    * The responder announces itself to its {@code contacts}, and hears from the {@code unjoined}
    * nodes.
    *
-   * @param protocolVersion the highest that the responder speaks; 0 from release 0.3.0
+   * @param protocolVersion the highest that the responder speaks
    */
   record KnownNodes(
       NodeDescriptor self,

@@ -38,7 +38,6 @@ final class UpgradeTracker {
   private static final int TARGET_VERSION = VersionRange.SUPPORTED.max();
   private static final long REPORT_TIMEOUT_MS = 700;
 
-  /** Release 0.3.0 does not answer. */
   private static final RpcMethod<Boolean, Report> GET_REPORT =
       RpcMethod.ofJson(
           39,

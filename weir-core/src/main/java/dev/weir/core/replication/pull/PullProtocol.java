@@ -3,7 +3,6 @@ package dev.weir.core.replication.pull;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.AddressRule;
-import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.StampRule;
@@ -122,7 +121,6 @@ final class PullProtocol {
 
   private static final int LEAVES_FLAG = 1;
 
-  /** Release 0.3.0 never receives it, since no node purges before every member is upgraded. */
   private static final int PURGE_TIME_FLAG = 2;
 
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
@@ -214,7 +212,8 @@ final class PullProtocol {
               (page, output) -> {
                 ENTRIES.encode(page.entries(), output);
                 writeCursor(page.nextCursor(), output);
-                if (page.readError() != null) { // Only from protocol version 7.
+                output.writeBoolean(page.readError() != null);
+                if (page.readError() != null) {
                   Wire.writeString(output, page.readError());
                 }
               },
@@ -222,7 +221,7 @@ final class PullProtocol {
                   new ScanPage(
                       ENTRIES.decode(input),
                       readCursor(input),
-                      FrameTrailer.hasSuffix(input) ? Wire.readString(input) : null)));
+                      input.readBoolean() ? Wire.readString(input) : null)));
 
   static final RpcMethod<FinishRequest, FinishResponse> FINISH =
       createMethod(
@@ -352,7 +351,7 @@ final class PullProtocol {
 
   private static final Codec<List<KeyEntry>> DELTAS = Codec.listOf(KeyEntry.VALUES_CODEC);
 
-  /** Answers with the number of omitted deltas. From protocol version 7. */
+  /** Answers with the number of omitted deltas. */
   static final RpcMethod<SkippedPage, Integer> MERGE_SKIPPED =
       createMethod(
           73,

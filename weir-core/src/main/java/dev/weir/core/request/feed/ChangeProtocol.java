@@ -2,7 +2,6 @@ package dev.weir.core.request.feed;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
-import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
@@ -18,12 +17,12 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The requests to a {@link ChangeSource}. They are sent only while the feature gate is open. */
+/** The requests to a {@link ChangeSource}. */
 final class ChangeProtocol {
   /**
    * @param position null asks for the end of the log
-   * @param witnessPosition asks for a {@link History}, and needs protocol 7. It is {@link
-   *     LogPosition#EMPTY} if the cursor has no witness of the node.
+   * @param witnessPosition asks for a {@link History}. It is {@link LogPosition#EMPTY} if the
+   *     cursor has no witness of the node.
    */
   record ListRequest(
       ScanFilter filter,
@@ -62,8 +61,7 @@ final class ChangeProtocol {
    * @param watermarkMs the least of its replicas in the slots, or {@link Long#MAX_VALUE}
    * @param countsForQuorums whether all of those replicas count
    * @param rewindPosition precedes all changes from {@code resolvedMs} on; null if one is trimmed
-   * @param lossStampMs when the latest data loss in the slots was detected, or 0. It is 0 while the
-   *     gate of protocol 7 is closed.
+   * @param lossStampMs when the latest data loss in the slots was detected, or 0.
    */
   record SourceStatus(
       long viewEpoch,
@@ -103,9 +101,9 @@ final class ChangeProtocol {
   record PartitionReply(long quorumEpoch, long watermarkMs, List<KeyState> states) {}
 
   /**
-   * @param durablePosition follows the states; null while the gate of protocol 7 is closed
+   * @param durablePosition follows the states
    */
-  record ReadReply(List<PartitionReply> partitions, @Nullable LogPosition durablePosition) {}
+  record ReadReply(List<PartitionReply> partitions, LogPosition durablePosition) {}
 
   /** The most value bytes in one reply. A larger key needs a read of its own. */
   static final int MAX_VALUE_BYTES = 2 << 20;
@@ -177,19 +175,19 @@ final class ChangeProtocol {
           Codec.of(
               (request, output) -> {
                 ScanFilter.CODEC.encode(request.filter(), output);
-                writePosition(request.position(), output);
+                ChangePosition.CODEC.encodeNullable(request.position(), output);
                 output.writeLong(request.resolvedMs()).writeLong(request.gapStampMs());
                 output.writeInt(request.maxKeyCount());
-                writeSuffix(request.witnessPosition(), output);
+                CursorLogPosition.POSITION_CODEC.encodeNullable(request.witnessPosition(), output);
               },
               input ->
                   new ListRequest(
                       ScanFilter.CODEC.decode(input),
-                      readPosition(input),
+                      ChangePosition.CODEC.decodeNullable(input),
                       input.readLong(),
                       input.readLong(),
                       input.readInt(),
-                      readSuffix(input))),
+                      CursorLogPosition.POSITION_CODEC.decodeNullable(input))),
           Codec.of(ChangeProtocol::writeListing, ChangeProtocol::readListing));
 
   static final RpcMethod<List<PartitionRequest>, ReadReply> READ =
@@ -211,13 +209,16 @@ final class ChangeProtocol {
           Codec.of(
               (reply, output) -> {
                 PARTITION_REPLIES_CODEC.encode(reply.partitions(), output);
-                writeSuffix(reply.durablePosition(), output);
+                CursorLogPosition.POSITION_CODEC.encode(reply.durablePosition(), output);
               },
-              input -> new ReadReply(PARTITION_REPLIES_CODEC.decode(input), readSuffix(input))));
+              input ->
+                  new ReadReply(
+                      PARTITION_REPLIES_CODEC.decode(input),
+                      CursorLogPosition.POSITION_CODEC.decode(input))));
 
   private ChangeProtocol() {}
 
-  /** Marks a copy that counts only with all other replicas. Release 0.4.0 does not count it. */
+  /** Marks a copy that counts only with all other replicas. */
   static long encodeAllReplicasEpoch(long placementEpoch) {
     return Long.MIN_VALUE + placementEpoch;
   }
@@ -245,7 +246,7 @@ final class ChangeProtocol {
         (status.countsForQuorums() ? COUNTS_FLAG : 0)
             | (hasLoss ? LOSS_FLAG : 0)
             | (status.history() != null ? HISTORY_FLAG : 0));
-    writePosition(status.rewindPosition(), output);
+    ChangePosition.CODEC.encodeNullable(status.rewindPosition(), output);
     if (hasLoss) {
       output.writeLong(status.lossStampMs());
     }
@@ -271,31 +272,8 @@ final class ChangeProtocol {
         viewEpoch,
         watermarkMs,
         (flags & COUNTS_FLAG) != 0,
-        readPosition(input),
+        ChangePosition.CODEC.decodeNullable(input),
         (flags & LOSS_FLAG) == 0 ? 0 : input.readLong(),
         (flags & HISTORY_FLAG) == 0 ? null : HISTORY_CODEC.decode(input));
-  }
-
-  private static void writeSuffix(@Nullable LogPosition position, ByteBuf output) {
-    if (position != null) {
-      CursorLogPosition.POSITION_CODEC.encode(position, output.writeBoolean(true));
-    }
-  }
-
-  private static @Nullable LogPosition readSuffix(ByteBuf input) {
-    return FrameTrailer.hasSuffix(input)
-        ? CursorLogPosition.POSITION_CODEC.decode(input.skipBytes(1))
-        : null;
-  }
-
-  private static void writePosition(@Nullable ChangePosition position, ByteBuf output) {
-    output.writeBoolean(position != null);
-    if (position != null) {
-      ChangePosition.CODEC.encode(position, output);
-    }
-  }
-
-  private static @Nullable ChangePosition readPosition(ByteBuf input) {
-    return input.readBoolean() ? ChangePosition.CODEC.decode(input) : null;
   }
 }

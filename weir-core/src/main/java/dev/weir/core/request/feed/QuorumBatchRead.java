@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -130,11 +129,7 @@ final class QuorumBatchRead {
               failures = calls.describeFailures();
               missingNodes.addAll(requests.keySet());
               missingNodes.removeAll(replies.keySet());
-              replies.forEach(
-                  (node, reply) ->
-                      durablePositions.put(
-                          node,
-                          Objects.requireNonNullElse(reply.durablePosition(), LogPosition.EMPTY)));
+              replies.forEach((node, reply) -> durablePositions.put(node, reply.durablePosition()));
               Map<Key, Merged> merged = new HashMap<>(2 * partitionsByKey.size());
               var tasks = new PageTasks();
               partitions

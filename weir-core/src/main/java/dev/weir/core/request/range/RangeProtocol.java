@@ -2,7 +2,6 @@ package dev.weir.core.request.range;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
-import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -12,10 +11,6 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
-import io.netty.buffer.ByteBuf;
-import java.util.Objects;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 
 /** The request from a {@link QuorumScan} to a {@link RangeReplica}. */
 final class RangeProtocol {
@@ -30,82 +25,29 @@ final class RangeProtocol {
   record Response(long watermarkMs, KeyPage page, boolean omitsLastKey, boolean needsAllReplicas) {}
 
   static final RpcMethod<Request, Response> READ =
-      createMethod(
-          112,
-          "range.read",
-          /* loadsValues= */ true,
-          RangeProtocol::encodeTagKey,
-          RangeProtocol::decodeTagKey);
+      createMethod(112, "range.read", /* loadsValues= */ true);
 
-  /** As {@link #READ}, without values. It is sent only while the feature gate is open. */
+  /** As {@link #READ}, without values. */
   static final RpcMethod<Request, Response> LIST =
-      createMethod(
-          118,
-          "range.list",
-          /* loadsValues= */ false,
-          RangeProtocol::encodeTagKey,
-          RangeProtocol::decodeTagKey);
-
-  /** For a range with a filter. It is sent only while the feature gate is open. */
-  static final RpcMethod<Request, Response> SCAN =
-      createMethod(
-          119,
-          "range.scan",
-          /* loadsValues= */ true,
-          RangeProtocol::encodeFilter,
-          RangeProtocol::decodeFilter);
-
-  /** As {@link #SCAN}, without values. It is sent only while the gate of protocol 7 is open. */
-  static final RpcMethod<Request, Response> SCAN_KEYS =
-      createMethod(
-          126,
-          "range.scan_keys",
-          /* loadsValues= */ false,
-          RangeProtocol::encodeFilter,
-          RangeProtocol::decodeFilter);
+      createMethod(118, "range.list", /* loadsValues= */ false);
 
   private RangeProtocol() {}
 
   static RpcMethod<Request, Response> selectMethod(Request request) {
-    if (request.range().filter() != null) {
-      return request.limit().loadsValues() ? SCAN : SCAN_KEYS;
-    }
+
     return request.limit().loadsValues() ? READ : LIST;
   }
 
-  private static void encodeFilter(KeyRange range, ByteBuf output) {
-    ScanFilter.CODEC.encode(Objects.requireNonNull(range.filter()), output);
-  }
-
-  private static KeyRange decodeFilter(KeyRange range, ByteBuf input) {
-    return range.withFilter(ScanFilter.CODEC.decode(input));
-  }
-
-  private static void encodeTagKey(KeyRange range, ByteBuf output) {
-    Key tagKey = range.tagKey();
-    if (tagKey != null) {
-      Key.CODEC.encode(tagKey, output);
-    }
-  }
-
-  private static KeyRange decodeTagKey(KeyRange range, ByteBuf input) {
-    return range.withTagKey(FrameTrailer.hasSuffix(input) ? Key.CODEC.decode(input) : null);
-  }
-
-  /** A request ends with a suffix, which holds a component that {@link KeyRange#CODEC} omits. */
   private static RpcMethod<Request, Response> createMethod(
-      int id,
-      String name,
-      boolean loadsValues,
-      BiConsumer<KeyRange, ByteBuf> suffixEncoder,
-      BiFunction<KeyRange, ByteBuf, KeyRange> suffixDecoder) {
+      int id, String name, boolean loadsValues) {
     Codec<Request> requestCodec =
         Codec.of(
             (request, output) -> {
               Wire.writeVarLong(output, request.partitionIndex());
               KeyRange.CODEC.encode(request.range(), output.writeLong(request.placementEpoch()));
               PageLimit.CODEC.encode(request.limit(), output);
-              suffixEncoder.accept(request.range(), output);
+              Key.CODEC.encodeNullable(request.range().tagKey(), output);
+              ScanFilter.CODEC.encodeNullable(request.range().filter(), output);
             },
             input -> {
               int partitionIndex = Wire.readVarInt(input);
@@ -115,7 +57,9 @@ final class RangeProtocol {
               return new Request(
                   partitionIndex,
                   placementEpoch,
-                  suffixDecoder.apply(range, input),
+                  range
+                      .withTagKey(Key.CODEC.decodeNullable(input))
+                      .withFilter(ScanFilter.CODEC.decodeNullable(input)),
                   loadsValues ? limit : limit.withoutValues());
             });
     return new RpcMethod<>(

@@ -32,9 +32,7 @@ public final class RangeReplica {
   }
 
   public void start() {
-    for (var method :
-        List.of(
-            RangeProtocol.READ, RangeProtocol.LIST, RangeProtocol.SCAN, RangeProtocol.SCAN_KEYS)) {
+    for (var method : List.of(RangeProtocol.READ, RangeProtocol.LIST)) {
       context
           .rpc()
           .registerQuery(

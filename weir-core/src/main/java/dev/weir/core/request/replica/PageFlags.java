@@ -1,6 +1,6 @@
 package dev.weir.core.request.replica;
 
-/** The last byte of a replica's page. Protocol version 5 knows only the first flag. */
+/** The last byte of a replica's page. */
 public final class PageFlags {
   private static final int OMITS_LAST_KEY = 1;
   private static final int NEEDS_ALL_REPLICAS = 2;

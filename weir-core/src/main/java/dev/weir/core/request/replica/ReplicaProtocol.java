@@ -3,7 +3,6 @@ package dev.weir.core.request.replica;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
-import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
@@ -42,7 +41,7 @@ public final class ReplicaProtocol {
    * @param isSpare whether a replica has already stored the write. The recipient applies it as a
    *     hint, and may refuse it to save space.
    * @param holderEpoch that of the partition's former holders in the coordinator's view
-   * @param spareHolder the replica that has stored a spare copy's write; sent from protocol 7 on
+   * @param spareHolder the replica that has stored a spare copy's write
    */
   public record Write(
       long requestId,
@@ -54,33 +53,32 @@ public final class ReplicaProtocol {
       @Nullable NodeId spareHolder) {
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeShort(partitionIndex);
-      // The epoch is 0 during an upgrade, and release 0.3.0 reads this as a boolean.
-      Wire.writeVarLong(output, holderEpoch << 1 | (isSpare ? 1 : 0));
+      Wire.writeVarLong(
+          output, holderEpoch << 2 | (spareHolder != null ? 2 : 0) | (isSpare ? 1 : 0));
       Key.CODEC.encode(key, output);
       KeyStateCodec.WITH_VALUES.encode(delta, output);
       if (spareHolder != null) {
-        NodeId.CODEC.encode(spareHolder, output.writeBoolean(true));
+        NodeId.CODEC.encode(spareHolder, output);
       }
     }
 
     private static Write decode(ByteBuf input) {
       long requestId = input.readLong();
       int partitionIndex = input.readUnsignedShort();
-      long epochAndFlag = Wire.readVarLong(input);
+      long epochAndFlags = Wire.readVarLong(input);
       Key key = Key.CODEC.decode(input);
       KeyState delta = KeyStateCodec.WITH_VALUES.decode(input);
       if (delta.versions().size() != 1) {
         throw new IllegalArgumentException("a write has versionCount=" + delta.versions().size());
       }
-      NodeId spareHolder =
-          FrameTrailer.hasSuffix(input) ? NodeId.CODEC.decode(input.skipBytes(1)) : null;
+      NodeId spareHolder = (epochAndFlags & 2) != 0 ? NodeId.CODEC.decode(input) : null;
       return new Write(
           requestId,
           partitionIndex,
           key,
           delta,
-          (epochAndFlag & 1) != 0,
-          epochAndFlag >>> 1,
+          (epochAndFlags & 1) != 0,
+          epochAndFlags >>> 2,
           spareHolder);
     }
   }
@@ -117,7 +115,7 @@ public final class ReplicaProtocol {
 
     private void encode(ByteBuf output) {
       encodeResult(result, output.writeLong(requestId).writeLong(epoch));
-      // Release 0.3.0 reads this byte as a boolean.
+
       output.writeByte(
           effect.ordinal() << 1
               | (stamps == null ? 0 : 1)
@@ -159,7 +157,7 @@ public final class ReplicaProtocol {
    * @param needsAllReplicas see {@link ReadStatus#NEEDS_ALL_REPLICAS}
    */
   public record SequenceReply(long epoch, @Nullable ApplyResult refusal, boolean needsAllReplicas) {
-    // Protocol version 5 knows only the first flag.
+
     private static final int HAS_REFUSAL = 1;
     private static final int NEEDS_ALL_REPLICAS = 2;
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeProtocolTest {
-  /** Release 0.3.0 sends no tag. */
+
   @ParameterizedTest
   @NullSource
   @ValueSource(strings = "{17}")
