@@ -8,10 +8,10 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -106,7 +106,7 @@ public final class ConvergenceChecker {
       if (!copies.stream().allMatch(copies.get(0)::equals)) {
         return Optional.of("key " + key + " differs on " + placement.replicas() + ": " + copies);
       }
-      List<List<Marker>> markers =
+      List<List<WriterEntry>> markers =
           placement.replicas().stream()
               .map(replica -> cluster.getHost(replica).getStore().getState(partitionIndex, key))
               .map(state -> listCurrentMarkers(state, nowMs))
@@ -120,13 +120,13 @@ public final class ConvergenceChecker {
   }
 
   /** Returns the dots and bounds that decide the answer to a new write. */
-  private static List<Marker> listCurrentMarkers(KeyState state, long nowMs) {
+  private static List<WriterEntry> listCurrentMarkers(KeyState state, long nowMs) {
     return state.vector().getCoverages().stream()
         .flatMap(
             it ->
-                it instanceof WriterCoverage writer ? writer.getMarkers().stream() : Stream.empty())
+                it instanceof WriterCoverage writer ? writer.getEntries().stream() : Stream.empty())
         .filter(it -> it.localBoundMs() >= nowMs && it.coverBoundMs() >= nowMs)
-        .map(it -> new Marker(it.dot(), /* timestampMs= */ 0, it.coverBoundMs()))
+        .map(it -> new WriterEntry(it.dot(), /* timestampMs= */ 0, it.coverBoundMs()))
         .toList();
   }
 

@@ -21,9 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's locked data directory, checked for its format version and node name. */
 public final class DataDirectory implements AutoCloseable {
-  private static final String FORMAT_VERSION = "4";
+  private static final String FORMAT_VERSION = "5";
   private static final List<String> READABLE_FORMAT_VERSIONS =
-      List.of("1", "2", "3", FORMAT_VERSION);
+      List.of("1", "2", "3", "4", FORMAT_VERSION);
   private static final String IDENTITY_FILE = "identity";
 
   /** Closing any descriptor of a file releases the process's POSIX lock, so never open it twice. */

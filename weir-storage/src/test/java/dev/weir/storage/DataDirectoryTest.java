@@ -30,9 +30,9 @@ class DataDirectoryTest {
     DataDirectory.open(root, "n0").close();
     assertThatThrownBy(() -> DataDirectory.open(root, "n1"))
         .hasMessageContaining("belongs to node 'n0', not 'n1'");
-    Files.writeString(root.resolve("identity"), "format_version=5\r\nnode_name=n0\r\n");
+    Files.writeString(root.resolve("identity"), "format_version=6\r\nnode_name=n0\r\n");
     assertThatThrownBy(() -> DataDirectory.open(root, "n0"))
-        .hasMessageContaining("format_version=5");
+        .hasMessageContaining("format_version=6");
   }
 
   @Test
@@ -41,7 +41,7 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> DataDirectory.open(root, "n1")).hasMessageContaining("belongs to");
     assertThat(identity).content().contains("format_version=1");
     DataDirectory.open(root, "n0").close();
-    assertThat(identity).content().contains("format_version=4", "node_name=n0");
+    assertThat(identity).content().contains("format_version=5", "node_name=n0");
   }
 
   @Test

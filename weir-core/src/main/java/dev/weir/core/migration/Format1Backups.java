@@ -6,13 +6,13 @@ import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +44,7 @@ public final class Format1Backups {
       if (coverage instanceof WriterCoverage writer) {
         coverages.add(
             WriterCoverage.of(
-                writer.getMarkers().stream()
+                writer.getEntries().stream()
                     .map(it -> retainDelete(it, moved.findVersion(it.dot())))
                     .toList()));
         continue;
@@ -69,7 +69,7 @@ public final class Format1Backups {
   }
 
   /** A delete hides only the writes that preceded it, so a restarted sequence stays. */
-  private static Marker retainDelete(Marker marker, @Nullable Version version) {
+  private static WriterEntry retainDelete(WriterEntry marker, @Nullable Version version) {
     return version == null || version.kind() == Version.Kind.TOMBSTONE
         ? marker
             .withLocalBound(Bounds.PERMANENT)

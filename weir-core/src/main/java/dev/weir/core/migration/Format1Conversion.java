@@ -6,12 +6,12 @@ import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -146,19 +146,19 @@ public record Format1Conversion(
   }
 
   private Coverage convertWriter(WriterCoverage writer, KeyState merged, List<KeyState> inputs) {
-    Dot latestDot = writer.getMarkers().get(writer.getMarkers().size() - 1).dot();
+    Dot latestDot = writer.getEntries().get(writer.getEntries().size() - 1).dot();
     return WriterCoverage.of(
-        writer.getMarkers().stream()
-            .map(Marker::dot)
+        writer.getEntries().stream()
+            .map(WriterEntry::dot)
             .filter(dot -> dot.comparePosition(latestDot) == 0)
             .map(dot -> createMarker(dot, merged, inputs))
             .toList());
   }
 
-  private Marker createMarker(Dot dot, KeyState merged, List<KeyState> inputs) {
+  private WriterEntry createMarker(Dot dot, KeyState merged, List<KeyState> inputs) {
     Version version = merged.findVersion(dot);
     if (version != null) {
-      return new Marker(dot, version.timestampMs(), computeBoundMs(getEndTimeMs(version)));
+      return new WriterEntry(dot, version.timestampMs(), computeBoundMs(getEndTimeMs(version)));
     }
     long updatedAtMs = 0;
     for (KeyState input : inputs) {
@@ -167,7 +167,7 @@ public record Format1Conversion(
         updatedAtMs = Math.max(updatedAtMs, writer.getLatestTimeMs());
       }
     }
-    return new Marker(dot, updatedAtMs, computeBoundMs(updatedAtMs));
+    return new WriterEntry(dot, updatedAtMs, computeBoundMs(updatedAtMs));
   }
 
   /** A forgotten write gets a bound below the watermark, so the store collects it. */

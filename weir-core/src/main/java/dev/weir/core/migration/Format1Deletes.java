@@ -8,11 +8,11 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -73,12 +73,12 @@ record Format1Deletes(long clusterId) {
   }
 
   private static Dot getLatestDelete(WriterCoverage entry) {
-    return entry.getMarkers().get(entry.getMarkers().size() - 1).dot();
+    return entry.getEntries().get(entry.getEntries().size() - 1).dot();
   }
 
   /** The entry has the time of the delete as its epoch, so the latest delete remains. */
   @Nullable Coverage encodeDelete(KeyState backup, WriterCoverage writer) {
-    for (Marker marker : writer.getMarkers()) {
+    for (WriterEntry marker : writer.getEntries()) {
       Version version = backup.findVersion(marker.dot());
       if (version == null || version.kind() == Version.Kind.TOMBSTONE) {
         return encodeEntry(marker, 0);
@@ -113,7 +113,7 @@ record Format1Deletes(long clusterId) {
         coverage instanceof WriterCoverage writer
             ? Objects.requireNonNullElse(
                 encodeDelete(state, writer),
-                encodeEntry(writer.getMarkers().get(0), PREDECESSORS_DIGEST))
+                encodeEntry(writer.getEntries().get(0), PREDECESSORS_DIGEST))
             : encodeDelete(state, (RangeCoverage) coverage);
     return entry == null ? VersionVector.EMPTY : VersionVector.of(entry);
   }
@@ -124,10 +124,11 @@ record Format1Deletes(long clusterId) {
         || getLatestDelete(writer).digest() == PREDECESSORS_DIGEST;
   }
 
-  private Coverage encodeEntry(Marker marker, long digest) {
+  private Coverage encodeEntry(WriterEntry marker, long digest) {
     Actor actor = deriveActor(marker.dot().actor());
     var dot = new Dot(actor, marker.timestampMs(), marker.dot().sequence(), digest);
-    return WriterCoverage.of(new Marker(dot, ImportEntries.ABOVE_ALL_FLOORS_MS, Bounds.PERMANENT));
+    return WriterCoverage.of(
+        new WriterEntry(dot, ImportEntries.ABOVE_ALL_FLOORS_MS, Bounds.PERMANENT));
   }
 
   Actor deriveActor(Actor actor) {

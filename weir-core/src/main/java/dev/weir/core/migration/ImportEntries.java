@@ -5,9 +5,9 @@ import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,15 +57,15 @@ record ImportEntries(List<Import> imports, List<SourceFloor> floors) {
     var entries = new ImportEntries(new ArrayList<>(), new ArrayList<>());
     for (Coverage coverage : vector.getCoverages()) {
       if (coverage instanceof WriterCoverage writer && isLegacyEntry(writer)) {
-        entries.addEntry(writer.actor(), writer.getMarkers());
+        entries.addEntry(writer.actor(), writer.getEntries());
       }
     }
     return entries;
   }
 
-  private void addEntry(Actor actor, List<Marker> markers) {
+  private void addEntry(Actor actor, List<WriterEntry> markers) {
     ByteBuffer id = ByteBuffer.wrap(actor.id());
-    Marker last = markers.get(markers.size() - 1);
+    WriterEntry last = markers.get(markers.size() - 1);
     if (id.remaining() == IMPORT_ACTOR_BYTES) {
       Map<Long, Long> floorTimesMs =
           markers.stream()

@@ -8,10 +8,10 @@ import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.WriterEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +64,7 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
   private boolean isReplaced(
       Version version, KeyState state, ImportEntries entries, boolean isInBackup) {
     ClusterOrigin origin = version.dot().actor().origin();
-    Marker marker = state.vector().findMarker(version.dot());
+    WriterEntry marker = state.vector().findEntry(version.dot());
     long originId = origin.resolveClusterId(clusterId);
     List<Observation> observations = new ArrayList<>();
     observations.add(

@@ -7,7 +7,6 @@ import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LossPeriod;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBound;
 import dev.weir.core.version.PrunedVersionBounds;
@@ -15,6 +14,7 @@ import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +45,7 @@ public record PinnedLosses(List<LossPeriod> periods) {
         periods.stream()
             .map(
                 it ->
-                    new Marker(
+                    new WriterEntry(
                         new Dot(ENTRY_ACTOR, 0, it.untilMs()),
                         ImportEntries.ABOVE_ALL_FLOORS_MS + it.fromMs(),
                         Bounds.PERMANENT))
@@ -71,7 +71,7 @@ public record PinnedLosses(List<LossPeriod> periods) {
   public static KeyState decodeEntry(KeyState backup) {
     VersionVector vector = backup.vector();
     if (!(vector.findCoverage(ENTRY_ACTOR) instanceof WriterCoverage entry)
-        || entry.getMarkers().stream()
+        || entry.getEntries().stream()
             .anyMatch(
                 it ->
                     it.timestampMs() < ImportEntries.ABOVE_ALL_FLOORS_MS
@@ -79,10 +79,10 @@ public record PinnedLosses(List<LossPeriod> periods) {
       return backup;
     }
     long fromMs =
-        entry.getMarkers().stream().mapToLong(Marker::timestampMs).min().orElseThrow()
+        entry.getEntries().stream().mapToLong(WriterEntry::timestampMs).min().orElseThrow()
             - ImportEntries.ABOVE_ALL_FLOORS_MS;
     long untilMs =
-        entry.getMarkers().stream().mapToLong(it -> it.dot().digest()).max().orElseThrow();
+        entry.getEntries().stream().mapToLong(it -> it.dot().digest()).max().orElseThrow();
     ClusterOrigin later = ClusterOrigin.LOCAL.withLossEpoch(untilMs);
     PrunedVersionBound floor = vector.getFloors().getLocalFloor();
     List<PrunedVersionBound> floors = new ArrayList<>(vector.getFloors().entries());

@@ -7,12 +7,12 @@ import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.LateMarkers;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.ReplacedOriginals;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriterBranches;
+import dev.weir.core.version.WriterEntry;
 import dev.weir.protocol.SupersededTerm;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +110,8 @@ public final class WriteRule {
         || (latestMerged != null && latestMerged.timestampMs() >= latest.timestampMs())) {
       return null;
     }
-    Marker marker = merged.vector().findMarker(latest.dot());
-    Marker known = target.vector().findMarker(latest.dot());
+    WriterEntry marker = merged.vector().findEntry(latest.dot());
+    WriterEntry known = target.vector().findEntry(latest.dot());
     if (marker != null && (known == null || known.coverBoundMs() < marker.coverBoundMs())) {
       return latest;
     }
@@ -155,13 +155,13 @@ public final class WriteRule {
   /** An earlier attempt has an earlier wall time, so the same marker hides it. */
   private static @Nullable ApplyResult findCrossOriginRefusal(
       KeyState current, KeyState joined, Version version) {
-    Marker marker = CrossOriginRule.findHidingMarker(joined, version);
+    WriterEntry marker = CrossOriginRule.findHidingMarker(joined, version);
     if (marker == null && WriterBranches.continuesRestart(current, version)) {
       // A replica with a later watermark may have collected the restart, and would free the write.
       marker = CrossOriginRule.findHidingMarker(current.collect(version.horizonMs()), version);
     }
     if (marker == null) {
-      Marker remembered = CrossOriginRule.findRememberedMarker(current, version);
+      WriterEntry remembered = CrossOriginRule.findRememberedMarker(current, version);
       return remembered == null
           ? null
           : ApplyResult.ofSuperseded(

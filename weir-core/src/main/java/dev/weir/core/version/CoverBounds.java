@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * Sets the {@link Marker#coverBoundMs} of restored markers. A cluster that has lost a marker
+ * Sets the {@link WriterEntry#coverBoundMs} of restored markers. A cluster that has lost a marker
  * accepts a restart below it, which the marker's copy in a backup must not remove.
  *
  * <p>Invariant: a restored marker covers no write that was stamped more than {@link #MAX_RACE_MS}
@@ -42,8 +42,8 @@ public final class CoverBounds {
       if (coverage instanceof WriterCoverage writer && isOwnWriter(writer) && filter.test(writer)) {
         long limitMs =
             writer.markers.stream()
-                .filter(Marker::hasLimitedCoverBound)
-                .mapToLong(Marker::coverBoundMs)
+                .filter(WriterEntry::hasLimitedCoverBound)
+                .mapToLong(WriterEntry::coverBoundMs)
                 .reduce(Math.max(copyStampMs, writer.getLatestTimeMs()), Math::max);
         limitsMs.put(writer.actor(), limitMs);
       }
@@ -70,7 +70,7 @@ public final class CoverBounds {
   }
 
   /**
-   * Gives a {@link Marker#copiedAtMs} to the markers that {@link #limitWriters} has limited.
+   * Gives a {@link WriterEntry#copiedAtMs} to the markers that {@link #limitWriters} has limited.
    *
    * @param stampOffsetMs the source's stamp clock minus wall time at {@code startStampMs}
    */
@@ -78,7 +78,8 @@ public final class CoverBounds {
     return mapMarkers(
         limited,
         writer ->
-            isOwnWriter(writer) && writer.markers.stream().anyMatch(Marker::hasLimitedCoverBound),
+            isOwnWriter(writer)
+                && writer.markers.stream().anyMatch(WriterEntry::hasLimitedCoverBound),
         it ->
             it.hasLimitedCoverBound() && it.coverBoundMs() > stampOffsetMs
                 ? it.withCopyTime(computeCopyTimeMs(it, limited, startStampMs, stampOffsetMs))
@@ -88,11 +89,11 @@ public final class CoverBounds {
   /**
    * A copy time that precedes the marker's write would make the replaced sequences pass for
    * restarts. An outage or a forward step after {@code startStampMs} lowers the real offset, so
-   * only a version that is no older dates a later marker. Returns {@link Marker#NO_COPY_TIME}
+   * only a version that is no older dates a later marker. Returns {@link WriterEntry#NO_COPY_TIME}
    * without one.
    */
   private static long computeCopyTimeMs(
-      Marker marker, KeyState state, long startStampMs, long stampOffsetMs) {
+      WriterEntry marker, KeyState state, long startStampMs, long stampOffsetMs) {
     long estimateMs = marker.coverBoundMs() - stampOffsetMs;
     if (marker.timestampMs() <= startStampMs) {
       return estimateMs;
@@ -105,19 +106,19 @@ public final class CoverBounds {
                     || it.timestampMs() >= marker.timestampMs() - MAX_RACE_MS)
         .mapToLong(it -> Math.max(estimateMs, it.writtenAtMs()))
         .max()
-        .orElse(Marker.NO_COPY_TIME);
+        .orElse(WriterEntry.NO_COPY_TIME);
   }
 
   /** Returns {@code state} as release 0.4.0 can decode it, for its members and for a backup. */
   public static KeyState removeCopyTimes(KeyState state) {
     return mapMarkers(
         state,
-        writer -> writer.markers.stream().anyMatch(Marker::hasCopyTime),
-        it -> it.withCopyTime(Marker.NO_COPY_TIME));
+        writer -> writer.markers.stream().anyMatch(WriterEntry::hasCopyTime),
+        it -> it.withCopyTime(WriterEntry.NO_COPY_TIME));
   }
 
   private static KeyState mapMarkers(
-      KeyState state, Predicate<WriterCoverage> filter, UnaryOperator<Marker> mapper) {
+      KeyState state, Predicate<WriterCoverage> filter, UnaryOperator<WriterEntry> mapper) {
     List<Coverage> coverages = new ArrayList<>(state.vector().coverages);
     coverages.replaceAll(
         coverage ->
@@ -134,7 +135,7 @@ public final class CoverBounds {
 
   /** The horizon stalls while a member is down, which is usual around a data loss. */
   private static Version raiseHorizon(Version version, KeyState backup) {
-    Marker marker = Objects.requireNonNull(backup.vector().findMarker(version.dot()));
+    WriterEntry marker = Objects.requireNonNull(backup.vector().findEntry(version.dot()));
     long stampMs = Math.min(version.timestampMs(), marker.timestampMs());
     long horizonMs = Math.min(stampMs - MAX_RACE_MS, marker.coverBoundMs());
     return version.withStamp(version.timestampMs(), Math.max(version.horizonMs(), horizonMs));
@@ -157,7 +158,7 @@ public final class CoverBounds {
   }
 
   private static boolean isDeletedRetry(Version version, KeyState state) {
-    Marker marker = state.vector().findMarker(version.dot());
+    WriterEntry marker = state.vector().findEntry(version.dot());
     return marker != null
         && !state.hasVersion(version.dot())
         && marker.coverBoundMs() < version.horizonMs()

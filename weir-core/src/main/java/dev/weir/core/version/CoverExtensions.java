@@ -28,7 +28,7 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
     coverages.replaceAll(
         coverage ->
             coverage instanceof WriterCoverage writer
-                    && writer.markers.stream().anyMatch(Marker::hasLimitedCoverBound)
+                    && writer.markers.stream().anyMatch(WriterEntry::hasLimitedCoverBound)
                     && current.vector().findCoverage(writer.actor()) instanceof WriterCoverage known
                 ? adjustWriter(writer, known, state)
                 : coverage);
@@ -47,7 +47,7 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
    * retry with a longer TTL wins the merge without that.
    */
   private Version adoptLaterAttempt(Version version, KeyState imported) {
-    Marker own = imported.vector().findMarker(version.dot());
+    WriterEntry own = imported.vector().findEntry(version.dot());
     Version held = current.findVersion(version.dot());
     return own != null
             && held != null
@@ -63,7 +63,7 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
    * and that of an attempt which expires earlier. Its source has lost that attempt.
    */
   private Version spareLaterWrite(Version version, KeyState imported) {
-    Marker own = imported.vector().findMarker(version.dot());
+    WriterEntry own = imported.vector().findEntry(version.dot());
     if (own == null
         || !own.hasLimitedCoverBound()
         || !(current.vector().findCoverage(version.dot().actor())
@@ -71,7 +71,7 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
       return version;
     }
     long horizonMs = version.horizonMs();
-    for (Marker marker : known.markers) {
+    for (WriterEntry marker : known.markers) {
       int order = marker.dot().comparePosition(version.dot());
       if ((order > 0 || outlastsHeldAttempt(version, marker)) && isCopiedBefore(marker, version)) {
         horizonMs = Math.max(horizonMs, marker.coverBoundMs() + 1);
@@ -82,13 +82,13 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
     return version.withStamp(version.timestampMs(), horizonMs);
   }
 
-  private boolean outlastsHeldAttempt(Version version, Marker marker) {
+  private boolean outlastsHeldAttempt(Version version, WriterEntry marker) {
     Version held = marker.dot().equals(version.dot()) ? current.findVersion(marker.dot()) : null;
     return held != null && held.expiresAtMs() < version.expiresAtMs();
   }
 
   /** Without a copy time, a held version dates the extension, and nothing before it. */
-  private boolean isCopiedBefore(Marker marker, Version version) {
+  private boolean isCopiedBefore(WriterEntry marker, Version version) {
     if (marker.hasCopyTime()) {
       return isCopiedBefore(marker, Math.min(version.writtenAtMs(), startedAtMs));
     }
@@ -100,7 +100,7 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
             > marker.coverBoundMs() - marker.timestampMs();
   }
 
-  private static boolean isCopiedBefore(Marker marker, long wallMs) {
+  private static boolean isCopiedBefore(WriterEntry marker, long wallMs) {
     return marker.copiedAtMs() < wallMs - CoverBounds.MAX_RACE_MS;
   }
 
@@ -118,8 +118,8 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
     long limitMs = replaced.isEmpty() ? findReusableLimitMs(writer, known) : Bounds.PERMANENT;
     long copiedAtMs =
         writer.markers.stream()
-            .filter(Marker::hasCopyTime)
-            .mapToLong(Marker::copiedAtMs)
+            .filter(WriterEntry::hasCopyTime)
+            .mapToLong(WriterEntry::copiedAtMs)
             .reduce(startedAtMs, Math::max);
     for (Version version : replaced) {
       if (version.writtenAtMs() - CoverBounds.MAX_RACE_MS > copiedAtMs) {
@@ -139,13 +139,14 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
    */
   private static WriterCoverage retainLongerMarkers(
       WriterCoverage writer, WriterCoverage known, PrunedVersionBounds floors) {
-    List<Marker> merged = ((WriterCoverage) writer.merge(known)).markers;
+    List<WriterEntry> merged = ((WriterCoverage) writer.merge(known)).markers;
     WriterCoverage result = writer;
-    for (Marker marker : Stream.concat(known.markers.stream(), writer.markers.stream()).toList()) {
-      Marker successor =
+    for (WriterEntry marker :
+        Stream.concat(known.markers.stream(), writer.markers.stream()).toList()) {
+      WriterEntry successor =
           merged.stream()
               .filter(it -> it.dot().comparePosition(marker.dot()) > 0)
-              .max(Comparator.comparingLong(Marker::coverBoundMs))
+              .max(Comparator.comparingLong(WriterEntry::coverBoundMs))
               .orElse(null);
       // The cover bound of a client's marker is in the future, and an export would keep it.
       if (successor != null
@@ -153,7 +154,7 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
           && marker.coverBoundMs() < successor.coverBoundMs()
           && marker.boundMs() > successor.boundMs()
           && marker.timestampMs() >= floors.getLimitMs(writer.actor())) {
-        Marker raised =
+        WriterEntry raised =
             marker.raiseCoverBound(successor.coverBoundMs()).withCopyTime(successor.copiedAtMs());
         result = (WriterCoverage) result.merge(WriterCoverage.of(raised));
       }
@@ -166,7 +167,7 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
    * suffices. A later copy then changes no state, and two opposite links become idle.
    */
   private static long findReusableLimitMs(WriterCoverage writer, WriterCoverage known) {
-    long limitMs = known.markers.stream().mapToLong(Marker::coverBoundMs).max().orElseThrow();
+    long limitMs = known.markers.stream().mapToLong(WriterEntry::coverBoundMs).max().orElseThrow();
     boolean isKnown = writer.markers.stream().allMatch(it -> known.findIndex(it.dot()) >= 0);
     return isKnown && limitMs > known.getLatestTimeMs() ? limitMs : Bounds.PERMANENT;
   }
@@ -174,15 +175,15 @@ public record CoverExtensions(KeyState current, long startedAtMs) {
   /**
    * A marker from after a rollback covers its versions where {@link #spareLaterWrite} puts them.
    */
-  private Marker coverMovedVersions(
-      Marker marker, WriterCoverage writer, WriterCoverage known, KeyState state) {
+  private WriterEntry coverMovedVersions(
+      WriterEntry marker, WriterCoverage writer, WriterCoverage known, KeyState state) {
     Version held = state.findVersion(marker.dot());
     long minBoundMs = held == null ? Bounds.NONE : held.horizonMs();
     if (!marker.hasCopyTime()) {
       return marker.raiseCoverBound(minBoundMs);
     }
     Dot highest = writer.markers.get(writer.markers.size() - 1).dot();
-    for (Marker other : known.markers) {
+    for (WriterEntry other : known.markers) {
       Version moved = current.findVersion(other.dot());
       if (other.dot().comparePosition(highest) > 0) {
         if (isCopiedBefore(other, startedAtMs)) {

@@ -27,7 +27,7 @@ public sealed interface Coverage permits WriterCoverage, RangeCoverage {
   /** Returns the highest of the writes' {@link Bounds}. */
   long getBoundMs();
 
-  /** Returns the highest {@link Marker#localBoundMs} of the writes. */
+  /** Returns the highest {@link WriterEntry#localBoundMs} of the writes. */
   long getLocalBoundMs();
 
   /** Returns the number of markers or ranges. */
@@ -39,7 +39,7 @@ public sealed interface Coverage permits WriterCoverage, RangeCoverage {
   static Coverage of(Version version, long boundMs) {
     Dot dot = version.dot();
     return dot.actor().isWriter()
-        ? WriterCoverage.of(new Marker(dot, PrunedVersionBounds.getTimeMs(version), boundMs))
+        ? WriterCoverage.of(new WriterEntry(dot, PrunedVersionBounds.getTimeMs(version), boundMs))
         : new RangeCoverage(
             dot.actor(),
             new long[] {dot.sequence(), dot.sequence()},

@@ -42,13 +42,13 @@ public final class CrossOriginRule {
    * or of a replaced copy, whose value had not expired when {@code version} was written. A later
    * lower sequence is a restart.
    */
-  public static @Nullable Marker findHidingMarker(KeyState state, Version version) {
+  public static @Nullable WriterEntry findHidingMarker(KeyState state, Version version) {
     if (state.vector().hasOnlyActor(version.dot().actor())) {
       return null;
     }
     var expiry = new MarkerExpiry(state);
-    Marker hiding = null;
-    for (Marker marker : listOtherMarkers(state, version.dot())) {
+    WriterEntry hiding = null;
+    for (WriterEntry marker : listOtherMarkers(state, version.dot())) {
       if ((hiding == null || marker.dot().comparePosition(hiding.dot()) > 0)
           && replaces(state, marker, version)) {
         long graceMs =
@@ -71,7 +71,7 @@ public final class CrossOriginRule {
    * Returns a marker of another origin that is within its grace period, in which {@code write} may
    * be a delayed request. It only refuses writes, and none of a writer that has restarted already.
    */
-  public static @Nullable Marker findRememberedMarker(KeyState state, Version write) {
+  public static @Nullable WriterEntry findRememberedMarker(KeyState state, Version write) {
     Actor actor = write.dot().actor();
     if (state.vector().hasOnlyActor(actor)) {
       return null;
@@ -83,7 +83,7 @@ public final class CrossOriginRule {
       }
     }
     var expiry = new MarkerExpiry(state);
-    for (Marker marker : listOtherMarkers(state, write.dot())) {
+    for (WriterEntry marker : listOtherMarkers(state, write.dot())) {
       long expiresAtMs = expiry.getExpiryTimeMs(marker);
       if (follows(state, marker, write)
           && !getOrigin(marker).isFormat1()
@@ -98,9 +98,10 @@ public final class CrossOriginRule {
   }
 
   /** A marker without its version counts as having the TTL of {@code version}. */
-  private static long getGraceMs(KeyState state, Marker marker, Version version) {
+  private static long getGraceMs(KeyState state, WriterEntry marker, Version version) {
     long ttlMs = Objects.requireNonNullElse(state.findVersion(marker.dot()), version).getTtlMs();
-    return marker.expiresAtMs() == Marker.NO_EXPIRY_TIME || marker.boundMs() == Bounds.PERMANENT
+    return marker.expiresAtMs() == WriterEntry.NO_EXPIRY_TIME
+            || marker.boundMs() == Bounds.PERMANENT
         ? 0
         : Math.max(0, Math.max(0, marker.boundMs() - marker.timestampMs()) - ttlMs);
   }
@@ -110,7 +111,7 @@ public final class CrossOriginRule {
     for (Coverage other : state.vector().listOtherOrigins(version.dot().actor())) {
       Dot dot = version.dot().withOrigin(other.actor().origin());
       Version copy = state.findVersion(dot);
-      Marker marker = state.vector().findMarker(dot);
+      WriterEntry marker = state.vector().findEntry(dot);
       if (copy != null
           && marker != null
           && copy.getTtlMs() >= version.getTtlMs()
@@ -149,7 +150,8 @@ public final class CrossOriginRule {
   }
 
   /** Both timestamps are this cluster's, since a restore stamps the versions that it brings. */
-  private static boolean wasWrittenAfterRestore(KeyState state, Marker marker, Version version) {
+  private static boolean wasWrittenAfterRestore(
+      KeyState state, WriterEntry marker, Version version) {
     Version successor = getOrigin(marker).isForeign() ? null : state.findVersion(marker.dot());
     return successor != null
         && Math.min(marker.timestampMs(), successor.timestampMs()) > version.timestampMs();
@@ -201,13 +203,13 @@ public final class CrossOriginRule {
             it -> follows(state, it, version) && WriterBranches.isUnroutedCopy(state, it, version));
   }
 
-  private static boolean replaces(KeyState state, Marker marker, Version version) {
+  private static boolean replaces(KeyState state, WriterEntry marker, Version version) {
     return follows(state, marker, version)
         && !WriterBranches.isRestart(state, marker, version)
         && !WriterBranches.isUnroutedCopy(state, marker, version);
   }
 
-  private static boolean follows(KeyState state, Marker marker, Version version) {
+  private static boolean follows(KeyState state, WriterEntry marker, Version version) {
     int order = marker.dot().comparePosition(version.dot());
     return order > 0
         || (order == 0
@@ -216,8 +218,8 @@ public final class CrossOriginRule {
   }
 
   /** Two markers with one timestamp come from one request, which a restore has copied. */
-  private static boolean isMarkerOfCopy(KeyState state, Marker marker, Version version) {
-    Marker own = state.vector().findMarker(version.dot());
+  private static boolean isMarkerOfCopy(KeyState state, WriterEntry marker, Version version) {
+    WriterEntry own = state.vector().findEntry(version.dot());
     return own != null
         && own.timestampMs() == marker.timestampMs()
         && own.dot().comparePosition(marker.dot()) == 0;
@@ -235,10 +237,8 @@ public final class CrossOriginRule {
   }
 
   private static boolean isEndedVersion(KeyState state, Version version) {
-    Marker marker =
-        version.dot().actor().origin().isFormat1()
-            ? state.vector().findMarker(version.dot())
-            : null;
+    WriterEntry marker =
+        version.dot().actor().origin().isFormat1() ? state.vector().findEntry(version.dot()) : null;
     return marker != null && isEnded(state, marker);
   }
 
@@ -246,7 +246,7 @@ public final class CrossOriginRule {
    * Format 1 forgot a replaced value together with its successor. A later, lower sequence in a
    * later state of the same cluster proves that.
    */
-  private static boolean isEnded(KeyState state, Marker marker) {
+  private static boolean isEnded(KeyState state, WriterEntry marker) {
     ClusterOrigin origin = getOrigin(marker);
     return origin.isFormat1()
         && listOtherMarkers(state, marker.dot()).stream()
@@ -261,8 +261,8 @@ public final class CrossOriginRule {
                         && it.timestampMs() > marker.timestampMs());
   }
 
-  static List<Marker> listOtherMarkers(KeyState state, Dot dot) {
-    List<Marker> markers = new ArrayList<>();
+  static List<WriterEntry> listOtherMarkers(KeyState state, Dot dot) {
+    List<WriterEntry> markers = new ArrayList<>();
     for (Coverage other : state.vector().listOtherOrigins(dot.actor())) {
       if (other instanceof WriterCoverage writer) {
         markers.addAll(writer.markers);
@@ -271,7 +271,7 @@ public final class CrossOriginRule {
     return markers;
   }
 
-  private static ClusterOrigin getOrigin(Marker marker) {
+  private static ClusterOrigin getOrigin(WriterEntry marker) {
     return marker.dot().actor().origin();
   }
 }

@@ -84,11 +84,11 @@ public final class Format1 {
           actor, KeyStateCodec.decodeLimits(input, entryCounter), updatedAtMs, boundMs);
     }
     long sequence = readNonNegative(input);
-    List<Marker> markers = new ArrayList<>();
+    List<WriterEntry> markers = new ArrayList<>();
     for (int i = Wire.readCount(input); i > 0; i--) {
       entryCounter.accept(1);
       var dot = new Dot(actor, sequence, input.readLong());
-      KeyStateCodec.appendMarker(markers, new Marker(dot, updatedAtMs, boundMs));
+      KeyStateCodec.appendMarker(markers, new WriterEntry(dot, updatedAtMs, boundMs));
     }
     requireValid(!markers.isEmpty(), "no digest");
     return WriterCoverage.of(markers);

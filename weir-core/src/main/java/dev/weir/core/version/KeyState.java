@@ -44,15 +44,16 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   /**
-   * As {@link #ofWrite(Version, long, VersionVector)}, with {@link Marker#expiresAtMs}. Release
-   * 0.3.0 cannot decode the result.
+   * As {@link #ofWrite(Version, long, VersionVector)}, with {@link WriterEntry#expiresAtMs}.
+   * Release 0.3.0 cannot decode the result.
    */
   public static KeyState ofDatedWrite(Version version, long boundMs, VersionVector context) {
     if (!version.dot().actor().isWriter() || version.expiresAtMs() == Version.NEVER_EXPIRES) {
       return ofWrite(version, boundMs, context);
     }
     var marker =
-        new Marker(version.dot(), version.timestampMs(), boundMs, boundMs, version.expiresAtMs());
+        new WriterEntry(
+            version.dot(), version.timestampMs(), boundMs, boundMs, version.expiresAtMs());
     return ofEntry(version, WriterCoverage.of(marker), context);
   }
 

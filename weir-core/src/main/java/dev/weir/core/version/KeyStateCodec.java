@@ -23,16 +23,17 @@ import org.jspecify.annotations.Nullable;
  * origin   = cluster id (8 bytes), loss epoch, start of the backup of format 1
  * coverage = flags (1 byte), id length, id, [origin], (marker count, marker... | ranges)
  * marker   = epoch, sequence, digest, timestamp, bound (0: permanent), [local bound], [expiry],
- *            [cover bound], [copy time]
- * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound, copy time]
+ *            [cover bound], [copy time], [removed until, has lifetime (1 byte), [lifetime]]
+ * lifetime = write stamp, [write time - write stamp], TTL + 1, is unconfirmed (1 byte), arrival delay
+ * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound], [copy time]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
- *            [timeline tag (4 bytes)], [arrival, forwarded arrival (8 bytes each)], payload
+ *            [arrival delay], [timeline tag (4 bytes)], [arrival, forwarded arrival (8 bytes each)], payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
  *
- * <p>Only a foreign origin has local bounds and wall times. A state without origins and expiry
- * times has the bytes of release 0.3.0.
+ * <p>A field in brackets is present only if a flag or a foreign origin says so. A field at its
+ * default takes no bytes, so each state of an earlier release keeps its encoding.
  */
 public enum KeyStateCodec implements Codec<KeyState> {
   /** Carries every value, which must be loaded. The last value is the end of the encoding. */
@@ -63,6 +64,12 @@ public enum KeyStateCodec implements Codec<KeyState> {
   /** Each marker has its copy time. Release 0.4.0 cannot decode this. */
   private static final int COPY_TIME_FLAG = 0x10;
 
+  /** Each entry, or the ranges, has a local bound although the origin is not foreign. */
+  private static final int LOCAL_BOUND_FLAG = 0x40;
+
+  /** Each entry has {@link WriterEntry#removedUntilMs} and {@link WriterEntry#lifetime}. */
+  private static final int REMOVAL_FLAG = 0x80;
+
   /** Starts a state of one marker and its version. No vector starts with these bytes. */
   private static final short SINGLE_WRITE_TAG = 0x0220;
 
@@ -73,11 +80,14 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static final int HAS_ARRIVAL = 0x40;
   private static final int HAS_FORWARDED_ARRIVAL = 0x20;
+  private static final int IS_UNCONFIRMED = 0x10;
+  private static final int HAS_ARRIVAL_DELAY = 0x08;
+  private static final int KIND_MASK = 0x07;
 
   @Override
   public void encode(KeyState state, ByteBuf output) {
     output.writeShort(HEADER);
-    Marker marker = findSingleMarker(state);
+    WriterEntry marker = findSingleMarker(state);
     if (marker != null) {
       Wire.writeBytes(output.writeShort(SINGLE_WRITE_TAG), marker.dot().actor().id());
       encodeMarker(marker, WRITER_FLAG, output);
@@ -96,7 +106,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   /** Returns the only entry of {@code state}, if its only version has the same expiry time. */
-  private static @Nullable Marker findSingleMarker(KeyState state) {
+  private static @Nullable WriterEntry findSingleMarker(KeyState state) {
     VersionVector vector = state.vector();
     return state.versions().size() == 1
             && vector.coverages.size() == 1
@@ -104,8 +114,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
             && vector.coverages.get(0) instanceof WriterCoverage writer
             && writer.markers.size() == 1
             && writer.actor().origin().isLocal()
-            && !writer.markers.get(0).hasLimitedCoverBound()
-            && writer.markers.get(0).expiresAtMs() != Marker.NO_EXPIRY_TIME
+            && getMarkerFlags(writer) == EXPIRY_FLAG
             && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs()
         ? writer.markers.get(0)
         : null;
@@ -140,9 +149,14 @@ public enum KeyStateCodec implements Codec<KeyState> {
     boolean hasArrival = version.arrival() != Arrival.NONE;
     output.writeByte(
         version.kind().ordinal()
+            | (version.isUnconfirmed() ? IS_UNCONFIRMED : 0)
+            | (version.arrivalDelayMs() != 0 ? HAS_ARRIVAL_DELAY : 0)
             | (hasTag ? HAS_TIMELINE_TAG : 0)
             | (hasArrival ? HAS_ARRIVAL : 0)
             | (hasForwardedArrival ? HAS_FORWARDED_ARRIVAL : 0));
+    if (version.arrivalDelayMs() != 0) {
+      Wire.writeVarLong(output, version.arrivalDelayMs());
+    }
     if (hasTag) {
       output.writeInt(version.timelineTag());
     }
@@ -204,7 +218,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long boundMs = readOptionalTime(input);
     Version version = decodeTimesAndPayload(dot, timestampMs, input);
     requireValid(version.horizonMs() <= boundMs, "uncovered dot");
-    var marker = new Marker(dot, timestampMs, boundMs, boundMs, version.expiresAtMs());
+    var marker = new WriterEntry(dot, timestampMs, boundMs, boundMs, version.expiresAtMs());
     return new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of(version));
   }
 
@@ -221,7 +235,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     Coverage coverage = vector.coverages.get(Wire.readVarInt(input));
     Version version;
     if (coverage instanceof WriterCoverage writer) {
-      Marker marker = writer.markers.get(Wire.readVarInt(input));
+      WriterEntry marker = writer.markers.get(Wire.readVarInt(input));
       version = decodeTimesAndPayload(marker.dot(), marker.timestampMs(), input);
     } else {
       version =
@@ -238,8 +252,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long ttlMs = readOptionalTime(input);
     long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : writtenAtMs + ttlMs;
     int kindByte = input.readUnsignedByte();
-    int ordinal = kindByte & ~(HAS_TIMELINE_TAG | HAS_ARRIVAL | HAS_FORWARDED_ARRIVAL);
+    int ordinal = kindByte & KIND_MASK;
     requireValid(ordinal < KINDS.length, "unknown kind");
+    long arrivalDelayMs = (kindByte & HAS_ARRIVAL_DELAY) == 0 ? 0 : readNonNegative(input);
     int timelineTag = (kindByte & HAS_TIMELINE_TAG) == 0 ? 0 : input.readInt();
     long arrival = (kindByte & HAS_ARRIVAL) == 0 ? Arrival.NONE : input.readLong();
     long forwardedArrival =
@@ -255,6 +270,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
             0,
             null,
             0,
+            (kindByte & IS_UNCONFIRMED) != 0,
+            arrivalDelayMs,
             timelineTag,
             arrival,
             forwardedArrival),
@@ -313,6 +330,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
     int flags = origin.isLocal() ? 0 : ORIGIN_FLAG;
     if (coverage instanceof WriterCoverage writer) {
       flags |= WRITER_FLAG | getMarkerFlags(writer);
+    } else if (!origin.isForeign() && coverage.getLocalBoundMs() != coverage.getBoundMs()) {
+      flags |= LOCAL_BOUND_FLAG;
     }
     Wire.writeBytes(output.writeByte(flags), coverage.actor().id());
     if (!origin.isLocal()) {
@@ -332,8 +351,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
     Wire.writeVarLong(output, ranges.latestTimeMs());
     writeOptionalTime(output, ranges.boundMs());
-    if (origin.isForeign()) {
+    if (hasLocalBound(ranges.actor(), flags)) {
       writeOptionalTime(output, ranges.localBoundMs());
+    }
+    if (origin.isForeign()) {
       Wire.writeVarLong(output, ranges.copiedAtMs());
     }
   }
@@ -341,21 +362,25 @@ public enum KeyStateCodec implements Codec<KeyState> {
   private static int getMarkerFlags(WriterCoverage writer) {
     int flags = 0;
     for (int i = 0; i < writer.markers.size(); i++) {
-      Marker marker = writer.markers.get(i);
-      flags |= marker.expiresAtMs() == Marker.NO_EXPIRY_TIME ? 0 : EXPIRY_FLAG;
+      WriterEntry marker = writer.markers.get(i);
+      flags |= marker.expiresAtMs() == WriterEntry.NO_EXPIRY_TIME ? 0 : EXPIRY_FLAG;
       flags |= marker.hasLimitedCoverBound() ? COVER_BOUND_FLAG : 0;
       flags |= marker.hasCopyTime() ? COPY_TIME_FLAG : 0;
+      flags |= marker.isPartlyRemoved() ? REMOVAL_FLAG : 0;
+      if (marker.localBoundMs() != marker.boundMs() && !writer.actor().origin().isForeign()) {
+        flags |= LOCAL_BOUND_FLAG;
+      }
     }
     return flags;
   }
 
-  private static void encodeMarker(Marker marker, int flags, ByteBuf output) {
+  private static void encodeMarker(WriterEntry marker, int flags, ByteBuf output) {
     Wire.writeVarLong(output, marker.dot().epoch());
     Wire.writeVarLong(output, marker.dot().sequence());
     output.writeLong(marker.dot().digest());
     Wire.writeVarLong(output, marker.timestampMs());
     writeOptionalTime(output, marker.boundMs());
-    if (marker.dot().actor().origin().isForeign()) {
+    if (hasLocalBound(marker.dot().actor(), flags)) {
       writeOptionalTime(output, marker.localBoundMs());
     }
     if ((flags & EXPIRY_FLAG) != 0) {
@@ -367,6 +392,34 @@ public enum KeyStateCodec implements Codec<KeyState> {
     if ((flags & COPY_TIME_FLAG) != 0) {
       writeOptionalTime(output, marker.copiedAtMs());
     }
+    if ((flags & REMOVAL_FLAG) != 0) {
+      writeOptionalTime(output, marker.removedUntilMs());
+      encodeLifetime(marker.lifetime(), output);
+    }
+  }
+
+  private static void encodeLifetime(@Nullable Lifetime lifetime, ByteBuf output) {
+    output.writeBoolean(lifetime != null);
+    if (lifetime != null) {
+      Wire.writeVarLong(output, lifetime.writeStampMs());
+      writeDifference(output, lifetime.writtenAtMs() - lifetime.writeStampMs());
+      writeOptionalTime(output, lifetime.ttlMs());
+      output.writeBoolean(lifetime.isUnconfirmed());
+      Wire.writeVarLong(output, lifetime.arrivalDelayMs());
+    }
+  }
+
+  private static @Nullable Lifetime decodeLifetime(ByteBuf input) {
+    if (!input.readBoolean()) {
+      return null;
+    }
+    long writeStampMs = Wire.readVarLong(input);
+    return new Lifetime(
+        writeStampMs,
+        writeStampMs + readDifference(input),
+        readOptionalTime(input),
+        input.readBoolean(),
+        readNonNegative(input));
   }
 
   static VersionVector decodeVector(ByteBuf input) {
@@ -429,10 +482,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
     int flags = input.readUnsignedByte();
-    requireValid(
-        (flags & ~(WRITER_FLAG | ORIGIN_FLAG | EXPIRY_FLAG | COVER_BOUND_FLAG | COPY_TIME_FLAG))
-            == 0,
-        "flags");
+    requireValid((flags & SINGLE_WRITE_TAG) == 0, "flags");
     var actor =
         new Actor(
             (flags & WRITER_FLAG) != 0,
@@ -443,7 +493,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
       // Release 0.2.0 stored the negative time of a forged restore page.
       long latestTimeMs = Wire.readVarLong(input);
       long boundMs = readOptionalTime(input);
-      long localBoundMs = readLocalBound(actor, boundMs, input);
+      long localBoundMs = readLocalBound(actor, flags, boundMs, input);
       long copiedAtMs = actor.origin().isForeign() ? readNonNegative(input) : 0;
       return new RangeCoverage(actor, limits, latestTimeMs, boundMs, localBoundMs, copiedAtMs);
     }
@@ -453,14 +503,14 @@ public enum KeyStateCodec implements Codec<KeyState> {
     if (markerCount == 1) {
       return WriterCoverage.of(decodeMarker(actor, flags, input));
     }
-    List<Marker> markers = new ArrayList<>(Math.min(markerCount, 8));
+    List<WriterEntry> markers = new ArrayList<>(Math.min(markerCount, 8));
     for (int i = 0; i < markerCount; i++) {
       appendMarker(markers, decodeMarker(actor, flags, input));
     }
     return WriterCoverage.ofUnpruned(markers);
   }
 
-  static void appendMarker(List<Marker> markers, Marker next) {
+  static void appendMarker(List<WriterEntry> markers, WriterEntry next) {
     requireValid(
         markers.isEmpty()
             || markers.get(markers.size() - 1).dot().compareWithinActor(next.dot()) < 0,
@@ -468,21 +518,37 @@ public enum KeyStateCodec implements Codec<KeyState> {
     markers.add(next);
   }
 
-  private static Marker decodeMarker(Actor actor, int flags, ByteBuf input) {
+  private static WriterEntry decodeMarker(Actor actor, int flags, ByteBuf input) {
     Dot dot = decodeDot(actor, input);
     long timestampMs = readNonNegative(input);
     long boundMs = readOptionalTime(input);
-    long localBoundMs = readLocalBound(actor, boundMs, input);
-    long expiresAtMs = (flags & EXPIRY_FLAG) == 0 ? Marker.NO_EXPIRY_TIME : Wire.readVarLong(input);
+    long localBoundMs = readLocalBound(actor, flags, boundMs, input);
+    long expiresAtMs =
+        (flags & EXPIRY_FLAG) == 0 ? WriterEntry.NO_EXPIRY_TIME : Wire.readVarLong(input);
     long coverBoundMs = (flags & COVER_BOUND_FLAG) == 0 ? boundMs : readOptionalTime(input);
     requireValid(coverBoundMs <= boundMs, "cover bound");
-    long copiedAtMs = (flags & COPY_TIME_FLAG) == 0 ? Marker.NO_COPY_TIME : readOptionalTime(input);
-    return new Marker(
-        dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, copiedAtMs);
+    long copiedAtMs =
+        (flags & COPY_TIME_FLAG) == 0 ? WriterEntry.NO_COPY_TIME : readOptionalTime(input);
+    var entry =
+        new WriterEntry(
+            dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, copiedAtMs);
+    if ((flags & REMOVAL_FLAG) == 0) {
+      return entry;
+    }
+    entry = entry.withRemoval(readOptionalTime(input), decodeLifetime(input));
+    requireValid(
+        entry.isPartlyRemoved()
+            || (entry.removedUntilMs() == coverBoundMs && entry.lifetime() == null),
+        "removal");
+    return entry;
   }
 
-  private static long readLocalBound(Actor actor, long boundMs, ByteBuf input) {
-    return actor.origin().isForeign() ? readOptionalTime(input) : boundMs;
+  private static long readLocalBound(Actor actor, int flags, long boundMs, ByteBuf input) {
+    return hasLocalBound(actor, flags) ? readOptionalTime(input) : boundMs;
+  }
+
+  private static boolean hasLocalBound(Actor actor, int flags) {
+    return (flags & LOCAL_BOUND_FLAG) != 0 || actor.origin().isForeign();
   }
 
   private static Dot decodeDot(Actor actor, ByteBuf input) {

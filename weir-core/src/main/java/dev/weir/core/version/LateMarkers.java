@@ -44,7 +44,7 @@ public final class LateMarkers {
   public static boolean hasMarkerBefore(KeyState state, long horizonMs) {
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer && writer.actor().origin().isLocal()) {
-        for (Marker marker : writer.markers) {
+        for (WriterEntry marker : writer.markers) {
           if (marker.timestampMs() < horizonMs) {
             return true;
           }
@@ -139,7 +139,7 @@ public final class LateMarkers {
 
   /** Returns whether {@code state} has the marker of a preserved copy of {@code version}. */
   public static boolean hasMovedMarker(KeyState state, Version version) {
-    return state.vector().findMarker(moveDot(version.dot())) != null;
+    return state.vector().findEntry(moveDot(version.dot())) != null;
   }
 
   /** Returns the stamps of the markers of {@code state} that cover {@code version}. */
@@ -169,7 +169,7 @@ public final class LateMarkers {
     }
     boolean hasHigherMarker = false;
     for (int i = 0; i < writer.markers.size(); i++) {
-      Marker marker = writer.markers.get(i);
+      WriterEntry marker = writer.markers.get(i);
       if (marker.dot().comparePosition(dot) > 0 && marker.coverBoundMs() >= version.horizonMs()) {
         if (!isMissedByCompleteCopy(marker, copy, version, completeMs, nowMs, other)
             && !isReplacedInEndedPeriod(marker, source, copy, version)) {
@@ -178,29 +178,34 @@ public final class LateMarkers {
         hasHigherMarker = true;
       }
     }
-    Marker earlierAttempt = other.vector().findMarker(dot);
+    WriterEntry earlierAttempt = other.vector().findEntry(dot);
     return (hasHigherMarker
             || (earlierAttempt != null
                 && isReplacedInEndedPeriod(earlierAttempt, source, copy, version)))
         && !copy.merge(other).hasVersion(dot)
         // A replica that had the late marker may have routed the write to the branch itself.
-        && other.vector().findMarker(dot.withOrigin(BRANCH)) == null;
+        && other.vector().findEntry(dot.withOrigin(BRANCH)) == null;
   }
 
   private static boolean isMissedByCompleteCopy(
-      Marker marker, KeyState copy, Version version, long completeMs, long nowMs, KeyState other) {
+      WriterEntry marker,
+      KeyState copy,
+      Version version,
+      long completeMs,
+      long nowMs,
+      KeyState other) {
     return getStampMs(other, marker) < Math.min(completeMs, getStartMs(copy, version))
         && !(marker.boundMs() < nowMs && (hasFlag(copy, version) || hasFlag(other, version)));
   }
 
   private static boolean isReplacedInEndedPeriod(
-      Marker marker, Source source, KeyState copy, Version version) {
+      WriterEntry marker, Source source, KeyState copy, Version version) {
     return source == Source.ONLY_HOLDER
         && marker.timestampMs() < version.horizonMs()
         && hasEndedSuccessor(copy, marker, getStartMs(copy, version));
   }
 
-  private static boolean hasEndedSuccessor(KeyState state, Marker marker, long timeMs) {
+  private static boolean hasEndedSuccessor(KeyState state, WriterEntry marker, long timeMs) {
     return state.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer
         && writer.markers.stream()
             .anyMatch(
@@ -216,7 +221,7 @@ public final class LateMarkers {
    */
   public static boolean mayPreserveWrite(KeyState state, Version write) {
     Dot coveringDot = state.vector().findCoveringDot(write);
-    Marker marker = coveringDot == null ? null : state.vector().findMarker(coveringDot);
+    WriterEntry marker = coveringDot == null ? null : state.vector().findEntry(coveringDot);
     return marker != null && hasEndedSuccessor(state, marker, write.horizonMs());
   }
 
@@ -224,7 +229,7 @@ public final class LateMarkers {
    * Returns a time that precedes the write. A restore can raise a horizon, but no marker's stamp.
    */
   private static long getStartMs(KeyState copy, Version version) {
-    Marker own = copy.vector().findMarker(version.dot());
+    WriterEntry own = copy.vector().findEntry(version.dot());
     return own == null ? version.horizonMs() : Math.min(version.horizonMs(), own.timestampMs());
   }
 
@@ -254,7 +259,7 @@ public final class LateMarkers {
   }
 
   /** A retry can stamp a marker again, and a retry or a restore its version. */
-  private static long getStampMs(KeyState state, Marker marker) {
+  private static long getStampMs(KeyState state, WriterEntry marker) {
     Version version = state.findVersion(marker.dot());
     return Math.max(marker.timestampMs(), version == null ? 0 : version.timestampMs());
   }
@@ -281,7 +286,7 @@ public final class LateMarkers {
   }
 
   private static KeyState moveRetry(KeyState state, KeyState other, Version retry) {
-    Marker marker = Objects.requireNonNull(state.vector().findMarker(moveDot(retry.dot())));
+    WriterEntry marker = Objects.requireNonNull(state.vector().findEntry(moveDot(retry.dot())));
     return moveToBranch(other, retry, marker.timestampMs());
   }
 
@@ -327,12 +332,12 @@ public final class LateMarkers {
     long boundMs = copy.getBoundMs(version);
     boolean hasTtl = version.expiresAtMs() != Version.NEVER_EXPIRES;
     var marker =
-        new Marker(
+        new WriterEntry(
             movedDot,
             markerStampMs,
             boundMs,
             boundMs,
-            hasTtl ? version.expiresAtMs() : Marker.NO_EXPIRY_TIME);
+            hasTtl ? version.expiresAtMs() : WriterEntry.NO_EXPIRY_TIME);
     Version moved =
         version
             .withDot(movedDot)

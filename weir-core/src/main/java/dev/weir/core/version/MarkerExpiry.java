@@ -9,7 +9,7 @@ import java.util.Map;
 public final class MarkerExpiry {
   /** The markers of one write share these, in every origin. */
   private record WriteId(long epoch, long sequence, long timestampMs) {
-    WriteId(Marker marker) {
+    WriteId(WriterEntry marker) {
       this(marker.dot().epoch(), marker.dot().sequence(), marker.timestampMs());
     }
   }
@@ -27,8 +27,8 @@ public final class MarkerExpiry {
    * is its original bound, at which its cluster still refused a restart, unless its stamp clock
    * leads wall time: see {@link #dateMarker}.
    */
-  long getExpiryTimeMs(Marker marker) {
-    if (marker.expiresAtMs() != Marker.NO_EXPIRY_TIME) {
+  long getExpiryTimeMs(WriterEntry marker) {
+    if (marker.expiresAtMs() != WriterEntry.NO_EXPIRY_TIME) {
       return marker.expiresAtMs();
     }
     if (marker.boundMs() == Bounds.PERMANENT) {
@@ -44,8 +44,9 @@ public final class MarkerExpiry {
    *
    * @param leadMs the stamp clock of its origin minus wall time
    */
-  public Marker dateMarker(Marker marker, long leadMs) {
-    if (marker.expiresAtMs() != Marker.NO_EXPIRY_TIME || marker.boundMs() == Bounds.PERMANENT) {
+  public WriterEntry dateMarker(WriterEntry marker, long leadMs) {
+    if (marker.expiresAtMs() != WriterEntry.NO_EXPIRY_TIME
+        || marker.boundMs() == Bounds.PERMANENT) {
       return marker;
     }
     long expiresAtMs = getExpiryTimeMs(marker);
@@ -54,7 +55,7 @@ public final class MarkerExpiry {
         : marker.withExpiryTime(expiresAtMs - leadMs);
   }
 
-  private void indexMarkers(Marker marker) {
+  private void indexMarkers(WriterEntry marker) {
     if (originalBoundsMs.isEmpty()) {
       Actor actor = marker.dot().actor();
       List<Coverage> coverages = new ArrayList<>(state.vector().listOtherOrigins(actor));
@@ -66,7 +67,7 @@ public final class MarkerExpiry {
   /**
    * A restore by release 0.3.0 raised a bound, and kept the original as another marker's digest.
    */
-  private void indexMarker(Marker marker) {
+  private void indexMarker(WriterEntry marker) {
     var id = new WriteId(marker);
     long digest = marker.dot().digest();
     boolean isBoundDot =
@@ -76,7 +77,7 @@ public final class MarkerExpiry {
     originalBoundsMs.merge(id, isBoundDot ? digest : marker.boundMs(), Math::min);
     Version version = state.findVersion(marker.dot());
     long expiresAtMs = version == null ? marker.expiresAtMs() : version.expiresAtMs();
-    if (expiresAtMs != Marker.NO_EXPIRY_TIME && expiresAtMs != Version.NEVER_EXPIRES) {
+    if (expiresAtMs != WriterEntry.NO_EXPIRY_TIME && expiresAtMs != Version.NEVER_EXPIRES) {
       recordedTimesMs.merge(id, expiresAtMs, Math::max);
     }
   }

@@ -52,14 +52,16 @@ public final class OriginMapper {
         ((WriterCoverage) coverage).markers.stream().map(it -> moveMarker(it, origin)).toList());
   }
 
-  private static Marker moveMarker(Marker marker, ClusterOrigin origin) {
-    return new Marker(
+  private static WriterEntry moveMarker(WriterEntry marker, ClusterOrigin origin) {
+    return new WriterEntry(
         marker.dot().withOrigin(origin),
         marker.timestampMs(),
         marker.boundMs(),
         origin.isForeign() ? marker.localBoundMs() : marker.boundMs(),
         marker.expiresAtMs(),
         marker.coverBoundMs(),
-        marker.copiedAtMs());
+        marker.copiedAtMs(),
+        marker.removedUntilMs(),
+        marker.lifetime());
   }
 }

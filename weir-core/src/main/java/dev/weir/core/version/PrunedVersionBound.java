@@ -14,7 +14,7 @@ package dev.weir.core.version;
  * not replace later.
  *
  * @param boundMs the highest bound of the dropped actors
- * @param localBoundMs as {@link Marker#localBoundMs}
+ * @param localBoundMs as {@link WriterEntry#localBoundMs}
  * @param wallMs for a foreign origin, a wall time at which it had {@code generatedMs}; otherwise 0
  */
 public record PrunedVersionBound(

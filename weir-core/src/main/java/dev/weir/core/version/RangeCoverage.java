@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A generated actor's dots, exactly: its writes do not replace each other, so a gap matters.
  *
  * @param limits inclusive first and last counters of sorted ranges that do not touch; not empty
- * @param localBoundMs as {@link Marker#localBoundMs}
+ * @param localBoundMs as {@link WriterEntry#localBoundMs}
  * @param copiedAtMs for a foreign origin, a wall time by which that cluster had all these dots;
  *     otherwise 0
  */

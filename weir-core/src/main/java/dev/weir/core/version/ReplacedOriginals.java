@@ -50,12 +50,12 @@ public final class ReplacedOriginals {
     Set<Dot> replacedDots = new HashSet<>();
     for (Version successor : merged.versions()) {
       Dot dot = successor.dot();
-      Marker successorMarker = merged.vector().findMarker(dot);
+      WriterEntry successorMarker = merged.vector().findEntry(dot);
       if (successorMarker != null
           && dot.actor().origin().isLocal()
           && !operand.hasVersion(dot)
           && operand.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer) {
-        for (Marker marker : writer.markers) {
+        for (WriterEntry marker : writer.markers) {
           Version copy = merged.findVersion(LateMarkers.deriveDotWithoutWriter(marker.dot()));
           if (copy != null
               && dot.comparePosition(marker.dot()) > 0
@@ -87,8 +87,8 @@ public final class ReplacedOriginals {
     KeyState result =
         merged.retainVersions(
             version -> {
-              Marker marker = findReplacedMarker(operand, version);
-              return marker == null || merged.vector().findMarker(marker.dot()) != null;
+              WriterEntry marker = findReplacedMarker(operand, version);
+              return marker == null || merged.vector().findEntry(marker.dot()) != null;
             });
     return result.versions().size() == merged.versions().size() ? merged : result;
   }
@@ -109,7 +109,7 @@ public final class ReplacedOriginals {
           && writer.actor().origin().isLocal()
           && other.vector().findCoverage(writer.actor()) instanceof WriterCoverage otherWriter) {
         Dot highestDot = otherWriter.markers.get(otherWriter.markers.size() - 1).dot();
-        for (Marker marker : writer.markers) {
+        for (WriterEntry marker : writer.markers) {
           // A moved marker must cover no restart that a restore or another late marker has spared.
           if (highestDot.comparePosition(marker.dot()) > 0
               && isReplaced(copy, marker)
@@ -119,7 +119,7 @@ public final class ReplacedOriginals {
                   .anyMatch(it -> provesContext(copy, marker, it, nowMs))) {
             moved.add(
                 WriterCoverage.of(
-                    new Marker(
+                    new WriterEntry(
                         LateMarkers.moveDot(marker.dot()),
                         marker.timestampMs(),
                         marker.boundMs(),
@@ -135,8 +135,8 @@ public final class ReplacedOriginals {
   }
 
   /** A copy of the original in {@code other} also shows that its earlier markers were late. */
-  private static List<Marker> listLateMarkers(
-      WriterCoverage otherWriter, Marker original, long completeMs, KeyState other) {
+  private static List<WriterEntry> listLateMarkers(
+      WriterCoverage otherWriter, WriterEntry original, long completeMs, KeyState other) {
     long endMs =
         other.hasVersion(LateMarkers.moveDot(original.dot()))
             ? original.timestampMs()
@@ -149,25 +149,26 @@ public final class ReplacedOriginals {
   /**
    * Returns false if {@code copy} may have dropped the original for {@code late} and collected it.
    */
-  private static boolean provesContext(KeyState copy, Marker original, Marker late, long nowMs) {
+  private static boolean provesContext(
+      KeyState copy, WriterEntry original, WriterEntry late, long nowMs) {
     return !original.outlasts(late)
         || (nowMs < Math.min(late.coverBoundMs(), late.localBoundMs())
             && copy.versions().stream().anyMatch(it -> it.timestampMs() > original.timestampMs()));
   }
 
   /** Returns the marker of the original of {@code copy}, if {@code state} has replaced it. */
-  private static @Nullable Marker findReplacedMarker(KeyState state, Version copy) {
+  private static @Nullable WriterEntry findReplacedMarker(KeyState state, Version copy) {
     Dot original = LateMarkers.findOriginalDot(copy.dot());
-    Marker marker = original == null ? null : state.vector().findMarker(original);
+    WriterEntry marker = original == null ? null : state.vector().findEntry(original);
     return marker != null && marker.coverBoundMs() >= copy.horizonMs() && isReplaced(state, marker)
         ? marker
         : null;
   }
 
-  private static boolean isReplaced(KeyState state, Marker marker) {
+  private static boolean isReplaced(KeyState state, WriterEntry marker) {
     Dot dot = marker.dot();
     return !state.hasVersion(dot)
         && dot.equals(state.vector().findCoveringDot(dot, Bounds.NONE))
-        && state.vector().findMarker(LateMarkers.moveDot(dot)) == null;
+        && state.vector().findEntry(LateMarkers.moveDot(dot)) == null;
   }
 }

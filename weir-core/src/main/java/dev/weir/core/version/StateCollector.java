@@ -54,7 +54,7 @@ final class StateCollector {
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer) {
-        List<Marker> markers =
+        List<WriterEntry> markers =
             writer.markers.stream()
                 .filter(it -> getEndMs(it) >= watermarkMs || retained.hasVersion(it.dot()))
                 .toList();
@@ -81,7 +81,7 @@ final class StateCollector {
   private static PrunedVersionBound extendFloor(KeyState retained, PrunedVersionBound floor) {
     PrunedVersionBound extended = floor;
     for (Version version : floor.writerMs() > 0 ? retained.versions() : List.<Version>of()) {
-      Marker marker = retained.vector().findMarker(version.dot());
+      WriterEntry marker = retained.vector().findEntry(version.dot());
       if (marker != null
           && version.dot().actor().origin().equals(floor.origin())
           && version.horizonMs() <= floor.boundMs()) {
@@ -129,7 +129,7 @@ final class StateCollector {
     }
     for (Coverage coverage : vector.coverages) {
       if (coverage instanceof WriterCoverage writer) {
-        for (Marker marker : writer.markers) {
+        for (WriterEntry marker : writer.markers) {
           if (last == null || !marker.dot().equals(last.dot())) {
             otherCount++;
             leastMs = Math.min(leastMs, getEndMs(marker));
@@ -160,7 +160,7 @@ final class StateCollector {
     return getEndMs(version.dot().actor(), getBoundMs(state.vector(), version));
   }
 
-  private long getEndMs(Marker marker) {
+  private long getEndMs(WriterEntry marker) {
     long endMs = getEndMs(marker.dot().actor(), marker.localBoundMs());
     return restartTimesMs.isEmpty()
         ? endMs

@@ -94,7 +94,7 @@ public final class StateParts {
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer) {
-        List<Marker> markers =
+        List<WriterEntry> markers =
             writer.markers.stream().filter(marker -> !dots.contains(marker.dot())).toList();
         if (!markers.isEmpty()) {
           coverages.add(WriterCoverage.of(markers));

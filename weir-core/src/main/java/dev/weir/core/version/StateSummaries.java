@@ -21,7 +21,7 @@ public final class StateSummaries {
         && vector.coverages.get(0) instanceof WriterCoverage coverage
         && coverage.markers.size() == 1
         && !coverage.markers.get(0).hasLimitedCoverBound()) {
-      Marker marker = coverage.markers.get(0);
+      WriterEntry marker = coverage.markers.get(0);
       Dot dot = marker.dot();
       long writerHash = Key.HASHER.hashLongLongToLong(dot.actor().getHash(), dot.epoch());
       return new StateSummary(digest, writerHash, dot.sequence(), marker.boundMs());

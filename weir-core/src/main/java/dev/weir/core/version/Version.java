@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param valueLength 0 unless {@code kind} is {@link Kind#VALUE}
  * @param value null unless {@code kind} is {@link Kind#VALUE} and the value has been loaded
  * @param location where the local store keeps the value, or 0; never sent to another node
+ * @param isUnconfirmed whether the clocks that stamped the write may have been behind, so that only
+ *     a measured age ends its TTL
+ * @param arrivalDelayMs {@code timestampMs} minus the stamp of the write; 0 unless it was imported
  * @param timelineTag names the coordinator, the recipients of a direct write, or their timeline
  *     while it is unconfirmed; 0 without a TTL or after an import. It separates a lagging write
  *     from those that got the same times from another clock. The tag of any copy will do, so
@@ -35,6 +38,8 @@ public record Version(
     int valueLength,
     byte @Nullable [] value,
     long location,
+    boolean isUnconfirmed,
+    long arrivalDelayMs,
     int timelineTag,
     long arrival,
     long forwardedArrival) {
@@ -91,6 +96,8 @@ public record Version(
         valueLength,
         value,
         location,
+        /* isUnconfirmed= */ false,
+        /* arrivalDelayMs= */ 0,
         /* timelineTag= */ 0,
         Arrival.NONE,
         Arrival.NONE);
@@ -118,9 +125,59 @@ public record Version(
         valueLength,
         value,
         location,
+        isUnconfirmed,
+        arrivalDelayMs,
         timelineTag,
         newTimestampMs == timestampMs ? arrival : Arrival.NONE,
         newTimestampMs == timestampMs ? forwardedArrival : Arrival.NONE);
+  }
+
+  public Lifetime getLifetime() {
+    return new Lifetime(getWriteStampMs(), writtenAtMs, getTtlMs(), isUnconfirmed, arrivalDelayMs);
+  }
+
+  /** The result has this version's payload, and none of the local times of its copy. */
+  public Version withLifetime(Lifetime lifetime) {
+    return new Version(
+        dot,
+        lifetime.writeStampMs() + lifetime.arrivalDelayMs(),
+        horizonMs,
+        lifetime.writtenAtMs(),
+        lifetime.ttlMs() == NEVER_EXPIRES
+            ? NEVER_EXPIRES
+            : lifetime.writtenAtMs() + lifetime.ttlMs(),
+        kind,
+        valueLength,
+        value,
+        location,
+        lifetime.isUnconfirmed(),
+        lifetime.arrivalDelayMs(),
+        timelineTag,
+        Arrival.NONE,
+        Arrival.NONE);
+  }
+
+  public Version withUnconfirmed(boolean newIsUnconfirmed) {
+    return newIsUnconfirmed == isUnconfirmed
+        ? this
+        : withLifetime(
+            new Lifetime(
+                getWriteStampMs(), writtenAtMs, getTtlMs(), newIsUnconfirmed, arrivalDelayMs));
+  }
+
+  /**
+   * Returns this version as an import at {@code arrivalStampMs} stores it: with the same expiry.
+   */
+  public Version withArrival(long arrivalStampMs) {
+    long writeStampMs = getWriteStampMs();
+    long delayMs = Math.max(0, arrivalStampMs - writeStampMs);
+    return withLifetime(
+        new Lifetime(writeStampMs, writtenAtMs, getTtlMs(), /* isUnconfirmed= */ false, delayMs));
+  }
+
+  /** Returns the stamp clock's time of the write, in the cluster that first stored it. */
+  public long getWriteStampMs() {
+    return timestampMs - arrivalDelayMs;
   }
 
   public Version withTimelineTag(int newTag) {
@@ -136,6 +193,8 @@ public record Version(
             valueLength,
             value,
             location,
+            isUnconfirmed,
+            arrivalDelayMs,
             newTag,
             arrival,
             forwardedArrival);
@@ -152,6 +211,8 @@ public record Version(
         valueLength,
         value,
         location,
+        isUnconfirmed,
+        arrivalDelayMs,
         timelineTag,
         newArrival,
         newForwardedArrival);
@@ -167,7 +228,12 @@ public record Version(
         kind,
         valueLength,
         value,
-        location);
+        location,
+        isUnconfirmed,
+        arrivalDelayMs,
+        /* timelineTag= */ 0,
+        Arrival.NONE,
+        Arrival.NONE);
   }
 
   /** As {@link #withDot}, the result has no timeline tag and no arrivals. */
@@ -204,6 +270,8 @@ public record Version(
         newLength,
         newValue,
         newLocation,
+        isUnconfirmed,
+        arrivalDelayMs,
         timelineTag,
         arrival,
         forwardedArrival);
@@ -220,6 +288,8 @@ public record Version(
         /* valueLength= */ 0,
         /* value= */ null,
         /* location= */ 0,
+        isUnconfirmed,
+        arrivalDelayMs,
         timelineTag,
         arrival,
         forwardedArrival);
@@ -254,14 +324,16 @@ public record Version(
 
   /** Returns the expiry time on the stamp clock, or {@link #NEVER_EXPIRES}. */
   public long getExpiryStampMs() {
-    return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : timestampMs + getTtlMs();
+    return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : getWriteStampMs() + getTtlMs();
   }
 
   /** Returns a hash of what equality covers. Freeing an expired value does not change it. */
   public long getHash(Key key) {
     long dotHash =
         Key.HASHER.hashLongLongLongToLong(dot.actor().getHash(), dot.getHash(), horizonMs);
-    long timeHash = Key.HASHER.hashLongLongLongToLong(timestampMs, writtenAtMs, expiresAtMs);
+    long timeHash =
+        Key.HASHER.hashLongLongLongToLong(timestampMs, writtenAtMs, expiresAtMs)
+            + Lifetime.hashOptionalFields(isUnconfirmed, arrivalDelayMs);
     return Key.HASHER.hashLongLongLongToLong(key.getHash(), dotHash, timeHash);
   }
 
@@ -293,6 +365,8 @@ public record Version(
         && horizonMs == version.horizonMs
         && writtenAtMs == version.writtenAtMs
         && expiresAtMs == version.expiresAtMs
+        && isUnconfirmed == version.isUnconfirmed
+        && arrivalDelayMs == version.arrivalDelayMs
         && dot.equals(version.dot);
   }
 

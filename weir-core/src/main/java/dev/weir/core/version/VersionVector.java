@@ -54,7 +54,7 @@ public final class VersionVector {
         : coverage != null && coverage.covers(version);
   }
 
-  public @Nullable Marker findMarker(Dot dot) {
+  public @Nullable WriterEntry findEntry(Dot dot) {
     if (!(findCoverage(dot.actor()) instanceof WriterCoverage writer)) {
       return null;
     }
@@ -73,7 +73,7 @@ public final class VersionVector {
             ranges.boundMs(),
             ranges.localBoundMs(),
             ranges.copiedAtMs())
-        : WriterCoverage.of(Objects.requireNonNull(findMarker(dot)));
+        : WriterCoverage.of(Objects.requireNonNull(findEntry(dot)));
   }
 
   /** Returns the coverages of the id of {@code actor} in the origins other than its own. */
@@ -265,7 +265,7 @@ public final class VersionVector {
       if (!(coverage instanceof WriterCoverage writer)) {
         adopted.add(coverage);
       } else if (known.findCoverage(writer.actor()) instanceof WriterCoverage knownWriter) {
-        List<Marker> markers =
+        List<WriterEntry> markers =
             knownWriter.markers.stream().filter(it -> writer.findIndex(it.dot()) >= 0).toList();
         if (!markers.isEmpty()) {
           adopted.add(WriterCoverage.of(markers));

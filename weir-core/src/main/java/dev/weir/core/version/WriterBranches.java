@@ -59,17 +59,17 @@ public final class WriterBranches {
 
   /** A replica that had collected the ended markers has stored the first attempt. */
   private static boolean isRetryInBranchZero(KeyState current, Version version, Dot routedDot) {
-    return current.vector().findMarker(routedDot) == null
+    return current.vector().findEntry(routedDot) == null
         && version.dot().equals(current.vector().findCoveringDot(version));
   }
 
   private static boolean isBelowOnlyEndedMarkers(KeyState state, Dot dot) {
-    List<Marker> higher = listHigherMarkers(state, dot);
+    List<WriterEntry> higher = listHigherMarkers(state, dot);
     return !higher.isEmpty() && higher.stream().allMatch(it -> hasEnded(state, it));
   }
 
   /** Returns whether another origin accepted a lower sequence after this one had expired. */
-  private static boolean hasEnded(KeyState state, Marker marker) {
+  private static boolean hasEnded(KeyState state, WriterEntry marker) {
     long expiresAtMs = new MarkerExpiry(state).getExpiryTimeMs(marker);
     return CrossOriginRule.listOtherMarkers(state, marker.dot()).stream()
         .filter(it -> it.dot().comparePosition(marker.dot()) < 0)
@@ -80,13 +80,13 @@ public final class WriterBranches {
    * Exceeds the wall time of the write if its cluster was formed under fast clocks. It therefore
    * only selects a branch, in which {@link CrossOriginRule} still refuses a delayed request.
    */
-  private static long estimateWriteTimeMs(KeyState state, Marker marker) {
+  private static long estimateWriteTimeMs(KeyState state, WriterEntry marker) {
     long minTimeMs = getMinWriteTimeMs(state, marker);
     return state.hasVersion(marker.dot()) ? minTimeMs : Math.max(marker.timestampMs(), minTimeMs);
   }
 
   /** Returns at most the wall time of the write. A stamp is no such limit, since it can lead. */
-  private static long getMinWriteTimeMs(KeyState state, Marker marker) {
+  private static long getMinWriteTimeMs(KeyState state, WriterEntry marker) {
     Version version = state.findVersion(marker.dot());
     long lifetimeMs = marker.boundMs() - marker.timestampMs();
     return version != null ? version.writtenAtMs() : marker.expiresAtMs() - lifetimeMs;
@@ -110,7 +110,7 @@ public final class WriterBranches {
     return new VersionVector(coverages, context.floors);
   }
 
-  private static boolean hasValue(KeyState state, Marker marker) {
+  private static boolean hasValue(KeyState state, WriterEntry marker) {
     Version version = state.findVersion(marker.dot());
     return version != null && version.kind() == Version.Kind.VALUE;
   }
@@ -119,7 +119,7 @@ public final class WriterBranches {
    * Returns whether the held {@code version} restarted below {@code marker} in its cluster, or
    * continues such a restart in another cluster.
    */
-  static boolean isRestart(KeyState state, Marker marker, Version version) {
+  static boolean isRestart(KeyState state, WriterEntry marker, Version version) {
     if (marker.dot().actor().origin().clusterId() != version.dot().actor().origin().clusterId()) {
       return findContinuedRestart(state, marker, version).isPresent();
     }
@@ -134,8 +134,8 @@ public final class WriterBranches {
   }
 
   /** Returns a restart below {@code marker} that {@code version} continues in another cluster. */
-  private static Optional<Marker> findContinuedRestart(
-      KeyState state, Marker marker, Version version) {
+  private static Optional<WriterEntry> findContinuedRestart(
+      KeyState state, WriterEntry marker, Version version) {
     if (marker.dot().actor().origin().clusterId() == version.dot().actor().origin().clusterId()
         || marker.dot().comparePosition(version.dot()) <= 0
         || version.writtenAtMs() <= getMinWriteTimeMs(state, marker)) {
@@ -156,7 +156,7 @@ public final class WriterBranches {
     }
     Map<Dot, Long> timesMs = new HashMap<>();
     for (Version version : state.versions()) {
-      for (Marker marker : CrossOriginRule.listOtherMarkers(state, version.dot())) {
+      for (WriterEntry marker : CrossOriginRule.listOtherMarkers(state, version.dot())) {
         findContinuedRestart(state, marker, version)
             .ifPresent(
                 it ->
@@ -169,7 +169,7 @@ public final class WriterBranches {
     return timesMs;
   }
 
-  private static boolean isRestart(Marker marker, Dot dot, long timestampMs, long horizonMs) {
+  private static boolean isRestart(WriterEntry marker, Dot dot, long timestampMs, long horizonMs) {
     ClusterOrigin origin = marker.dot().actor().origin();
     ClusterOrigin otherOrigin = dot.actor().origin();
     boolean followsCoverBound =
@@ -184,12 +184,13 @@ public final class WriterBranches {
   }
 
   /** Returns whether {@code state} remembers a restart below {@code marker} in its cluster. */
-  static boolean hasRestart(KeyState state, Marker marker) {
+  static boolean hasRestart(KeyState state, WriterEntry marker) {
     return !listRestarts(state, marker).isEmpty();
   }
 
-  private static List<Marker> listRestarts(KeyState state, Marker marker) {
-    List<Marker> markers = new ArrayList<>(CrossOriginRule.listOtherMarkers(state, marker.dot()));
+  private static List<WriterEntry> listRestarts(KeyState state, WriterEntry marker) {
+    List<WriterEntry> markers =
+        new ArrayList<>(CrossOriginRule.listOtherMarkers(state, marker.dot()));
     if (state.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer) {
       markers.addAll(writer.markers);
     }
@@ -205,7 +206,7 @@ public final class WriterBranches {
    * Returns whether {@code marker} may be left of such a copy, and so proves no replacement of
    * {@code version}.
    */
-  static boolean isUnroutedCopy(KeyState state, Marker marker, Version version) {
+  static boolean isUnroutedCopy(KeyState state, WriterEntry marker, Version version) {
     if (version.dot().actor().origin().branch() <= 0
         || !mayPrecede(marker.dot(), version.dot())
         || state.hasVersion(marker.dot())) {
@@ -219,7 +220,7 @@ public final class WriterBranches {
 
   /** A restore stamps a version again, but not its marker. */
   private static long getWriteStampMs(KeyState state, Version version) {
-    Marker marker = state.vector().findMarker(version.dot());
+    WriterEntry marker = state.vector().findEntry(version.dot());
     return marker == null ? version.timestampMs() : marker.timestampMs();
   }
 
@@ -230,7 +231,7 @@ public final class WriterBranches {
         && origin.withBranch(otherOrigin.branch()).equals(otherOrigin);
   }
 
-  private static List<Marker> listHigherMarkers(KeyState state, Dot dot) {
+  private static List<WriterEntry> listHigherMarkers(KeyState state, Dot dot) {
     return state.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer
         ? writer.markers.stream().filter(it -> it.dot().comparePosition(dot) > 0).toList()
         : List.of();

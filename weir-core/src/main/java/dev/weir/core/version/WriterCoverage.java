@@ -10,42 +10,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * A writer's markers.
  *
- * <p>Invariant: there is at least one, they are sorted by dot, and each {@link Marker#outlasts} all
- * markers of later positions. A writer that keeps its TTL therefore has one marker, and one that
- * deleted a value without a TTL has two.
+ * <p>Invariant: there is at least one, they are sorted by dot, and each {@link
+ * WriterEntry#outlasts} all markers of later positions. A writer that keeps its TTL therefore has
+ * one marker, and one that deleted a value without a TTL has two.
  */
 public final class WriterCoverage implements Coverage {
 
   private static final long[] NO_LATER_BOUNDS = {Bounds.NONE};
 
-  final List<Marker> markers;
+  final List<WriterEntry> markers;
 
   /** For each marker, the highest cover bound among the markers of later positions. */
   private final long[] laterBoundsMs;
 
-  private WriterCoverage(List<Marker> markers) {
+  private WriterCoverage(List<WriterEntry> markers) {
     this.markers = List.copyOf(markers);
     this.laterBoundsMs = computeLaterBounds(this.markers);
   }
 
-  public static WriterCoverage of(Marker marker) {
+  public static WriterCoverage of(WriterEntry marker) {
     return new WriterCoverage(List.of(marker));
   }
 
   /**
    * For a decoder, which calls {@link VersionVector#pruneMarkers} after it has used the indexes.
    */
-  static WriterCoverage ofUnpruned(List<Marker> sortedMarkers) {
+  static WriterCoverage ofUnpruned(List<WriterEntry> sortedMarkers) {
     return new WriterCoverage(sortedMarkers);
   }
 
   /** Drops those of {@code sortedMarkers} that a later one outlasts. */
-  public static WriterCoverage of(List<Marker> sortedMarkers) {
-    List<Marker> retained = new ArrayList<>(sortedMarkers.size());
-    Marker longest = null;
-    Marker longestOfLaterPositions = null;
+  public static WriterCoverage of(List<WriterEntry> sortedMarkers) {
+    List<WriterEntry> retained = new ArrayList<>(sortedMarkers.size());
+    WriterEntry longest = null;
+    WriterEntry longestOfLaterPositions = null;
     for (int i = sortedMarkers.size() - 1; i >= 0; i--) {
-      Marker marker = sortedMarkers.get(i);
+      WriterEntry marker = sortedMarkers.get(i);
       if (longest != null && longest.dot().comparePosition(marker.dot()) > 0) {
         longestOfLaterPositions = longest;
       }
@@ -60,7 +60,7 @@ public final class WriterCoverage implements Coverage {
     return new WriterCoverage(retained);
   }
 
-  private static long[] computeLaterBounds(List<Marker> markers) {
+  private static long[] computeLaterBounds(List<WriterEntry> markers) {
     if (markers.size() == 1) {
       return NO_LATER_BOUNDS;
     }
@@ -81,7 +81,7 @@ public final class WriterCoverage implements Coverage {
     return markers.get(0).dot().actor();
   }
 
-  public List<Marker> getMarkers() {
+  public List<WriterEntry> getEntries() {
     return markers;
   }
 
@@ -147,7 +147,7 @@ public final class WriterCoverage implements Coverage {
             markers,
             ((WriterCoverage) other).markers,
             (left, right) -> left.dot().compareWithinActor(right.dot()),
-            Marker::merge));
+            WriterEntry::merge));
   }
 
   /**
@@ -165,11 +165,11 @@ public final class WriterCoverage implements Coverage {
    *
    * @return this object if none matches, and null if none remains
    */
-  @Nullable WriterCoverage removeMarkers(Predicate<Marker> filter, Predicate<Dot> isHeld) {
+  @Nullable WriterCoverage removeMarkers(Predicate<WriterEntry> filter, Predicate<Dot> isHeld) {
     for (int i = markers.size() - 1; i >= 0; i--) {
       if (filter.test(markers.get(i))) {
         Dot highest = markers.get(i).dot();
-        List<Marker> remaining = new ArrayList<>(markers);
+        List<WriterEntry> remaining = new ArrayList<>(markers);
         remaining.removeIf(
             filter.or(it -> it.dot().comparePosition(highest) < 0 && !isHeld.test(it.dot())));
         return remaining.isEmpty() ? null : of(remaining);
@@ -189,12 +189,12 @@ public final class WriterCoverage implements Coverage {
 
   @Override
   public long getBoundMs() {
-    return markers.stream().mapToLong(Marker::boundMs).max().orElseThrow();
+    return markers.stream().mapToLong(WriterEntry::boundMs).max().orElseThrow();
   }
 
   @Override
   public long getLocalBoundMs() {
-    return markers.stream().mapToLong(Marker::localBoundMs).max().orElseThrow();
+    return markers.stream().mapToLong(WriterEntry::localBoundMs).max().orElseThrow();
   }
 
   @Override

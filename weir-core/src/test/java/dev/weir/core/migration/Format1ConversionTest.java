@@ -9,10 +9,10 @@ import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -99,7 +99,7 @@ class Format1ConversionTest {
   void replayedContextIsRememberedFromItsOwnTime() {
     var conversion = new Format1Conversion(DELETE_MS - GRACE_MS, GRACE_MS);
     KeyState value = conversion.convertState(createValue(100, DELETE_MS - 10 * GRACE_MS));
-    var marker = new Marker(value.versions().get(0).dot(), DELETE_MS, DELETE_MS + GRACE_MS);
+    var marker = new WriterEntry(value.versions().get(0).dot(), DELETE_MS, DELETE_MS + GRACE_MS);
     var context = new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of());
 
     for (KeyState delta : List.of(DELETE, context)) {

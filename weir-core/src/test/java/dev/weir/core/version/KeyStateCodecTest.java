@@ -154,7 +154,8 @@ class KeyStateCodecTest {
   void tokenWithOversizedActorIsRefused() {
     var dot = new Dot(new Actor(true, new byte[Limits.MAX_WRITER_BYTES + 1]), 1, 0);
     byte[] token =
-        ContextToken.encode(1, KEY, VersionVector.of(WriterCoverage.of(new Marker(dot, 1, 1))));
+        ContextToken.encode(
+            1, KEY, VersionVector.of(WriterCoverage.of(new WriterEntry(dot, 1, 1))));
 
     assertThatIllegalArgumentException().isThrownBy(() -> decodeToken(1, KEY, token));
   }
@@ -228,11 +229,11 @@ class KeyStateCodecTest {
     var writer = new Actor(true, new byte[1]);
     Version value =
         Version.ofValue(new Dot(writer, 5, 1), 1L << 40, Version.NEVER_EXPIRES, new byte[1]);
-    List<Marker> markers =
+    List<WriterEntry> markers =
         List.of(
-            new Marker(new Dot(writer, 5, 0), 1, 5),
-            new Marker(value.dot(), value.timestampMs(), Bounds.PERMANENT),
-            new Marker(new Dot(writer, 6, 0), Long.MAX_VALUE, Long.MIN_VALUE + 599_999));
+            new WriterEntry(new Dot(writer, 5, 0), 1, 5),
+            new WriterEntry(value.dot(), value.timestampMs(), Bounds.PERMANENT),
+            new WriterEntry(new Dot(writer, 6, 0), Long.MAX_VALUE, Long.MIN_VALUE + 599_999));
     var stored = new KeyState(VersionVector.of(WriterCoverage.of(markers)), List.of(value));
 
     assertThat(roundTrip(KeyStateCodec.WITH_VALUES, stored).versions()).containsExactly(value);

@@ -69,7 +69,7 @@ class EndedSequenceTest extends SingleKeyScenario {
 
     cluster.getNetwork().heal();
     dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
-    fixture.waitUntil(() -> getState(first).vector().findMarker(deleteDot) != null, TIMEOUT);
+    fixture.waitUntil(() -> getState(first).vector().findEntry(deleteDot) != null, TIMEOUT);
     cluster.getNetwork().heal();
 
     assertReplicasHold();

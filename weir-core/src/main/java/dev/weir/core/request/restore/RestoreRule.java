@@ -12,7 +12,6 @@ import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.MarkerExpiry;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBound;
@@ -23,6 +22,7 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -68,8 +68,8 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
           && current.vector().findCoverage(actor.withOrigin(ClusterOrigin.LOCAL))
               instanceof WriterCoverage writer
           && !LegacyProofs.isLegacyEntry(writer)) {
-        for (Marker marker : writer.getMarkers()) {
-          Marker datedMarker = expiry.dateMarker(marker, leadMs);
+        for (WriterEntry marker : writer.getEntries()) {
+          WriterEntry datedMarker = expiry.dateMarker(marker, leadMs);
           if (!datedMarker.equals(marker) && !current.hasVersion(marker.dot())) {
             dated =
                 dated.merge(

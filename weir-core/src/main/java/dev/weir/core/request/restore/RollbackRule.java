@@ -4,12 +4,12 @@ import dev.weir.core.version.Actor;
 import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBound;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +60,7 @@ record RollbackRule(StateImport stateImport, KeyState current) {
 
   /** A standby raises the horizon of a restart past the stamps that a rollback has repeated. */
   private static long getOriginalHorizonMs(Version version, KeyState state) {
-    Marker marker = state.vector().findMarker(version.dot());
+    WriterEntry marker = state.vector().findEntry(version.dot());
     return marker == null
         ? version.horizonMs()
         : Math.min(version.horizonMs(), marker.timestampMs());
@@ -129,7 +129,7 @@ record RollbackRule(StateImport stateImport, KeyState current) {
 
   private boolean hasVersionInFork(WriterCoverage writer) {
     ClusterOrigin fork = deriveFork(writer.actor().origin());
-    return writer.getMarkers().stream()
+    return writer.getEntries().stream()
         .anyMatch(it -> current.hasVersion(it.dot().withOrigin(fork)));
   }
 
@@ -138,9 +138,10 @@ record RollbackRule(StateImport stateImport, KeyState current) {
     return state.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer
         && writer.covers(version)
         && !state.vector().hasEntry(version)
-        && writer.getMarkers().stream()
+        && writer.getEntries().stream()
             .filter(it -> it.dot().comparePosition(version.dot()) > 0)
-            .allMatch(it -> it.expiresAtMs() != Marker.NO_EXPIRY_TIME && it.expiresAtMs() < wallMs);
+            .allMatch(
+                it -> it.expiresAtMs() != WriterEntry.NO_EXPIRY_TIME && it.expiresAtMs() < wallMs);
   }
 
   private ClusterOrigin deriveFork(ClusterOrigin origin) {

@@ -7,7 +7,6 @@ import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Marker;
 import dev.weir.core.version.MarkerExpiry;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBound;
@@ -17,6 +16,7 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,13 +118,13 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
               valueBoundsMs.getOrDefault(ranges.actor(), Bounds.NONE)),
           ranges.copiedAtMs() == 0 ? copiedAtMs : ranges.copiedAtMs());
     }
-    List<Marker> markers = dateMarkers((WriterCoverage) coverage, state);
+    List<WriterEntry> markers = dateMarkers((WriterCoverage) coverage, state);
     return WriterCoverage.of(
         markers.stream().map(it -> localizeMarker(it, state, shiftMs)).toList());
   }
 
   /** The bound of a marker of release 0.3.0 is no wall time if the source's stamp clock leads. */
-  private List<Marker> dateMarkers(WriterCoverage writer, KeyState state) {
+  private List<WriterEntry> dateMarkers(WriterCoverage writer, KeyState state) {
     long leadMs = source.stampOffsetMs();
     ClusterOrigin origin = writer.actor().origin();
     if (leadMs == BackupSource.NO_OFFSET
@@ -132,13 +132,13 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
         || origin.clusterId() != renameOrigin(ClusterOrigin.LOCAL).clusterId()
         || origin.isFormat1()
         || LegacyProofs.isLegacyEntry(writer)) {
-      return writer.getMarkers();
+      return writer.getEntries();
     }
     var expiry = new MarkerExpiry(state);
-    return writer.getMarkers().stream().map(it -> expiry.dateMarker(it, leadMs)).toList();
+    return writer.getEntries().stream().map(it -> expiry.dateMarker(it, leadMs)).toList();
   }
 
-  private Marker localizeMarker(Marker marker, KeyState state, long shiftMs) {
+  private WriterEntry localizeMarker(WriterEntry marker, KeyState state, long shiftMs) {
     long boundMs = shiftBound(marker.localBoundMs(), shiftMs);
     Version version = state.findVersion(marker.dot());
     if (version == null || version.expiresAtMs() == Version.NEVER_EXPIRES) {

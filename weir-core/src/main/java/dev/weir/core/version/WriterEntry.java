@@ -1,5 +1,7 @@
 package dev.weir.core.version;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a key remembers of one write of a writer. Within its origin, it covers that dot and the
  * writer's earlier positions, but only for versions whose horizon has not passed {@code
@@ -12,29 +14,35 @@ package dev.weir.core.version;
  *     CoverBounds}
  * @param copiedAtMs the wall time at which its origin's stamp clock showed a lowered {@code
  *     coverBoundMs}, or {@link #NO_COPY_TIME}: see {@link CoverExtensions}
+ * @param removedUntilMs if the state lacks the entry's version, the highest {@link
+ *     Version#horizonMs} of the attempts that are superseded. Otherwise it is {@code coverBoundMs},
+ *     which a context of that state applies.
+ * @param lifetime that of a superseded write, if a later attempt could still inherit it
  */
-public record Marker(
+public record WriterEntry(
     Dot dot,
     long timestampMs,
     long boundMs,
     long localBoundMs,
     long expiresAtMs,
     long coverBoundMs,
-    long copiedAtMs) {
+    long copiedAtMs,
+    long removedUntilMs,
+    @Nullable Lifetime lifetime) {
   /** The write has no TTL, or its coordinator's release did not record the time. */
   public static final long NO_EXPIRY_TIME = 0;
 
   public static final long NO_COPY_TIME = Long.MAX_VALUE;
 
-  public Marker(Dot dot, long timestampMs, long boundMs) {
+  public WriterEntry(Dot dot, long timestampMs, long boundMs) {
     this(dot, timestampMs, boundMs, boundMs, NO_EXPIRY_TIME);
   }
 
-  public Marker(Dot dot, long timestampMs, long boundMs, long localBoundMs, long expiresAtMs) {
+  public WriterEntry(Dot dot, long timestampMs, long boundMs, long localBoundMs, long expiresAtMs) {
     this(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, boundMs);
   }
 
-  public Marker(
+  public WriterEntry(
       Dot dot,
       long timestampMs,
       long boundMs,
@@ -44,18 +52,72 @@ public record Marker(
     this(dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, NO_COPY_TIME);
   }
 
-  public Marker withExpiryTime(long newExpiresAtMs) {
-    return new Marker(
-        dot, timestampMs, boundMs, localBoundMs, newExpiresAtMs, coverBoundMs, copiedAtMs);
+  WriterEntry(
+      Dot dot,
+      long timestampMs,
+      long boundMs,
+      long localBoundMs,
+      long expiresAtMs,
+      long coverBoundMs,
+      long copiedAtMs) {
+    this(
+        dot,
+        timestampMs,
+        boundMs,
+        localBoundMs,
+        expiresAtMs,
+        coverBoundMs,
+        copiedAtMs,
+        /* removedUntilMs= */ coverBoundMs,
+        /* lifetime= */ null);
   }
 
-  public Marker withLocalBound(long newLocalBoundMs) {
-    return new Marker(
-        dot, timestampMs, boundMs, newLocalBoundMs, expiresAtMs, coverBoundMs, copiedAtMs);
+  /** Returns whether an attempt within this entry's bound can become current. */
+  boolean isPartlyRemoved() {
+    return removedUntilMs < coverBoundMs;
   }
 
-  Marker limitCoverBound(long maxMs) {
-    return new Marker(
+  WriterEntry withRemoval(long newRemovedUntilMs, @Nullable Lifetime newLifetime) {
+    return new WriterEntry(
+        dot,
+        timestampMs,
+        boundMs,
+        localBoundMs,
+        expiresAtMs,
+        coverBoundMs,
+        copiedAtMs,
+        newRemovedUntilMs,
+        newLifetime);
+  }
+
+  public WriterEntry withExpiryTime(long newExpiresAtMs) {
+    return new WriterEntry(
+        dot,
+        timestampMs,
+        boundMs,
+        localBoundMs,
+        newExpiresAtMs,
+        coverBoundMs,
+        copiedAtMs,
+        removedUntilMs,
+        lifetime);
+  }
+
+  public WriterEntry withLocalBound(long newLocalBoundMs) {
+    return new WriterEntry(
+        dot,
+        timestampMs,
+        boundMs,
+        newLocalBoundMs,
+        expiresAtMs,
+        coverBoundMs,
+        copiedAtMs,
+        removedUntilMs,
+        lifetime);
+  }
+
+  WriterEntry limitCoverBound(long maxMs) {
+    return new WriterEntry(
         dot,
         timestampMs,
         boundMs,
@@ -66,10 +128,10 @@ public record Marker(
   }
 
   /** The result still {@link #hasLimitedCoverBound}. */
-  Marker raiseCoverBound(long minMs) {
+  WriterEntry raiseCoverBound(long minMs) {
     return minMs <= coverBoundMs
         ? this
-        : new Marker(
+        : new WriterEntry(
             dot,
             timestampMs,
             Math.max(boundMs, minMs + 1),
@@ -79,8 +141,8 @@ public record Marker(
             copiedAtMs);
   }
 
-  Marker withCopyTime(long newCopiedAtMs) {
-    return new Marker(
+  WriterEntry withCopyTime(long newCopiedAtMs) {
+    return new WriterEntry(
         dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, newCopiedAtMs);
   }
 
@@ -93,14 +155,14 @@ public record Marker(
   }
 
   /** This is a total order, which keeps the pruning of markers associative. */
-  boolean outlasts(Marker other) {
+  boolean outlasts(WriterEntry other) {
     return coverBoundMs == other.coverBoundMs
         ? boundMs > other.boundMs
         : coverBoundMs > other.coverBoundMs;
   }
 
   /** Merges the markers of a write and its retry. */
-  Marker merge(Marker other) {
+  WriterEntry merge(WriterEntry other) {
     if (boundMs != other.boundMs || coverBoundMs != other.coverBoundMs) {
       return other.outlasts(this) ? other : this;
     }
@@ -111,7 +173,7 @@ public record Marker(
             && expiresAtMs == other.expiresAtMs
             && copiedAtMs == other.copiedAtMs
         ? this
-        : new Marker(
+        : new WriterEntry(
             dot,
             timestampMs,
             boundMs,
@@ -125,7 +187,9 @@ public record Marker(
   long getHash() {
     return Key.HASHER.hashLongLongLongToLong(
         dot.getHash() + (boundMs - coverBoundMs),
-        timestampMs,
+        timestampMs
+            + Long.reverse(coverBoundMs - removedUntilMs)
+            + (lifetime == null ? 0 : lifetime.getHash()),
         boundMs + Bounds.hashLocalBound(boundMs, localBoundMs));
   }
 }
