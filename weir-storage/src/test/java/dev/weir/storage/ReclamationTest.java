@@ -12,6 +12,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -20,11 +21,14 @@ import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.Rows;
 import dev.weir.storage.io.CompletionQueue;
 import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.maintenance.SegmentScan;
 import dev.weir.storage.maintenance.TombstoneCollector;
 import dev.weir.storage.state.KeyIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -475,5 +479,42 @@ class ReclamationTest extends StoreTestBase {
 
     assertThat(fixture.listSegments(".values")).hasSize(valueSegmentCount);
     fixture.verifyKeys(0, 440, number -> put);
+  }
+
+  /** The segment table tracks the live frames of the newest 128 segments only. */
+  @Test
+  void cleansSegmentThatLeavesTheTrackedSegmentsDuringItsPass() throws IOException {
+    fixture.writeKeysInBursts(0, 400, 20, number -> createPutAt(1, Version.NEVER_EXPIRES));
+    List<Key> expectedKeys = new ArrayList<>();
+    int segmentId = Addresses.getSegmentId(getLocation(0));
+    for (int number = 0; Addresses.getSegmentId(getLocation(number)) == segmentId; number++) {
+      expectedKeys.add(StoreFixture.getKey(number));
+    }
+    var scan = new SegmentScan(fixture.store.resources);
+    scan.selectSegment(segmentId);
+    List<Key> scannedKeys = new ArrayList<>();
+    SegmentScan.Slice slice;
+    do {
+      slice = fixture.loop.call(() -> scan.readSlice(4096, true));
+      slice.values().forEach(value -> scannedKeys.add(value.owner().key()));
+      while (fixture.loop.get(
+          () -> fixture.store.resources.segments.copyLiveFrames(segmentId) != null)) {
+        long minute = 2 + fixture.listSegments(".log").size();
+        fixture.writeKeysInBursts(
+            1000, 2000, 100, number -> createPutAt(minute, Version.NEVER_EXPIRES));
+      }
+    } while (!slice.isLast());
+
+    assertThat(scannedKeys).hasSizeGreaterThan(50).isEqualTo(expectedKeys);
+  }
+
+  private long getLocation(int keyNumber) {
+    var key = new PartitionKey(0, StoreFixture.getKey(keyNumber));
+    return fixture
+        .loop
+        .get(() -> fixture.store.index.getCachedState(key))
+        .versions()
+        .get(0)
+        .location();
   }
 }

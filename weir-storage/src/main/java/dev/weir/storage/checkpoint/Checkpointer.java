@@ -172,7 +172,9 @@ public final class Checkpointer {
     return expiryTime;
   }
 
-  /** Returns the work since the last snapshot, where 1 makes a checkpoint due. */
+  /**
+   * Returns the work since the last snapshot, where 1 is the limit at which a checkpoint is due.
+   */
   double getBacklog() {
     double repairedBytes = (double) index.cache.getRepairedBytes();
     return Math.max(
@@ -208,7 +210,7 @@ public final class Checkpointer {
       appendedLogBytes = log.getAppendedBytes();
       isCacheFilling = index.cache.getActiveBytes() > maxRepairedBytes;
       isUrgent = backlog > URGENT_BACKLOG || !diskSpace.hasQuota(SpaceUse.CLIENT_VALUE);
-    } else if (backlog >= 1
+    } else if (backlog >= resources.dueFraction
         || isWorthReclaiming(
             log.getAppendedBytes() - snapshotLogBytes + index.cache.getDirtyRowBytes())) {
       startIfRoomIsReleased();
@@ -243,7 +245,7 @@ public final class Checkpointer {
 
   public void startIfDue() {
     boolean isDue =
-        System.nanoTime() - snapshotNanos >= intervalNanos
+        System.nanoTime() - snapshotNanos >= resources.dueFraction * intervalNanos
             || (diskSpace.isLow() && !listFreeSegments(clientWrites.getReplayStart()).isEmpty());
     if (running == null && (isRequested || (isDue && hasChanges()))) {
       startIfRoomIsReleased();

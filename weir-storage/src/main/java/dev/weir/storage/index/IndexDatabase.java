@@ -471,7 +471,11 @@ public final class IndexDatabase implements AutoCloseable {
   /** Adapts the compaction rate to the backlog. */
   public void adjustCompactionRate() throws IOException {
     options.adjustCompactionRate(
-        Long.parseLong(runOperation(db -> db.getProperty("rocksdb.num-files-at-level0"))));
+        runOperation(db -> SortedRuns.countRuns(db.getColumnFamilyMetaData())));
+  }
+
+  long getCompactionBytesPerSecond() {
+    return options.getCompactionBytesPerSecond();
   }
 
   public DiskUsage measureUsage() throws IOException {

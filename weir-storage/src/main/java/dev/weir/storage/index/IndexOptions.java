@@ -98,14 +98,20 @@ final class IndexOptions implements AutoCloseable {
     return options;
   }
 
-  /** Doubles the compaction rate for each uncompacted checkpoint. */
-  void adjustCompactionRate(long level0FileCount) {
-    long backlog = level0FileCount - COMPACTION_TRIGGER_FILE_COUNT;
+  /**
+   * Doubles the compaction rate for each sorted run beyond the number that triggers a compaction.
+   */
+  void adjustCompactionRate(long sortedRunCount) {
+    long backlog = sortedRunCount - COMPACTION_TRIGGER_FILE_COUNT;
     if (options.disableAutoCompactions()) {
       backlog = Math.max(backlog, FULL_DISK_BACKLOG);
     }
     compactionLimiter.setBytesPerSecond(
         BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
+  }
+
+  long getCompactionBytesPerSecond() {
+    return compactionLimiter.getBytesPerSecond();
   }
 
   @Override

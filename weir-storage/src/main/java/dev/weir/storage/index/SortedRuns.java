@@ -20,6 +20,13 @@ public record SortedRuns(
     long newerBytes,
     boolean isWholeIndex) {
 
+  static int countRuns(ColumnFamilyMetaData metadata) {
+    return metadata.levels().stream()
+        .mapToInt(
+            level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
+        .sum();
+  }
+
   /** Selects as many runs as fit in {@code maxBytes}. RocksDB lists the newest first. */
   static SortedRuns selectNewest(ColumnFamilyMetaData metadata, long maxBytes) {
     var fileNames = new ArrayList<String>();

@@ -41,6 +41,12 @@ public final class SegmentScan {
   private boolean hasGap;
   private boolean includesHistory;
 
+  /**
+   * The snapshot that the current pass reads, or null if it reads all frames. A pass keeps its
+   * mode, because the two position the reader differently.
+   */
+  private @Nullable LiveFrames passLiveFrames;
+
   /** Where {@link #readLiveFrames} continues, and the end of its current read. */
   private int nextOffset;
 
@@ -78,7 +84,10 @@ public final class SegmentScan {
 
   /** Reads about {@code maxBytes}. A failure restarts the segment. */
   public CompletableFuture<Slice> readSlice(long maxBytes, boolean needsValues) {
-    LiveFrames liveFrames = needsValues ? resources.segments.copyLiveFrames(segmentId) : null;
+    if (!isPositioned) {
+      passLiveFrames = needsValues ? resources.segments.copyLiveFrames(segmentId) : null;
+    }
+    LiveFrames liveFrames = passLiveFrames;
     return resources.backgroundReaders.call(
         () -> {
           try {

@@ -102,7 +102,7 @@ public final class TombstoneCollector {
     if (dueKeyCount == 0) {
       return NO_PARTITION;
     }
-    boolean isDense = dueKeyCount * KEYS_PER_DUE_KEY >= index.getRowCount();
+    boolean isDense = dueKeyCount * KEYS_PER_DUE_KEY >= resources.dueFraction * index.getRowCount();
     int selectedIndex = NO_PARTITION;
     double maxFraction = 0;
     for (int candidateIndex : index.listPartitionIndexes()) {

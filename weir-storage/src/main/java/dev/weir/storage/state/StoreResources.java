@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -49,6 +50,7 @@ public final class StoreResources implements AutoCloseable {
   private static final int MIN_SEGMENTS_PER_DISK = 160;
 
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
+  private static final double MIN_DUE_FRACTION = 0.8;
 
   /** RocksDB's native library is unpacked to a temporary directory, which may share the disk. */
   private static final long NATIVE_LIBRARY_BYTES = 20 << 20;
@@ -74,6 +76,13 @@ public final class StoreResources implements AutoCloseable {
   public final int diskNodeCount;
 
   public final StoreIdentity identity;
+
+  /**
+   * This store starts periodic work at this fraction of its limit. Replicas get the same writes, so
+   * with equal limits they would all be slow at once, which no quorum can hide.
+   */
+  public final double dueFraction;
+
   public final FrameFormat format;
   public final PageCache pages;
   public final SegmentTable segments;
@@ -147,6 +156,7 @@ public final class StoreResources implements AutoCloseable {
     identity = StoreIdentity.loadOrCreate(directory, !files.getInitialSegmentIds().isEmpty());
     files.openInitialSegments();
     format = new FrameFormat(identity.salt());
+    dueFraction = new SplittableRandom(identity.salt()).nextDouble(MIN_DUE_FRACTION, 1);
     int segmentBytes =
         (int)
             Math.min(

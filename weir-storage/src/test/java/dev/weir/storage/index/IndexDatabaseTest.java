@@ -107,6 +107,20 @@ class IndexDatabaseTest {
     }
   }
 
+  /** An ingested file goes to the deepest free level, so level 0 stays empty for 19 files. */
+  @Test
+  void doublesCompactionRateForEachSortedRunBeyondTen() throws IOException {
+    try (var database = openDatabase()) {
+      database.setAutomaticCompaction(false);
+      for (int runCount = 1; runCount < 16; runCount++) {
+        database.ingestRows(writer -> writer.put(new byte[] {1}, new byte[] {10}), () -> {});
+      }
+      database.adjustCompactionRate();
+
+      assertThat(database.getCompactionBytesPerSecond()).isEqualTo((16L << 20) << 6);
+    }
+  }
+
   private static RocksDBException createReadError(Path file) {
     return new RocksDBException("While pread offset 0 len 100: " + file + ": Input/output error");
   }
