@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One call and its attempts. Created by the caller's thread, then owned by one event loop. */
-final class ClientOperation<T> implements OutboundRequest {
+final class ClientOperation<T> implements OutboundRequest.Encodable {
   /** The slot of an operation that names its own targets. */
   static final int NO_SLOT = -1;
 

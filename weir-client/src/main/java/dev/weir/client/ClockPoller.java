@@ -3,6 +3,7 @@ package dev.weir.client;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.NodeClock;
+import dev.weir.protocol.direct.WriteFrame;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.TimeUnit;
 
@@ -10,10 +11,10 @@ import java.util.concurrent.TimeUnit;
  * Keeps one connection's {@link NodeClock} current while there are direct requests for its node. A
  * node that cannot serve them gives no sample, and so gets none. Event loop only.
  */
-final class ClockPoller implements OutboundRequest {
+final class ClockPoller implements OutboundRequest.Encodable {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final ClientCommand<ClockSample> COMMAND =
-      QueryCommand.create(Replies::parseClockSample, "DIRECT.CLOCK");
+      QueryCommand.create(Replies::parseClockSample, "DIRECT.CLOCK", WriteFrame.PROTOCOL_VERSION);
 
   final NodeClock clock = new NodeClock();
 

@@ -366,28 +366,48 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void sendCopy(DirectAttempt.Copy copy, Urgency urgency, long nowNanos) {
+    Urgency actualUrgency =
+        mayDelayRequest() || urgency == Urgency.DEFERRED ? urgency : Urgency.IMMEDIATE;
     if (closed) {
       copy.abandonReply(nowNanos);
+    } else if (copy.isRead()) {
+      pendingReadCount++;
+      writeRequest(copy, actualUrgency, nowNanos);
     } else {
-      pendingReadCount += copy.isRead() ? 1 : 0;
-      writeRequest(
-          copy,
-          mayDelayRequest() || urgency == Urgency.DEFERRED ? urgency : Urgency.IMMEDIATE,
-          nowNanos);
+      writeRecord(copy, actualUrgency, nowNanos);
     }
   }
 
-  private void writeRequest(OutboundRequest request, Urgency urgency, long nowNanos) {
+  private void writeRecord(DirectAttempt.Copy copy, Urgency urgency, long nowNanos) {
+    PendingFrame frame = batcher.findOpenFrame();
+    if (frame == null) {
+      frame = new PendingFrame();
+      inFlight.add(frame, nowNanos);
+    }
+    frame.addCopy(copy);
+    recordSend(copy, nowNanos);
+    try {
+      batcher.appendCopy(frame, copy, urgency, nowNanos);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      close(failure.toString());
+    }
+  }
+
+  private void writeRequest(OutboundRequest.Encodable request, Urgency urgency, long nowNanos) {
     inFlight.add(request, nowNanos);
-    lastRequestNanos = nowNanos;
-    window.recordSend(request);
-    dispatcher.congestion.recordRequest();
+    recordSend(request, nowNanos);
     try {
       batcher.append(request, urgency, nowNanos);
     } catch (RuntimeException | OutOfMemoryError failure) {
       // After a missing or partial request, replies would be matched to the wrong operations.
       close(failure.toString());
     }
+  }
+
+  private void recordSend(OutboundRequest request, long nowNanos) {
+    lastRequestNanos = nowNanos;
+    window.recordSend(request);
+    dispatcher.congestion.recordRequest();
   }
 
   void sendPing(long nowNanos) {
@@ -443,6 +463,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       OutboundRequest request = inFlight.get(index);
       ClientOperation<?> operation =
           OperationDispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
+      isNeeded |= request instanceof PendingFrame;
       if (operation == null || operation == ping) {
         continue;
       }
@@ -600,8 +621,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         lastResultNanos = nowNanos;
       }
     }
-    if (request instanceof DirectAttempt.Copy copy) {
-      pendingReadCount -= copy.isRead() ? 1 : 0;
+    if (request instanceof PendingFrame frame) {
+      frame.handleReply(this, reply, nowNanos);
+    } else if (request instanceof DirectAttempt.Copy copy) {
+      pendingReadCount--;
       copy.handleReply(this, reply, nowNanos);
     } else if (!(request instanceof ClientOperation<?> operation)) {
       handleClockReply(reply, latencyNanos, nowNanos);

@@ -10,6 +10,7 @@ import dev.weir.protocol.direct.DirectRefusal;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.FrameRecord;
 import dev.weir.protocol.direct.NodeClock;
 import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.ReplicaAck;
@@ -30,7 +31,7 @@ final class DirectAttempt<T> {
   private static final long MAX_PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The request to one node. */
-  static final class Copy implements OutboundRequest {
+  static final class Copy implements OutboundRequest.Encodable {
     private final DirectAttempt<?> attempt;
     private final DirectRole role;
     private boolean isFinished;
@@ -83,9 +84,15 @@ final class DirectAttempt<T> {
       }
     }
 
+    /** Only a read is a command of its own. */
     @Override
     public void encode(ByteBuf output) {
-      attempt.getCommand().encodeDirect(output, role, attempt.time, attempt.recipients);
+      ((GetCommand) attempt.operation.command).encodeDirect(output, role);
+    }
+
+    FrameRecord createRecord() {
+      return ((WriteCommand) attempt.operation.command)
+          .createRecord(attempt.time, attempt.recipients.selectForRole(role));
     }
 
     @Override

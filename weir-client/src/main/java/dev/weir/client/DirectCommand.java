@@ -2,16 +2,10 @@ package dev.weir.client;
 
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.direct.DirectReply;
-import dev.weir.protocol.direct.DirectRole;
-import dev.weir.protocol.direct.DirectTime;
-import dev.weir.protocol.direct.Recipients;
-import io.netty.buffer.ByteBuf;
 
 /** A command that has a second form, which the client sends to each replica itself. */
 interface DirectCommand<T> extends ClientCommand<T> {
   boolean allowsDirect();
-
-  void encodeDirect(ByteBuf output, DirectRole role, DirectTime time, Recipients recipients);
 
   /** As {@link #parseReply}, for the reply of one replica. */
   DirectReply<T> parseDirectReply(Reply reply);

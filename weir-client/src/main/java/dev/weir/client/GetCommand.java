@@ -4,8 +4,6 @@ import dev.weir.protocol.Reply;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
-import dev.weir.protocol.direct.DirectTime;
-import dev.weir.protocol.direct.Recipients;
 import io.netty.buffer.ByteBuf;
 
 /** A quorum read of one key. A direct read is never stale, so it ignores {@code allowsStale}. */
@@ -22,9 +20,7 @@ record GetCommand(byte[] key, boolean allowsStale) implements DirectCommand<Read
     }
   }
 
-  @Override
-  public void encodeDirect(
-      ByteBuf output, DirectRole role, DirectTime time, Recipients recipients) {
+  void encodeDirect(ByteBuf output, DirectRole role) {
     RespWriter.writeArrayHeader(output, 3);
     RespWriter.writeBulkString(output, "DIRECT.READ");
     RespWriter.writeBulkString(output, key);

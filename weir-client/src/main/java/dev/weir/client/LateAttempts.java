@@ -51,6 +51,14 @@ final class LateAttempts {
     for (;
         index < inFlight.getNextIndex() && maxSendNanos - inFlight.getSendNanos(index) >= 0;
         index++) {
+      if (isDirect && inFlight.get(index) instanceof PendingFrame frame) {
+        for (DirectAttempt.Copy copy : List.copyOf(frame.getCopies())) {
+          ClientOperation<?> write = copy.getOperation();
+          if (write.activeAttemptCount <= 1 && !copy.tryRetryWithFallback(nowNanos)) {
+            tryHedge(write, nowNanos);
+          }
+        }
+      }
       ClientOperation<?> operation =
           OperationDispatcher.findOperation(inFlight.get(index), isDirect);
       if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
@@ -61,22 +69,26 @@ final class LateAttempts {
         firstDeferredIndex = Math.min(firstDeferredIndex, index);
         continue;
       }
-      if (inFlight.get(index) instanceof DirectAttempt.Copy copy
-          && copy.tryRetryWithFallback(nowNanos)) {
-        continue;
-      }
-      ServerNode next = dispatcher.selectNextNode(operation, nowNanos);
-      if (next != null
-          && next.health.getState() == NodeHealth.State.HEALTHY
-          && !next.isBacklogged()) {
-        if (!dispatcher.hedgedResends.tryReserveAttempt(operation)) {
-          break;
-        }
-        dispatcher.counters.hedges.increment();
-        OperationDispatcher.startAttempt(operation, next, nowNanos);
+      if (!tryHedge(operation, nowNanos)) {
+        break;
       }
     }
     return Math.min(index, firstDeferredIndex);
+  }
+
+  /** Returns false if the budget is spent. */
+  private boolean tryHedge(ClientOperation<?> operation, long nowNanos) {
+    ServerNode next = dispatcher.selectNextNode(operation, nowNanos);
+    if (next != null
+        && next.health.getState() == NodeHealth.State.HEALTHY
+        && !next.isBacklogged()) {
+      if (!dispatcher.hedgedResends.tryReserveAttempt(operation)) {
+        return false;
+      }
+      dispatcher.counters.hedges.increment();
+      OperationDispatcher.startAttempt(operation, next, nowNanos);
+    }
+    return true;
   }
 
   /** A second copy of the reply would share the link. A batch keeps time for one failover. */
@@ -103,6 +115,12 @@ final class LateAttempts {
         index < inFlight.getNextIndex();
         index++) {
       OutboundRequest request = inFlight.get(index);
+      if (request instanceof PendingFrame frame && frame.hasUnfinishedOperation()) {
+        firstPendingIndex = Math.min(firstPendingIndex, index);
+        if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
+          frame.abandonReplies(nowNanos);
+        }
+      }
       ClientOperation<?> operation =
           OperationDispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
       if (operation == null || operation.done) {

@@ -446,7 +446,9 @@ final class OperationDispatcher {
   void handleConnectionLoss(Connection connection, RefusedException failure, long nowNanos) {
     InFlightTable inFlight = connection.inFlight;
     for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
-      if (inFlight.get(index) instanceof DirectAttempt.Copy copy) {
+      if (inFlight.get(index) instanceof PendingFrame frame) {
+        frame.abandonReplies(nowNanos);
+      } else if (inFlight.get(index) instanceof DirectAttempt.Copy copy) {
         copy.abandonReply(nowNanos);
       } else if (inFlight.get(index) instanceof ClientOperation<?> operation) {
         handleLostAttempt(operation, failure, nowNanos);

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes one connection's replies within the {@link ResultBudget}. A reply that does not fit, and
- * a large one that no operation needs, becomes {@link ReplyDecoder#DISCARDED}. Event loop only.
+ * a large one that no operation needs, becomes {@link ReplyDecoder#DISCARDED}. The results of
+ * writes are always kept. Event loop only.
  */
 final class ReplyReader {
   private final ReplyDecoder decoder = new ReplyDecoder(this::tryReserve);
@@ -29,7 +30,7 @@ final class ReplyReader {
 
   private boolean tryReserve(Reply firstElement, long replyBytes) {
     long addedBytes = replyBytes - ResultBudget.UNCOUNTED_BYTES - reservedBytes;
-    if (addedBytes <= 0) {
+    if (addedBytes <= 0 || findRequest(firstElement) instanceof PendingFrame) {
       return true;
     }
     if ((replyBytes <= ResultBudget.MAX_SMALL_BYTES || isNeeded(firstElement))
@@ -41,9 +42,12 @@ final class ReplyReader {
     return false;
   }
 
+  private @Nullable OutboundRequest findRequest(Reply firstElement) {
+    return firstElement instanceof Reply.Int index ? inFlight.get(index.value()) : null;
+  }
+
   private boolean isNeeded(Reply firstElement) {
-    OutboundRequest request =
-        firstElement instanceof Reply.Int index ? inFlight.get(index.value()) : null;
+    OutboundRequest request = findRequest(firstElement);
     return request instanceof DirectAttempt.Copy copy
         ? copy.needsResult()
         : request instanceof ClientOperation<?> operation && !operation.done;

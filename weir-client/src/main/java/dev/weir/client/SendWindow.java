@@ -69,7 +69,8 @@ final class SendWindow {
 
   private void addUnreadBytes(OutboundRequest request, int deltaBytes) {
     unreadBytes += deltaBytes;
-    unreadCopyBytes += request instanceof DirectAttempt.Copy ? deltaBytes : 0;
+    unreadCopyBytes +=
+        request instanceof DirectAttempt.Copy || request instanceof PendingFrame ? deltaBytes : 0;
   }
 
   /** Call before {@code index} is removed from the in-flight table. */

@@ -11,6 +11,8 @@ import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.SlotTable;
 import dev.weir.protocol.Slots;
 import dev.weir.protocol.direct.ReplicaAck;
+import dev.weir.protocol.direct.WriteFrame;
+import dev.weir.protocol.direct.WriteFrameReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -62,7 +64,13 @@ final class StubNode extends SimpleChannelInboundHandler<ByteBuf> {
   private void writeReply(byte[][] arguments, ByteBuf output) {
     String name = new String(arguments[0], UTF_8);
     switch (name.equals("CLUSTER") ? new String(arguments[1], UTF_8) : name) {
-      case "DIRECT.WRITE" -> RespWriter.writeInteger(output, vote);
+      case "DIRECT.WRITE" -> {
+        var reply = new WriteFrameReply();
+        for (int index = 0; index < WriteFrame.getRecordCount(arguments[1]); index++) {
+          reply.addAck(vote);
+        }
+        RespWriter.writeBulkString(output, reply.toByteArray());
+      }
       case "DIRECT.READ" -> {
         RespWriter.writeArrayHeader(output, 6);
         writeIntegers(output, vote, 1, 1, 1, 1);

@@ -1,14 +1,17 @@
 package dev.weir.client;
 
+import dev.weir.protocol.direct.WriteFrameEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Coalesces one connection's requests into one socket write per event loop pass, or per flush
- * interval of the {@link CongestionControl}. Event loop only.
+ * interval of the {@link CongestionControl}. Consecutive direct writes form one frame. Event loop
+ * only.
  */
 final class WriteBatcher {
   /** Beyond this size a larger batch saves little and delays the batch's first request. */
@@ -26,7 +29,9 @@ final class WriteBatcher {
   private final ClientCounters counters;
   private final Runnable flushTask = this::runFlushTask;
   private final Runnable timerTask = this::runFlushTimer;
+  private final WriteFrameEncoder frameEncoder = new WriteFrameEncoder();
   private @Nullable ByteBuf batch;
+  private @Nullable PendingFrame openFrame;
   private int previousBatchBytes;
   private int unflushedCount;
   private long lastFlushNanos;
@@ -46,18 +51,46 @@ final class WriteBatcher {
     return unflushedCount;
   }
 
-  void append(OutboundRequest request, Urgency urgency, long nowNanos) {
+  void append(OutboundRequest.Encodable request, Urgency urgency, long nowNanos) {
+    request.encode(startCommand(request.getWeightBytes()));
+    scheduleFlush(urgency, nowNanos);
+  }
+
+  /** Returns the frame at the end of the batch, if it takes a further copy. */
+  @Nullable PendingFrame findOpenFrame() {
+    return openFrame == null || openFrame.isFull() ? null : openFrame;
+  }
+
+  /** {@code frame} is either the result of {@link #findOpenFrame}, or new. */
+  void appendCopy(PendingFrame frame, DirectAttempt.Copy copy, Urgency urgency, long nowNanos) {
+    if (frame != openFrame) {
+      frameEncoder.startFrame(startCommand(copy.getWeightBytes()));
+      openFrame = frame;
+    }
+    frameEncoder.appendRecord(Objects.requireNonNull(batch), copy.createRecord());
+    scheduleFlush(urgency, nowNanos);
+  }
+
+  private ByteBuf startCommand(int weightBytes) {
     if (batch == null) {
       // Growing a buffer copies it.
       batch =
-          channel
-              .alloc()
-              .ioBuffer(
-                  Math.min(2 * previousBatchBytes, MAX_BATCH_BYTES) + request.getWeightBytes());
+          channel.alloc().ioBuffer(Math.min(2 * previousBatchBytes, MAX_BATCH_BYTES) + weightBytes);
     }
+    finishFrame(batch);
     unflushedCount++;
-    request.encode(batch);
-    if (batch.readableBytes() >= MAX_BATCH_BYTES) {
+    return batch;
+  }
+
+  private void finishFrame(ByteBuf output) {
+    if (openFrame != null) {
+      openFrame = null;
+      frameEncoder.finishFrame(output);
+    }
+  }
+
+  private void scheduleFlush(Urgency urgency, long nowNanos) {
+    if (Objects.requireNonNull(batch).readableBytes() >= MAX_BATCH_BYTES) {
       flushBatch();
     } else if (!immediateFlushQueued) {
       queueFlush(selectDelayNanos(urgency, nowNanos), nowNanos);
@@ -124,6 +157,7 @@ final class WriteBatcher {
       return;
     }
     batch = null;
+    finishFrame(output);
     cancelFlushTimer();
     previousBatchBytes = output.readableBytes();
     unflushedCount = 0;

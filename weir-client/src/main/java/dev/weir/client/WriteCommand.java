@@ -4,10 +4,9 @@ import dev.weir.protocol.Reply;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.DirectReply;
-import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.FrameRecord;
 import dev.weir.protocol.direct.Recipients;
-import dev.weir.protocol.direct.WriteHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -23,7 +22,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   private static final int FRAMING_BYTES = 128;
   private static final byte[] PUT = encodeWord("KV.PUT");
   private static final byte[] DELETE = encodeWord("KV.DEL");
-  private static final byte[] DIRECT_WRITE = encodeWord("DIRECT.WRITE");
+
   private static final byte[] WRITER = encodeWord("WRITER");
   private static final byte[] SEQ = encodeWord("SEQ");
   private static final byte[] EPOCH = encodeWord("EPOCH");
@@ -80,27 +79,21 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   @Override
   public boolean allowsDirect() {
     return options.writer != null
+        && options.writer.length > 0
         && options.context == null
         && (value == null || value.length <= MAX_DIRECT_VALUE_BYTES);
   }
 
-  @Override
-  public void encodeDirect(
-      ByteBuf output, DirectRole role, DirectTime time, Recipients recipients) {
-    var header =
-        new WriteHeader(
-            options.epoch,
-            options.sequence,
-            options.ttlSeconds,
-            time,
-            recipients.selectForRole(role));
-    RespWriter.writeArrayHeader(output, value == null ? 4 : 5);
-    RespWriter.writeBulkString(output.writeBytes(DIRECT_WRITE), key);
-    RespWriter.writeBulkString(output, Objects.requireNonNull(options.writer));
-    RespWriter.writeBulkString(output, header.encode());
-    if (value != null) {
-      RespWriter.writeBulkString(output, value);
-    }
+  FrameRecord createRecord(DirectTime time, Recipients recipients) {
+    return new FrameRecord(
+        key,
+        value,
+        Objects.requireNonNull(options.writer),
+        options.epoch,
+        options.sequence,
+        options.ttlSeconds,
+        time,
+        recipients);
   }
 
   @Override

@@ -56,6 +56,20 @@ class ClientDirectTest extends ClientTestBase {
     assertThat(client.getStats().directCount()).isGreaterThan(100);
   }
 
+  @Test
+  void sendsTheWritesOfOnePassInFramesAndGivesEachItsOwnResult() throws Exception {
+    byte[] refusedKey = cluster.createKey(0, 7);
+    cluster.nodes.forEach(node -> node.overloadedKey = refusedKey);
+    cluster.nodes.forEach(node -> node.fixedReply = "-OVERLOADED shed\r\n");
+    long initialFrameCount = firstNode.frameCount.get();
+
+    var writes = client.eventLoops.submit(() -> putMany(200, WRITER)).get();
+
+    assertFailure(writes.get(7), RefusedException.class, ErrorCode.OVERLOADED);
+    assertAcknowledged(writes.stream().filter(write -> write != writes.get(7)).toList());
+    assertThat(firstNode.frameCount.get() - initialFrameCount).isBetween(2L, 10L);
+  }
+
   /** The load is above the coordinators' capacity and below that of the direct path. */
   @Test
   @ExpectedToFail("TI-17: after an overflow, a client uses coordinators, which keeps it overloaded")

@@ -8,6 +8,9 @@ import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.direct.FrameRecord;
+import dev.weir.protocol.direct.WriteFrameDecoder;
+import dev.weir.protocol.direct.WriteFrameReply;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -66,6 +69,7 @@ final class MockNode {
   volatile long replyDelayMs;
 
   final AtomicLong otherCommandCount = new AtomicLong();
+  final AtomicLong frameCount = new AtomicLong();
 
   /** Counts all commands after the handshakes. */
   final AtomicLong requestCount = new AtomicLong();
@@ -236,13 +240,12 @@ final class MockNode {
         }
         return;
       }
-      boolean dropped = dropFilter.test(arguments);
-      if (recording) {
-        commands.add(
-            Stream.of(arguments)
-                .map(argument -> new String(argument, UTF_8))
-                .collect(Collectors.joining(" ")));
+      if (name.equals("DIRECT.WRITE")) {
+        handleFrame(arguments, index, dataOutput);
+        return;
       }
+      boolean dropped = dropFilter.test(arguments);
+      recordCommand(arguments);
       if (!dropped) {
         RespWriter.writeUnorderedHeader(dataOutput, index);
         writeDataReply(dataOutput, name, arguments);
@@ -253,6 +256,38 @@ final class MockNode {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       resetCount.incrementAndGet();
       context.close();
+    }
+  }
+
+  private void recordCommand(byte[][] arguments) {
+    if (recording) {
+      commands.add(
+          Stream.of(arguments)
+              .map(argument -> new String(argument, UTF_8))
+              .collect(Collectors.joining(" ")));
+    }
+  }
+
+  /** Each record counts as the command {@code DIRECT.WRITE key writer}. */
+  private void handleFrame(byte[][] arguments, long index, ByteBuf output) {
+    frameCount.incrementAndGet();
+    var reply = new WriteFrameReply();
+    boolean isDropped = false;
+    for (FrameRecord record : WriteFrameDecoder.decodeFrame(arguments[1])) {
+      byte[][] recordArguments = {arguments[0], record.key(), record.writer()};
+      isDropped |= dropFilter.test(recordArguments);
+      recordCommand(recordArguments);
+      String result =
+          Arrays.equals(record.key(), overloadedKey) ? "-OVERLOADED shed" : directReply.strip();
+      if (result.startsWith(":")) {
+        reply.addAck(Long.parseLong(result.substring(1)));
+      } else {
+        reply.addError(result.substring(1));
+      }
+    }
+    if (!isDropped) {
+      RespWriter.writeUnorderedHeader(output, index);
+      RespWriter.writeBulkString(output, reply.toByteArray());
     }
   }
 

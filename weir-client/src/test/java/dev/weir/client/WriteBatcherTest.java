@@ -12,7 +12,7 @@ class WriteBatcherTest {
   private static final long LONG_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final OutboundRequest request = new ClockPoller(0);
+  private final OutboundRequest.Encodable request = new ClockPoller(0);
   private CongestionControl congestion;
   private WriteBatcher batcher;
 

@@ -2,7 +2,10 @@ package dev.weir.protocol;
 
 /** The ends of the {@link ErrorCode#OVERLOADED} messages on which the Java client acts. */
 public final class RetryAdvice {
-  /** The node is shutting down or has left the cluster, and did not start the command. */
+  /**
+   * The node did not start the command, for another reason than load: it is shutting down, has left
+   * the cluster, or cannot serve a direct request.
+   */
   public static final String USE_ANOTHER_NODE = "; use another";
 
   /** The results are too large for one reply. */

@@ -5,15 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.clock.ClusterMonotonicClock;
+import dev.weir.protocol.Reply;
+import dev.weir.protocol.Request;
+import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.FrameRecord;
 import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.ReplicaAck;
-import dev.weir.protocol.direct.WriteHeader;
+import dev.weir.protocol.direct.WriteFrame;
+import dev.weir.protocol.direct.WriteFrameEncoder;
+import dev.weir.protocol.direct.WriteFrameReply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,38 +31,97 @@ class DirectCommandsTest extends SharedCluster {
   @BeforeEach
   void waitForClock() throws Exception {
     TestSupport.waitUntil(
-        "the node gives a sample", () -> client.call("DIRECT.CLOCK") instanceof List);
+        "the node gives a sample",
+        () -> client.call("DIRECT.CLOCK", WriteFrame.PROTOCOL_VERSION) instanceof List);
   }
 
   private long readClockPeriod() throws IOException {
-    return (Long) client.callForList("DIRECT.CLOCK").get(1) / ClusterMonotonicClock.FLOOR_LAG_MS;
+    return (Long) client.callForList("DIRECT.CLOCK", WriteFrame.PROTOCOL_VERSION).get(1)
+        / ClusterMonotonicClock.FLOOR_LAG_MS;
   }
 
-  private String createHeader(long sequence, long ttlSeconds) throws IOException {
+  private FrameRecord createRecord(String key, long sequence, @Nullable String value)
+      throws IOException {
     long[] sample =
-        client.callForList("DIRECT.CLOCK").stream().mapToLong(Long.class::cast).toArray();
-    var time = new DirectTime(sample[1], sample[2], sample[3]);
-    var header =
-        new WriteHeader(
-            0,
-            sequence,
-            ttlSeconds,
-            time,
-            new Recipients(Recipients.NO_FALLBACK, new long[] {sample[0]}));
-    return new String(header.encode(), ISO_8859_1);
+        client.callForList("DIRECT.CLOCK", WriteFrame.PROTOCOL_VERSION).stream()
+            .mapToLong(Long.class::cast)
+            .toArray();
+    return new FrameRecord(
+        key.getBytes(ISO_8859_1),
+        value == null ? null : value.getBytes(ISO_8859_1),
+        "w".getBytes(ISO_8859_1),
+        0,
+        sequence,
+        0,
+        new DirectTime(sample[1], sample[2], sample[3]),
+        new Recipients(Recipients.NO_FALLBACK, new long[] {sample[0]}));
+  }
+
+  private static String encodeFrame(FrameRecord... records) {
+    ByteBuf command = Unpooled.buffer();
+    var encoder = new WriteFrameEncoder();
+    encoder.startFrame(command);
+    Stream.of(records).forEach(record -> encoder.appendRecord(command, record));
+    encoder.finishFrame(command);
+    return new String(
+        ((Request.Command) new RequestDecoder().decode(command)).arguments()[1], ISO_8859_1);
+  }
+
+  private Reply[] writeRecords(FrameRecord... records) throws IOException {
+    String reply = client.callForText("DIRECT.WRITE", encodeFrame(records));
+    return WriteFrameReply.decodeResults(reply.getBytes(ISO_8859_1), records.length);
+  }
+
+  private long writeRecord(FrameRecord record) throws IOException {
+    return ((Reply.Int) writeRecords(record)[0]).value();
+  }
+
+  @Test
+  void givesEachRecordOfAFrameItsOwnResult() throws IOException {
+    long vote = writeRecord(createRecord("{frame}old", 9, "newer"));
+
+    Reply[] results =
+        writeRecords(
+            createRecord("{frame}first", 1, "one"),
+            createRecord("{frame}old", 8, "older"),
+            createRecord("{frame}invalid", -1, "negative"),
+            createRecord("{frame}last", 1, "two"));
+
+    assertThat(List.of(results[0], results[3])).containsOnly(new Reply.Int(vote));
+    assertThat(((Reply.SimpleError) results[1]).text()).startsWith("SUPERSEDED");
+    assertThat(((Reply.SimpleError) results[2]).text()).startsWith("ERR sequence -1");
+    assertThat(client.callForList("KV.LOCAL", "{frame}first").toString()).contains("one");
+    assertThat(client.callForList("KV.LOCAL", "{frame}old").toString()).contains("newer");
+    assertThat(client.callForList("KV.LOCAL", "{frame}invalid").get(1)).isEqualTo(List.of());
+    assertThat(client.callForList("KV.LOCAL", "{frame}last").toString()).contains("two");
+  }
+
+  @Test
+  void storesNoRecordOfATruncatedFrame() throws IOException {
+    String frame = encodeFrame(createRecord("intact", 1, "v"), createRecord("truncated", 1, "v"));
+
+    assertThat(client.callForText("DIRECT.WRITE", frame.substring(0, frame.length() - 1)))
+        .startsWith("-ERR malformed frame");
+    assertThat(client.callForList("KV.LOCAL", "intact").get(1)).isEqualTo(List.of());
+  }
+
+  /** Without a sample, the clients of releases up to 0.4.1 use plain commands. */
+  @Test
+  void givesNoSampleForAnotherVersion() throws IOException {
+    assertThat(client.callForText("DIRECT.CLOCK")).startsWith("-ERR wrong number of arguments");
+    assertThat(client.callForText("DIRECT.CLOCK", "3")).startsWith("-ERR expected version 2");
   }
 
   @Test
   void writesReadsAndDeletesWithOneVote() throws IOException {
-    Object vote = client.call("DIRECT.WRITE", "direct", "w", createHeader(5, 0), "stored");
+    long vote = writeRecord(createRecord("direct", 5, "stored"));
     long firstPeriod = readClockPeriod();
     List<?> primary = client.callForList("DIRECT.READ", "direct", "PRIMARY");
     List<?> secondary = client.callForList("DIRECT.READ", "direct", "SECONDARY");
     Object[] readVotes =
         LongStream.rangeClosed(firstPeriod, readClockPeriod())
             .mapToObj(
-                period ->
-                    ReplicaAck.bindToPeriod((Long) vote, Hashing.xxh3_64().hashLongToLong(period)))
+                period -> ReplicaAck.bindToPeriod(vote, Hashing.xxh3_64().hashLongToLong(period)))
             .toArray();
 
     assertThat(vote).isNotEqualTo(0L);
@@ -64,9 +133,9 @@ class DirectCommandsTest extends SharedCluster {
         .contains("stored");
     assertThat(secondary.subList(1, 5)).isEqualTo(primary.subList(1, 5));
     assertThat(secondary.get(5)).isNull();
-    assertThat(client.callForText("DIRECT.WRITE", "direct", "w", createHeader(4, 0)))
+    assertThat(client.callForText("DIRECT.WRITE", encodeFrame(createRecord("direct", 4, null))))
         .startsWith("-SUPERSEDED");
-    assertThat(client.call("DIRECT.WRITE", "direct", "w", createHeader(6, 0))).isEqualTo(vote);
+    assertThat(writeRecord(createRecord("direct", 6, null))).isEqualTo(vote);
     assertThat(client.callForList("KV.LOCAL", "direct").get(1)).isEqualTo(List.of());
   }
 
@@ -74,7 +143,7 @@ class DirectCommandsTest extends SharedCluster {
   void clockSampleReportsItsWaitInTheSocket() throws IOException {
     var freezeEnd = new CompletableFuture<Void>();
     cluster.freezeNodeUntil(0, freezeEnd);
-    client.appendCommand("DIRECT.CLOCK").flush();
+    client.appendCommand("DIRECT.CLOCK", WriteFrame.PROTOCOL_VERSION).flush();
     freezeEnd.completeOnTimeout(null, 100, TimeUnit.MILLISECONDS).join();
 
     long waitMicros = (Long) ((List<?>) client.readReply()).get(5);
@@ -84,13 +153,8 @@ class DirectCommandsTest extends SharedCluster {
 
   @Test
   void refusesInvalidArguments() throws IOException {
-    assertThat(client.callForText("DIRECT.WRITE", "k", "w", "short", "v"))
-        .startsWith("-ERR the header has 5 bytes");
-    assertThat(client.callForText("DIRECT.WRITE", "k", "", createHeader(1, 0), "v"))
-        .startsWith("-ERR WRITER must not be empty");
-    assertThat(client.callForText("DIRECT.WRITE", "k", "w", createHeader(1, 9)))
-        .startsWith("-ERR a delete takes no TTL");
-    assertThat(client.callForText("DIRECT.WRITE", "k", "w", createHeader(-1, 0), "v"))
+    assertThat(client.callForText("DIRECT.WRITE", "")).startsWith("-ERR malformed frame");
+    assertThat(client.callForText("DIRECT.WRITE", encodeFrame(createRecord("k", -1, "v"))))
         .startsWith("-ERR sequence -1");
     assertThat(client.callForText("DIRECT.READ", "k", "other")).startsWith("-ERR expected one of");
   }

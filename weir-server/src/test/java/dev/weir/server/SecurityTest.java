@@ -102,7 +102,7 @@ class SecurityTest {
             List.of(
                 "KV.PUT {t}k other",
                 "KV.DEL {t}k",
-                "DIRECT.WRITE {t}k w header",
+                "DIRECT.WRITE frame",
                 "CLIENT LIST",
                 "CLIENT KILL TYPE normal")) {
           assertThat(reader.callForText(command.split(" "))).startsWith("-NOAUTH the read-only");

@@ -228,7 +228,7 @@ class ProxyTest {
   void ownsEverySlotAndStoresNoCopy() throws IOException {
     assertThat(sendCommands(proxyPort, "CLUSTER SLOTS"))
         .startsWith("*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:" + proxyPort);
-    assertThat(sendCommands(proxyPort, "KV.LOCAL k", "KV.LOCALSEQ k", "DIRECT.CLOCK"))
+    assertThat(sendCommands(proxyPort, "KV.LOCAL k", "KV.LOCALSEQ k", "DIRECT.CLOCK 2"))
         .matches("(-ERR a proxy stores no copy.*\r\n){3}");
   }
 

@@ -24,7 +24,13 @@ public record WriteArguments(
     if (writer == null && epoch != null) {
       throw new RequestException("EPOCH needs WRITER and SEQ");
     }
-    checkWriterAndTtl(writer, value == null && ttl != null);
+    // An unset variable in many clients would make them all one writer, replacing each other.
+    if (writer != null && writer.length == 0) {
+      throw new RequestException("WRITER must not be empty");
+    }
+    if (value == null && ttl != null) {
+      throw new RequestException("a delete takes no TTL");
+    }
     return new WriteRequest(
         key,
         value,
@@ -33,15 +39,5 @@ public record WriteArguments(
         sequence == null ? 0 : Arguments.parseInteger("SEQ", sequence, 0),
         context,
         ttl == null ? 0 : Arguments.parseInteger("TTL", ttl, 1));
-  }
-
-  public static void checkWriterAndTtl(byte @Nullable [] writer, boolean isDeleteWithTtl) {
-    // An unset variable in many clients would make them all one writer, replacing each other.
-    if (writer != null && writer.length == 0) {
-      throw new RequestException("WRITER must not be empty");
-    }
-    if (isDeleteWithTtl) {
-      throw new RequestException("a delete takes no TTL");
-    }
   }
 }

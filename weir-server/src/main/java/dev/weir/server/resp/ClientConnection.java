@@ -272,7 +272,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     turnArgumentCount +=
         command != null && command.isExpensive(arguments)
             ? MAX_ARGUMENTS_PER_TURN
-            : 1 + arguments.length;
+            : 1 + (command == null ? arguments.length : command.countWork(arguments));
     session.recordCommand(command, arguments.length);
     if (command != null && command.isBarrier(replies.isUnordered())) {
       waitingBarrier = request;

@@ -3,6 +3,7 @@ package dev.weir.server.resp;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.weir.protocol.direct.WriteFrame;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
 import java.util.Locale;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands, most frequent first. */
 enum Command {
-  DIRECT_WRITE(Kind.WRITE, 3, 4),
+  DIRECT_WRITE(Kind.WRITE, 1, 1),
   KV_PUT(Kind.WRITE, 2, 14),
   DIRECT_READ(Kind.READ, 2, 2),
   KV_GET(Kind.READ, 1, 2),
@@ -27,7 +28,7 @@ enum Command {
   KV_UNORDERED(Kind.BARRIER, 0, 0),
   SET(Kind.WRITE, 1, Integer.MAX_VALUE),
   DEL(Kind.WRITE, 1, Integer.MAX_VALUE),
-  DIRECT_CLOCK(Kind.OTHER, 0, 0),
+  DIRECT_CLOCK(Kind.OTHER, 1, 1),
   PING(Kind.OTHER, 0, 1),
   ECHO(Kind.OTHER, 1, 1),
   AUTH(Kind.BARRIER, 1, 2),
@@ -57,6 +58,7 @@ enum Command {
   }
 
   private static final Command[] ALL = values();
+  private static final int WORK_PER_RECORD = 4;
 
   private final String wireName = name().replace('_', '.');
   private final Kind kind;
@@ -119,6 +121,13 @@ enum Command {
             && arguments.length > 1
             && (Arguments.matchesKeyword(arguments[1], "LIST")
                 || Arguments.matchesKeyword(arguments[1], "KILL")));
+  }
+
+  /** Returns the work of {@code arguments}, as a number of arguments of a plain command. */
+  int countWork(byte[][] arguments) {
+    return this == DIRECT_WRITE && arguments.length > 1
+        ? WORK_PER_RECORD * Math.max(1, WriteFrame.getRecordCount(arguments[1]))
+        : arguments.length;
   }
 
   boolean isAllowedBeforeAuthentication() {

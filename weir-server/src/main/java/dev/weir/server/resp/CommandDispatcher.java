@@ -4,6 +4,8 @@ import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.direct.WriteFrame;
+import dev.weir.protocol.direct.WriteFrameDecoder;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials.Permission;
 import dev.weir.server.data.Arguments;
@@ -30,6 +32,10 @@ record CommandDispatcher(
 
   /** Approximates the waiting operation of one key of a {@code KV.MGET}. */
   private static final int KEY_OPERATION_BYTES = 200;
+
+  /** What a decoded record of a {@code DIRECT.WRITE} can hold beyond its bytes in the frame. */
+  private static final int RECORD_BYTES =
+      KEY_OPERATION_BYTES + WriteFrameDecoder.MAX_EXPANSION_BYTES;
 
   boolean isPasswordRequired() {
     return sessions.isPasswordRequired();
@@ -93,6 +99,9 @@ record CommandDispatcher(
         command == Command.KV_MGET || command == Command.KV_MGETSTALE
             ? arguments.length * KEY_OPERATION_BYTES
             : 0;
+    if (command == Command.DIRECT_WRITE && arguments.length > 1) {
+      requestBytes += WriteFrame.getRecordCount(arguments[1]) * RECORD_BYTES;
+    }
     if (command == Command.KV_SCAN || command == Command.KV_CHANGES) {
       requestBytes += ScanOptions.estimateQueryBytes(command, arguments);
     }
@@ -108,7 +117,8 @@ record CommandDispatcher(
     return command != null
         && command.isWrite()
         && arguments.length > 1
-        && session.sequencer.canStartWrite(new Key(arguments[1]).getHash());
+        && (command == Command.DIRECT_WRITE
+            || session.sequencer.canStartWrite(new Key(arguments[1]).getHash()));
   }
 
   /** Returns null if the command finishes {@code call} itself. */

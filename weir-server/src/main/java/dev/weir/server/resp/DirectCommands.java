@@ -2,23 +2,26 @@ package dev.weir.server.resp;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.weir.core.request.coordinator.DirectWriteBatch;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
-import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
-import dev.weir.protocol.direct.WriteHeader;
+import dev.weir.protocol.direct.FrameRecord;
+import dev.weir.protocol.direct.WriteFrame;
+import dev.weir.protocol.direct.WriteFrameDecoder;
+import dev.weir.protocol.direct.WriteFrameReply;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.RequestException;
-import dev.weir.server.data.WriteArguments;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +34,14 @@ record DirectCommands(DataCommands data, DataService service) {
   private static final List<DirectRole> ROLES =
       List.of(DirectRole.PRIMARY, DirectRole.SECONDARY, DirectRole.FETCH);
 
-  @Nullable ReplyWriter startClockSample(Session session, Call call) {
+  @Nullable ReplyWriter startClockSample(Session session, Call call, byte[] version) {
+    if (!Arguments.matchesKeyword(version, WriteFrame.PROTOCOL_VERSION)) {
+      throw new RequestException(
+          "expected version "
+              + WriteFrame.PROTOCOL_VERSION
+              + ", but found "
+              + Arguments.quoteArgument(version));
+    }
     service.checkNotDraining();
     long waitMicros = NANOSECONDS.toMicros(service.estimateWaitNanos(call.receipt.receivedNanos()));
     service
@@ -40,32 +50,39 @@ record DirectCommands(DataCommands data, DataService service) {
     return null;
   }
 
-  @Nullable ReplyWriter startWrite(Session session, Call call, byte[][] arguments) {
+  /** A malformed frame is refused as a whole, before any of its records is stored. */
+  @Nullable ReplyWriter startWrites(Session session, Call call, byte[] frame) {
     if (!data.admitWrite(session, call)) {
       return DataCommands.QUEUE_FULL;
     }
-    WriteHeader header = parseHeader(arguments[3]);
-    byte[] writer = arguments[2];
-    byte[] value = arguments.length > 4 ? arguments[4] : null;
-    WriteArguments.checkWriterAndTtl(writer, value == null && header.ttlSeconds() != 0);
-    var request =
-        new WriteRequest(
-            new Key(arguments[1]),
-            value,
-            writer,
-            header.epoch(),
-            header.sequence(),
-            null,
-            header.ttlSeconds());
-    service.getHotKeys().recordWrite(request.key());
+    FrameRecord[] records = decodeFrame(frame);
+    var batch = new DirectWriteBatch(records.length);
+    for (FrameRecord record : records) {
+      var key = new Key(record.key());
+      service.getHotKeys().recordWrite(key);
+      batch.addWrite(
+          key,
+          record.value(),
+          record.writer(),
+          record.epoch(),
+          record.sequence(),
+          record.ttlSeconds(),
+          record.time(),
+          record.recipients());
+    }
+    long receivedNanos = call.receipt.receivedNanos();
+    for (int index = 1; index < records.length; index++) {
+      service.admitRequest(receivedNanos); // The batching policy counts records.
+    }
     service
         .getDirect()
-        .write(
-            request,
-            header.time(),
-            header.recipients(),
-            call.receipt.receivedNanos(),
-            new Finisher<>(session, call, ReplyWriter::ofInteger));
+        .writeBatch(
+            batch,
+            receivedNanos,
+            () -> {
+              session.replies.releaseRequestBytes(call);
+              session.replies.finishCall(call, describeResults(batch));
+            });
     return null;
   }
 
@@ -80,9 +97,34 @@ record DirectCommands(DataCommands data, DataService service) {
     return null;
   }
 
-  private static WriteHeader parseHeader(byte[] argument) {
+  private static ReplyWriter describeResults(DirectWriteBatch batch) {
+    ErrorCode firstCode = batch.getErrorCode(0);
+    if (firstCode != null && hasOneError(batch)) {
+      return ReplyWriter.ofError(firstCode, batch.getErrorMessage(0));
+    }
+    var reply = new WriteFrameReply();
+    for (int index = 0; index < batch.getCount(); index++) {
+      ErrorCode code = batch.getErrorCode(index);
+      if (code == null) {
+        reply.addAck(batch.getAck(index));
+      } else {
+        reply.addError(code + " " + batch.getErrorMessage(index));
+      }
+    }
+    return ReplyWriter.ofBytes(reply.toByteArray());
+  }
+
+  private static boolean hasOneError(DirectWriteBatch batch) {
+    return IntStream.range(1, batch.getCount())
+        .allMatch(
+            index ->
+                batch.getErrorCode(index) == batch.getErrorCode(0)
+                    && batch.getErrorMessage(index).equals(batch.getErrorMessage(0)));
+  }
+
+  private static FrameRecord[] decodeFrame(byte[] frame) {
     try {
-      return WriteHeader.decode(argument);
+      return WriteFrameDecoder.decodeFrame(frame);
     } catch (IllegalArgumentException e) {
       throw new RequestException(String.valueOf(e.getMessage()));
     }

@@ -33,9 +33,9 @@ final class NodeCommands implements EndpointCommands {
   public @Nullable ReplyWriter startCommand(
       Session session, Call call, Command command, byte[][] arguments) {
     return switch (command) {
-      case DIRECT_WRITE -> direct.startWrite(session, call, arguments);
+      case DIRECT_WRITE -> direct.startWrites(session, call, arguments[1]);
       case DIRECT_READ -> direct.startRead(session, call, arguments);
-      case DIRECT_CLOCK -> direct.startClockSample(session, call);
+      case DIRECT_CLOCK -> direct.startClockSample(session, call, arguments[1]);
       case KV_RANGE ->
           data.startPageRead(
               new RangeRead(loop, service, session, call, RangeRead.parseQuery(arguments)));

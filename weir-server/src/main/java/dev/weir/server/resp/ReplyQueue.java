@@ -27,7 +27,7 @@ final class ReplyQueue {
   /** Lets a client send a long pipeline before it reads any reply, as several libraries do. */
   private static final long MAX_OUTPUT_BYTES = 32 << 20;
 
-  /** The replies to writes are smaller, so one that was stored is never reported as refused. */
+  /** A reply up to this size needs no room in the budget. */
   static final int MAX_UNCHECKED_REPLY_BYTES = 4096;
 
   /** A connection with little output must not hold a buffer sized for its earlier replies. */
@@ -35,7 +35,7 @@ final class ReplyQueue {
 
   private static final long MAX_ENCODED_BYTES_PER_TURN = 256 << 10;
 
-  /** The replies to writes, errors included, are smaller and never wait for a turn. */
+  /** The replies to single writes, errors included, are smaller and never wait for a turn. */
   private static final int MAX_CHEAP_REPLY_BYTES = 512;
 
   /** Approximates a call with its operation or its error message. */
@@ -281,6 +281,7 @@ final class ReplyQueue {
     int replyBytes = buffer.writerIndex() - replyIndex;
     // Such as ECHO and CLUSTER SLOTS, whose size is known only now.
     if (replyBytes > MAX_UNCHECKED_REPLY_BYTES
+        && call.isReplyRefusable
         && call.reservedBytes == 0
         && !budget.hasCapacity(output.getPendingBytes() - replyBytes, replyBytes)) {
       REPLIES_FULL.writeTo(buffer.writerIndex(replyIndex).capacity(replyIndex), version);

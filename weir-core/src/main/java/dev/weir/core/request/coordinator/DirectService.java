@@ -12,6 +12,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
@@ -188,7 +189,8 @@ public final class DirectService {
     admission.checkCapacity();
     long nowNanos = context.loop().getNanos();
     if (nowNanos - receivedNanos >= timeoutNanos) {
-      throw createRefusal("it waited too long to start");
+      throw new RefusedException(
+          ErrorCode.OVERLOADED, "the direct request waited too long to start");
     }
     long remainingNanos = Math.min(timeoutNanos, receivedNanos + requestTimeoutNanos - nowNanos);
     return new Operation.Start<>(
@@ -220,9 +222,14 @@ public final class DirectService {
     return timeMs >= ownTimeMs - MAX_TIME_ERROR_MS && timeMs <= ownTimeMs + MAX_TIME_ERROR_MS;
   }
 
-  /** {@code OVERLOADED} is the code of a temporary refusal that has stored nothing. */
+  /** A temporary refusal that has stored nothing, and whose cause is not the load. */
   private RefusedException createRefusal(String reason) {
     return new RefusedException(
-        ErrorCode.OVERLOADED, "node " + context.selfId() + " refuses a direct request: " + reason);
+        ErrorCode.OVERLOADED,
+        "node "
+            + context.selfId()
+            + " refuses a direct request: "
+            + reason
+            + RetryAdvice.USE_ANOTHER_NODE);
   }
 }

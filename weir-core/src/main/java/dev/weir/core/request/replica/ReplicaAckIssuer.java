@@ -52,10 +52,12 @@ public final class ReplicaAckIssuer {
 
   /** It covers the address, so that no view takes a replaced process for its successor. */
   public static long hashNode(NodeDescriptor node) {
-    return HASHER.hashLongLongLongToLong(
-        HASHER.hashCharsToLong(node.id().name()),
-        HASHER.hashCharsToLong(node.host()),
-        node.clientPort());
+    long hash =
+        HASHER.hashLongLongLongToLong(
+            HASHER.hashCharsToLong(node.id().name()),
+            HASHER.hashCharsToLong(node.host()),
+            node.clientPort());
+    return (int) hash | 1; // A frame carries 32 bits, and 0 stands for no fallback.
   }
 
   /**

@@ -1,0 +1,71 @@
+package dev.weir.protocol.direct;
+
+/**
+ * The format of the argument of {@code DIRECT.WRITE}: the {@link FrameRecord}s for one node, which
+ * share one admission and one {@link WriteFrameReply} (journal/write-frames.md).
+ *
+ * <pre>
+ * frame  = recordCount:u8 record*
+ * record = flags:varint
+ *          [stampMs:delta horizonMs:delta wallMs:delta]   HAS_TIME, else the previous time
+ *          [fallbackHash:i32]                             HAS_FALLBACK
+ *          [replicaCount:u8 replicaHash:i32*]             HAS_REPLICAS
+ *          sharedKeyBytes:u8 keySuffix:bytes
+ *          [writerPrefix:bytes]                           HAS_WRITER, else the previous prefix
+ *          [epoch:varint]                                 HAS_EPOCH
+ *          sequence:delta
+ *          [ttlSeconds:varint]                            HAS_TTL
+ *          [value:bytes]                                  unless IS_DELETE
+ * bytes  = length:varint byte*
+ * </pre>
+ *
+ * <p>A {@code delta} is the zigzag varint of the difference from the previous record, or from 0.
+ * The key starts with {@code sharedKeyBytes} of the previous key. No frame depends on another, so a
+ * node can shed one without decoding it.
+ *
+ * <p>A flag that is not defined here is an error. Bit 6 is reserved for a value encoding, bit 9 for
+ * a second key with the same value, and bit 10 for a low priority.
+ */
+public final class WriteFrame {
+  /** The argument of {@code DIRECT.CLOCK}. A node gives no sample for another version. */
+  public static final String PROTOCOL_VERSION = "2";
+
+  public static final int MAX_RECORD_COUNT = 255;
+
+  static final int MAX_SHARED_KEY_BYTES = 255;
+  static final int MAX_REPLICA_COUNT = 3;
+
+  static final int HAS_TIME = 1;
+  static final int HAS_FALLBACK = 1 << 1;
+  static final int HAS_REPLICAS = 1 << 2;
+  static final int HAS_WRITER = 1 << 3;
+
+  /** The writer is its prefix followed by the key's hash tag, as in {@code vehicle-17}. */
+  static final int WRITER_ENDS_WITH_TAG = 1 << 4;
+
+  static final int HAS_TTL = 1 << 5;
+  static final int HAS_EPOCH = 1 << 7;
+  static final int IS_DELETE = 1 << 8;
+
+  static final int DEFINED_FLAGS =
+      HAS_TIME
+          | HAS_FALLBACK
+          | HAS_REPLICAS
+          | HAS_WRITER
+          | WRITER_ENDS_WITH_TAG
+          | HAS_TTL
+          | HAS_EPOCH
+          | IS_DELETE;
+
+  /** What precedes the first record. */
+  static final DirectTime INITIAL_TIME = new DirectTime(0, 0, 0);
+
+  static final byte[] NO_BYTES = {};
+
+  private WriteFrame() {}
+
+  /** Returns the number of records that {@code frame} declares, without validating it. */
+  public static int getRecordCount(byte[] frame) {
+    return frame.length == 0 ? 0 : Byte.toUnsignedInt(frame[0]);
+  }
+}
