@@ -21,6 +21,7 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.store.ValueSource;
+import dev.weir.core.store.WriteBatch;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -28,7 +29,6 @@ import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.storage.checkpoint.Checkpointer;
 import dev.weir.storage.index.IndexMigration;
-import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
@@ -62,6 +62,7 @@ import dev.weir.storage.state.DataLossTracker;
 import dev.weir.storage.state.KeyIndex;
 import dev.weir.storage.state.StorageSettings;
 import dev.weir.storage.state.StoreResources;
+import dev.weir.storage.write.BatchWriter;
 import dev.weir.storage.write.BulkWrites;
 import dev.weir.storage.write.ClientWrites;
 import dev.weir.storage.write.DeferredDeletes;
@@ -101,6 +102,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final DeltaWriter writer;
   final ClientWrites clientWrites;
   private final DeferredDeletes deferredDeletes;
+  private final BatchWriter batchWriter;
   private final BulkWrites repairWrites;
   private final KeyRemover remover;
   private final KeyScanner scanner;
@@ -189,9 +191,7 @@ public final class LogStore implements Store, AutoCloseable {
             new RunGarbageScan(resources, dataLoss),
             relocator);
     runner = new OperationRunner(resources, clientWrites, remover);
-    reads =
-        new StoreReads(
-            resources, index, clientWrites, runner, reader, rangeReader, dataLoss, checkpointer);
+    reads = new StoreReads(resources, index, runner, reader, rangeReader, dataLoss, checkpointer);
     shipping =
         new RunShipping(
             resources,
@@ -215,6 +215,8 @@ public final class LogStore implements Store, AutoCloseable {
             unreadableValues);
     deferredDeletes =
         new DeferredDeletes(resources, writer, clientWrites, ticker::makeRoomForDeletes);
+    batchWriter =
+        new BatchWriter(resources, index, diskSpace, remover, deferredDeletes, clientWrites);
     health =
         new StoreHealth(
             resources, index, diskSpace, writer, checkpointer, maintenance, dataLoss, fileCheck);
@@ -267,16 +269,18 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public void apply(
       int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
-    var owner = new PartitionKey(partitionIndex, key);
-    remover.cancelRemoval(owner);
-
     if (origin == Origin.REPAIR) {
-      repairWrites.applyPage(partitionIndex, List.of(new KeyEntry(key, delta)), origin, callback);
-    } else if (origin == Origin.CLIENT && (diskSpace.isLow() || deferredDeletes.hasDeletes())) {
-      deferredDeletes.applyWrite(owner, delta, callback);
+      applyRepairs(partitionIndex, List.of(new KeyEntry(key, delta)), origin, callback);
     } else {
-      clientWrites.queueWrite(owner, delta, origin, callback);
+      var batch = new WriteBatch(1);
+      batch.addWrite(partitionIndex, key, delta, origin);
+      applyBatch(batch, () -> callback.accept(batch.getResult(0)));
     }
+  }
+
+  @Override
+  public void applyBatch(WriteBatch batch, Runnable onCompletion) {
+    batchWriter.applyBatch(batch, onCompletion);
   }
 
   @Override
@@ -362,7 +366,6 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   private CompletableFuture<Void> syncAfter(CompletableFuture<Void> repairs) {
-    clientWrites.applyQueuedWrites();
     return runner.runAfter(
         CompletableFuture.allOf(
             deferredDeletes.awaitForwarded().thenCompose(unused -> clientWrites.awaitMerged()),
@@ -452,7 +455,6 @@ public final class LogStore implements Store, AutoCloseable {
     checkpointer.startIfLarge();
     return runner.runOperation(
         () -> {
-          clientWrites.applyQueuedWrites();
           return index.cache.isFull()
               ? CompletableFuture.failedFuture(new StoreException(health.describeFullCache()))
               : remover.removeIfUnchanged(partitionIndex, entries);
@@ -497,7 +499,6 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> setWatermarkMs(int partitionIndex, long watermarkMs) {
-    clientWrites.applyQueuedWrites();
     PartitionSummary summary = index.getOrCreateSummary(partitionIndex);
     summary.setWatermarkMs(watermarkMs);
     index.withheldMarkers.forgetMarkersBefore(partitionIndex, watermarkMs);

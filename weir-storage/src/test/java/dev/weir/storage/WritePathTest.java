@@ -9,6 +9,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
+import dev.weir.core.store.WriteBatch;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
@@ -348,5 +349,35 @@ class WritePathTest extends StoreTestBase {
     } finally {
       release.complete(null);
     }
+  }
+
+  @Test
+  void decidesEachRecordOfBatchInOrderAndCompletesAfterItsLookup() throws Exception {
+    fixture.writeKeys(0, 1, number -> createPut("writer", 5));
+    emptyCaches();
+    var batch = new WriteBatch(40);
+    batch.addWrite(0, KEY, createPut("writer", 4), Origin.CLIENT);
+    batch.addWrite(0, KEY, createPut("writer", 6), Origin.CLIENT);
+    for (int number = 1; number < 20; number++) {
+      batch.addWrite(0, StoreFixture.getKey(number), createPut("writer", 2), Origin.CLIENT);
+      batch.addWrite(0, StoreFixture.getKey(number), createPut("writer", 1), Origin.CLIENT);
+    }
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.lookupThread);
+    var completion = new CompletableFuture<Void>();
+
+    fixture.loop.execute(() -> fixture.store.applyBatch(batch, () -> completion.complete(null)));
+    waitUntil(() -> fixture.loop.get(() -> fixture.store.log.getUnsyncedBytes() == 0));
+    assertThat(completion).isNotDone();
+    release.complete(null);
+    fixture.loop.await(completion);
+
+    assertThat(batch.getResult(0).currentSequence()).isEqualTo(5);
+    assertThat(batch.getResult(1)).isEqualTo(ApplyResult.DURABLE);
+    for (int index = 2; index < 40; index += 2) {
+      assertThat(batch.getResult(index)).isEqualTo(ApplyResult.DURABLE);
+      assertThat(batch.getResult(index + 1).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
+    }
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(0, 20, number -> createPut("writer", number == 0 ? 6 : 2));
   }
 }

@@ -21,6 +21,12 @@ public interface DataStore {
   void apply(
       int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback);
 
+  /**
+   * As {@link #apply} for each record of {@code batch} in order, which must not be empty. Runs
+   * {@code onCompletion} in a later task, when every record has its result.
+   */
+  void applyBatch(WriteBatch batch, Runnable onCompletion);
+
   /** Every method that loads values reserves them here, and fails if they do not fit. */
   ValueBudget getValueBudget();
 

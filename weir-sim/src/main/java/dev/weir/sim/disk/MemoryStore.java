@@ -20,6 +20,7 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.core.store.WriteBatch;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
@@ -186,6 +187,25 @@ public final class MemoryStore implements Store {
           });
     }
     log.sync(isDurable -> callback.accept(isDurable ? decision.result() : ApplyResult.FAILED));
+  }
+
+  @Override
+  public void applyBatch(WriteBatch batch, Runnable onCompletion) {
+    int[] pendingCount = {batch.getCount()};
+    for (int i = 0; i < batch.getCount(); i++) {
+      int index = i;
+      apply(
+          batch.getPartitionIndex(i),
+          batch.getKey(i),
+          batch.takeDelta(i),
+          batch.getOrigin(i),
+          result -> {
+            batch.setResult(index, result);
+            if (--pendingCount[0] == 0) {
+              onCompletion.run();
+            }
+          });
+    }
   }
 
   @Override

@@ -14,7 +14,6 @@ import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.state.DataLossTracker;
 import dev.weir.storage.state.KeyIndex;
 import dev.weir.storage.state.StoreResources;
-import dev.weir.storage.write.ClientWrites;
 import dev.weir.storage.write.OperationRunner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +29,7 @@ public final class StoreReads {
 
   private final StoreResources resources;
   private final KeyIndex index;
-  private final ClientWrites clientWrites;
+
   private final OperationRunner runner;
   private final ValueReader reader;
   private final RangeReader rangeReader;
@@ -41,7 +40,6 @@ public final class StoreReads {
   public StoreReads(
       StoreResources resources,
       KeyIndex index,
-      ClientWrites clientWrites,
       OperationRunner runner,
       ValueReader reader,
       RangeReader rangeReader,
@@ -49,7 +47,7 @@ public final class StoreReads {
       Checkpointer checkpointer) {
     this.resources = resources;
     this.index = index;
-    this.clientWrites = clientWrites;
+
     this.runner = runner;
     this.reader = reader;
     this.rangeReader = rangeReader;
@@ -67,7 +65,6 @@ public final class StoreReads {
       resources.mailbox.post(() -> callback.accept(null));
       return;
     }
-    clientWrites.applyQueuedWrites();
     pendingReadCount++;
     Reservation reservation = resources.valueBudget.createReservation(ValueBudget.Use.CLIENT_LOAD);
     var owner = new PartitionKey(partitionIndex, key);
@@ -88,7 +85,6 @@ public final class StoreReads {
   }
 
   public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
-    clientWrites.applyQueuedWrites();
     return resources.valueBudget.runWithReservation(
         ValueBudget.Use.CLIENT_LOAD,
         reservation ->
@@ -100,7 +96,6 @@ public final class StoreReads {
 
   public CompletableFuture<List<KeyState>> readDurableStates(
       int[] partitionIndexes, List<Key> keys, UnaryOperator<List<KeyState>> selector) {
-    clientWrites.applyQueuedWrites();
     List<PartitionKey> owners =
         IntStream.range(0, keys.size())
             .mapToObj(i -> new PartitionKey(partitionIndexes[i], keys.get(i)))

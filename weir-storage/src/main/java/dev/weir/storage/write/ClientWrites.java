@@ -5,7 +5,6 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
-import dev.weir.storage.index.StateCache;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.ReplayPosition;
 import dev.weir.storage.state.KeyIndex;
@@ -17,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,8 @@ public final class ClientWrites {
     final KeyState delta;
     final Origin origin;
     final ReplayPosition position;
-    final Consumer<ApplyResult> callback;
+    final BatchCompletion completion;
+    final int recordIndex;
     long deltaAddress;
     @Nullable Write nextOfKey;
     Write lastOfKey = this;
@@ -47,12 +46,14 @@ public final class ClientWrites {
         KeyState delta,
         Origin origin,
         ReplayPosition position,
-        Consumer<ApplyResult> callback) {
+        BatchCompletion completion,
+        int recordIndex) {
       this.key = key;
       this.delta = delta;
       this.origin = origin;
       this.position = position;
-      this.callback = callback;
+      this.completion = completion;
+      this.recordIndex = recordIndex;
     }
 
     long getHeapBytes() {
@@ -69,9 +70,6 @@ public final class ClientWrites {
   private final Map<PartitionKey, Write> firstWriteByKey = new HashMap<>();
   private List<PartitionKey> nextBatch = new ArrayList<>();
   private long unmergedBytes;
-  private boolean isTaskQueued;
-  private final List<PartitionKey> queuedKeys = new ArrayList<>();
-  private final List<Runnable> queuedWrites = new ArrayList<>();
 
   public ClientWrites(StoreResources resources, KeyIndex index, CommitLog log, DeltaWriter writer) {
     this.resources = resources;
@@ -81,65 +79,41 @@ public final class ClientWrites {
     this.metadataBudget = new MetadataBudget(System::nanoTime);
   }
 
-  /** Queues a write for a later task, so that the cache misses of several writes overlap. */
-  public void queueWrite(
-      PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
-    queuedKeys.add(key);
-    queuedWrites.add(() -> applyWrite(key, delta, origin, callback));
-    if (queuedWrites.size() == StateCache.PREFETCH_COUNT) {
-      applyQueuedWrites();
-    } else if (!isTaskQueued) {
-      isTaskQueued = true;
-      resources.loop.execute(
-          () -> {
-            isTaskQueued = false;
-            applyQueuedWrites();
-          });
-    }
-  }
-
-  /** Keeps call order: reads, scans, removals, syncs and watermark changes call this first. */
-  public void applyQueuedWrites() {
-    index.prefetchWrites(queuedKeys);
-    queuedKeys.clear();
-    queuedWrites.forEach(Runnable::run);
-    queuedWrites.clear();
-  }
-
-  private void applyWrite(
-      PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
+  void applyWrite(
+      PartitionKey key,
+      KeyState delta,
+      Origin origin,
+      BatchCompletion completion,
+      int recordIndex) {
     if (!writer.canAccept(key, delta, origin)) {
-      writer.refuseWrite(callback);
+      completion.refuseRecord(recordIndex, ApplyResult.FAILED);
+      return;
+    }
+    if (metadataBudget.isStillRefused(key)) {
+      completion.refuseRecord(recordIndex, ApplyResult.METADATA_BUDGET_EXCEEDED);
       return;
     }
     Write firstWrite = firstWriteByKey.isEmpty() ? null : firstWriteByKey.get(key);
-    if (metadataBudget.isStillRefused(key)) {
-      refuseOverBudget(callback);
-      return;
-    }
-    KeyState current = firstWrite == null ? index.getCachedState(key) : null;
-    if (current != null) {
-      int chargedCount = MetadataBudget.countChargedEntries(current, delta);
-      if (metadataBudget.tryStartWrite(key, chargedCount)) {
-        writer.applyDelta(key, current, false, delta, origin, callback);
-        metadataBudget.finishWrite(chargedCount);
-      } else {
-        refuseOverBudget(callback);
+    KeyState cached = firstWrite == null ? index.getCachedState(key) : null;
+    if (cached != null || (firstWrite == null && index.isAbsentFromDatabase(key))) {
+      int chargedCount = cached == null ? 0 : MetadataBudget.countChargedEntries(cached, delta);
+      if (!metadataBudget.tryStartWrite(key, chargedCount)) {
+        completion.refuseRecord(recordIndex, ApplyResult.METADATA_BUDGET_EXCEEDED);
+        return;
       }
-      return;
-    }
-    if (firstWrite == null && index.isAbsentFromDatabase(key)) {
-      writer.applyDelta(key, KeyState.EMPTY, true, delta, origin, callback);
+      KeyState current = cached == null ? KeyState.EMPTY : cached;
+      ApplyResult result = writer.storeDelta(key, current, cached == null, delta, origin);
+      metadataBudget.finishWrite(chargedCount);
+      completion.finishRecord(recordIndex, result, resources.logWriter.getLastSequence());
       return;
     }
     long watermarkMs = index.getWatermarkMs(key.partitionIndex());
     if (unmergedBytes > MAX_UNMERGED_BYTES || WriteRule.isBelowWatermark(delta, watermarkMs)) {
-
-      writer.refuseWrite(callback);
+      completion.refuseRecord(recordIndex, ApplyResult.FAILED);
       return;
     }
     KeyState located = writer.appendDelta(key, delta, false);
-    var write = new Write(key, located, origin, log.getPosition(), callback);
+    var write = new Write(key, located, origin, log.getPosition(), completion, recordIndex);
     write.deltaAddress = resources.records.getLastDeltaAddress();
     unmergedWrites.addOperation(write);
     unmergedBytes += write.getHeapBytes();
@@ -163,10 +137,6 @@ public final class ClientWrites {
     if (nextBatch.size() >= LOOKUP_BATCH_SIZE) {
       submitLookups();
     }
-  }
-
-  private void refuseOverBudget(Consumer<ApplyResult> callback) {
-    resources.mailbox.post(() -> callback.accept(ApplyResult.METADATA_BUDGET_EXCEEDED));
   }
 
   /** Starts the waiting lookups. Called once per commit, so they share its wake-up of the loop. */
@@ -240,8 +210,8 @@ public final class ClientWrites {
     if (storedState == null || !tryDecideWithinBudget(write, storedState)) {
       resources.records.appendRefusal(log, write.deltaAddress);
       // A replay has no budget and may store it, so its outcome is unknown.
-      writer.answerWhenDurable(
-          resources.logWriter.getLastSequence(), ApplyResult.FAILED, write.callback);
+      write.completion.finishRecord(
+          write.recordIndex, ApplyResult.FAILED, resources.logWriter.getLastSequence());
     }
     unmergedBytes -= write.getHeapBytes();
     unmergedWrites.finishOperation(write);
@@ -281,7 +251,7 @@ public final class ClientWrites {
       }
       sequence = resources.logWriter.getLastSequence();
     }
-    writer.answerWhenDurable(sequence, decision.result(), write.callback);
+    write.completion.finishRecord(write.recordIndex, decision.result(), sequence);
   }
 
   /** Completes when the index holds every write that has been applied so far. */

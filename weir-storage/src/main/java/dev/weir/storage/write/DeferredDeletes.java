@@ -9,7 +9,6 @@ import dev.weir.storage.state.OperationQueue;
 import dev.weir.storage.state.StoreResources;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * The entry of client writes on a low disk. A burst of deletes can outrun the checkpoints and
@@ -25,13 +24,15 @@ public final class DeferredDeletes {
   private static final class Delete extends OperationQueue.Operation {
     final PartitionKey key;
     final KeyState delta;
-    final Consumer<ApplyResult> callback;
+    final BatchCompletion completion;
+    final int recordIndex;
     final long startNanos = System.nanoTime();
 
-    Delete(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
+    Delete(PartitionKey key, KeyState delta, BatchCompletion completion, int recordIndex) {
       this.key = key;
       this.delta = delta;
-      this.callback = callback;
+      this.completion = completion;
+      this.recordIndex = recordIndex;
     }
   }
 
@@ -56,22 +57,17 @@ public final class DeferredDeletes {
   }
 
   /** No write overtakes a waiting delete. */
-  public void applyWrite(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
+  void applyWrite(PartitionKey key, KeyState delta, BatchCompletion completion, int recordIndex) {
     if (!hasDeletes() && writer.canAccept(key, delta, Origin.CLIENT)) {
-      forwardWrite(key, delta, callback);
+      clientWrites.applyWrite(key, delta, Origin.CLIENT, completion, recordIndex);
     } else if (deleteCount < MAX_DELETE_COUNT
         && writer.classifyDelta(key, delta, Origin.CLIENT) == SpaceUse.DELETION) {
-      deletes.addOperation(new Delete(key, delta, callback));
+      deletes.addOperation(new Delete(key, delta, completion, recordIndex));
       deleteCount++;
       schedulePoll();
     } else {
-      writer.refuseWrite(callback);
+      completion.refuseRecord(recordIndex, ApplyResult.FAILED);
     }
-  }
-
-  private void forwardWrite(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
-    clientWrites.queueWrite(key, delta, Origin.CLIENT, callback);
-    clientWrites.applyQueuedWrites();
   }
 
   private void schedulePoll() {
@@ -90,7 +86,8 @@ public final class DeferredDeletes {
         schedulePoll();
         return;
       }
-      forwardWrite(delete.key, delete.delta, delete.callback);
+      clientWrites.applyWrite(
+          delete.key, delete.delta, Origin.CLIENT, delete.completion, delete.recordIndex);
       deleteCount--;
       deletes.finishOperation(delete);
     }

@@ -89,21 +89,11 @@ public final class DeltaWriter {
   }
 
   /**
-   * {@code isNewKey} spares a replay the lookup: the key is in neither the cache nor the database.
+   * Returns the answer that is due once the log's last commit is durable: an unchanged state may
+   * rest on any record that is not durable yet.
+   *
+   * @param isNewKey spares a replay the lookup: the key is in neither the cache nor the database
    */
-  void applyDelta(
-      PartitionKey key,
-      KeyState current,
-      boolean isNewKey,
-      KeyState delta,
-      Origin origin,
-      Consumer<ApplyResult> callback) {
-    ApplyResult result = storeDelta(key, current, isNewKey, delta, origin);
-    // An unchanged state may rest on any record that is not durable yet.
-    answerWhenDurable(resources.logWriter.getLastSequence(), result, callback);
-  }
-
-  /** Returns the answer that is due once the log's last commit is durable. */
   ApplyResult storeDelta(
       PartitionKey key, KeyState current, boolean isNewKey, KeyState delta, Origin origin) {
     WriteRule.Decision decision =

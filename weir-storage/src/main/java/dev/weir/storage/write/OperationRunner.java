@@ -61,7 +61,6 @@ public record OperationRunner(
 
   /** Runs {@code query} once the index shows every removal, and completes in a background task. */
   public <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
-    clientWrites.applyQueuedWrites();
     return runAfter(remover.awaitRemovals(), query, resources.loop::executeBackground);
   }
 }
