@@ -3,6 +3,7 @@ package dev.weir.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import dev.weir.cli.local.Ports;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
 import dev.weir.client.ReadResult;
+import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirException;
 import dev.weir.client.WriteOptions;
@@ -55,9 +57,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  *
  * <p>Those of 0.3.0 also have discarded values. Those of 0.4.0 have runs and a change log with a
  * cursor, and their {@code final} is an increment.
+ *
+ * <p>Those of 0.4.1 were written in January 2020 by their wall clocks. They also have an outage of
+ * 10 days, writers with several origins and branches, transfers in progress, and the directories of
+ * a link from the cluster {@code source}. Their {@code reads} are the replies of that release.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.3.0", "0.4.0", "0.4.1"})
 class ReleaseArchiveIT {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -95,6 +101,7 @@ class ReleaseArchiveIT {
     Map<String, List<String>> expected = toValues(expectedDirectories.get("values"));
 
     assertValues(expected);
+    assertRecordedReads();
     assertCopies(expected);
     if (expectedDirectories.has("cursor")) {
       assertCursorResumes(expected);
@@ -107,9 +114,68 @@ class ReleaseArchiveIT {
     // The second start reads what this release has written.
     servers.forEach(WeirServer::close);
     servers.clear();
-    startNodes("data-directories");
+    startNodes("data-directories", ports);
     waitUntilUpgraded();
     assertValues(expected);
+    assertRecordedReads();
+  }
+
+  @Test
+  void resumesTheLinkWhoseLaterWritesReplaceImportedValues() throws InterruptedException {
+    assumeTrue(expectedDirectories.has("source_ports"));
+    startArchivedCluster();
+    List<Integer> sourcePorts = toPorts(expectedDirectories.get("source_ports"));
+    startNodes("data-directories/source", sourcePorts);
+    String sourceAddress = HOST + ":" + sourcePorts.get(0);
+    runCommand("status", "--wait", "--host", sourceAddress);
+    Map<String, List<String>> expected = toValues(expectedDirectories.get("values"));
+    expected.putAll(toValues(expectedDirectories.get("unlinked_values")));
+    replaceLinkedValues(sourceAddress, expected);
+    Path linkDirectory = directory.resolve("data-directories/link");
+    var linkOutput = new StringWriter();
+
+    String[] arguments = {
+      "replication",
+      "run",
+      "--host",
+      sourceAddress,
+      "--target",
+      formatAddress(0),
+      "--dir",
+      linkDirectory.toString()
+    };
+    var link = new Thread(() -> executeCommand(linkOutput, arguments));
+    link.start();
+    try {
+      runCommand("replication", "wait", "--dir", linkDirectory.toString());
+    } finally {
+      link.interrupt();
+      link.join();
+    }
+
+    assertValues(expected);
+    assertThat(linkOutput.toString()).doesNotContain("copying all keys again");
+  }
+
+  private static void replaceLinkedValues(String address, Map<String, List<String>> expected) {
+    try (WeirClient client = connectClient(address)) {
+      for (String kind : List.of("value", "ttl", "writer", "writer-ttl", "siblings")) {
+        String replacedKey = "linked:" + kind + ":0";
+        client.put(encode(replacedKey), encode("new"), readContext(client, replacedKey)).join();
+        expected.put(replacedKey, List.of("new"));
+        String deletedKey = "linked:" + kind + ":2";
+        client.delete(encode(deletedKey), readContext(client, deletedKey)).join();
+        expected.put(deletedKey, List.of());
+      }
+      for (String key : List.of("linked:writer:{1}", "linked:writer-ttl:{1}")) {
+        client.put(encode(key), encode("new"), WriteOptions.ofWriter("w", 12)).join();
+        expected.put(key, List.of("new"));
+      }
+    }
+  }
+
+  private static WriteOptions readContext(WeirClient client, String key) {
+    return WriteOptions.ofContext(client.get(encode(key)).join().context());
   }
 
   @Test
@@ -206,6 +272,28 @@ class ReleaseArchiveIT {
     }
   }
 
+  private void assertRecordedReads() {
+    if (!expectedDirectories.has("reads")) {
+      return;
+    }
+    try (WeirClient client = connectClient()) {
+      assertThat(toValues(expectedDirectories.get("reads")))
+          .isNotEmpty()
+          .allSatisfy(
+              (key, siblings) ->
+                  assertThat(client.get(encode(key)).join().siblings())
+                      .as(key)
+                      .map(ReleaseArchiveIT::formatSibling)
+                      .containsExactlyElementsOf(siblings));
+    }
+  }
+
+  private static String formatSibling(Sibling sibling) {
+    String writer = sibling.writer() == null ? "-" : new String(sibling.writer(), UTF_8);
+    return "%s %s %d %d"
+        .formatted(getLabel(sibling), writer, sibling.sequence(), sibling.timestampMs());
+  }
+
   private void assertCursorResumes(Map<String, List<String>> expected) {
     Map<String, List<String>> delivered = new TreeMap<>();
     try (WeirClient client = connectClient()) {
@@ -240,11 +328,17 @@ class ReleaseArchiveIT {
     }
   }
 
-  /** A large value is its label, padded with underscores. */
   private static List<String> listLabels(ReadResult result) {
-    return result.siblings().stream()
-        .map(sibling -> new String(sibling.value(), UTF_8).replace("_", ""))
-        .toList();
+    return result.siblings().stream().map(ReleaseArchiveIT::getLabel).toList();
+  }
+
+  /** A large value is its label, padded with underscores. */
+  private static String getLabel(Sibling sibling) {
+    return new String(sibling.value(), UTF_8).replace("_", "");
+  }
+
+  private static List<Integer> toPorts(JsonNode json) {
+    return MAPPER.convertValue(json, new TypeReference<>() {});
   }
 
   private static Map<String, List<String>> toValues(JsonNode json) {
@@ -257,8 +351,16 @@ class ReleaseArchiveIT {
 
   private void startArchivedCluster() {
     assertThat(Polling.waitUntil(TIMEOUT.multipliedBy(3), this::tryLockPorts)).isTrue();
-    ports = MAPPER.convertValue(expectedDirectories.get("ports"), new TypeReference<>() {});
-    startNodes("data-directories");
+    ports = toPorts(expectedDirectories.get("ports"));
+    startNodes("data-directories", ports);
+    // The archived transfers were stopped by a fault, which the ring records.
+    assertThat(
+            Polling.waitUntil(
+                TIMEOUT,
+                () ->
+                    executeCommand(new StringWriter(), "fault", "clear", "--host", formatAddress(0))
+                        == 0))
+        .isTrue();
     waitUntilUpgraded();
   }
 
@@ -288,22 +390,24 @@ class ReleaseArchiveIT {
   private void startNewCluster() {
     int basePort = Ports.findBasePort(3);
     ports = List.of(basePort, basePort + 3, basePort + 6);
-    startNodes("new");
+    startNodes("new", ports);
     runWeir("cluster", "init", "--expect-nodes", "3", "--partitions", "16");
   }
 
-  private void startNodes(String parentName) {
-    for (int index = 0; index < ports.size(); index++) {
+  private void startNodes(String parentName, List<Integer> nodePorts) {
+    for (int index = 0; index < nodePorts.size(); index++) {
       String name = "n" + index;
+      String address = HOST + ":" + nodePorts.get(index);
       servers.add(
           WeirServer.start(
-              ServerOptions.builder(
-                      directory.resolve(parentName).resolve(name), name, formatAddress(index))
+              ServerOptions.builder(directory.resolve(parentName).resolve(name), name, address)
                   .overrides(
-                      StorageSettings.SMALL_FOOTPRINT.entrySet().stream()
-                          .map(entry -> entry.getKey() + "=" + entry.getValue())
+                      Stream.concat(
+                              StorageSettings.SMALL_FOOTPRINT.entrySet().stream()
+                                  .map(entry -> entry.getKey() + "=" + entry.getValue()),
+                              Stream.of("fault_injection.enabled=true"))
                           .toList())
-                  .seeds(List.of(formatAddress(0)))
+                  .seeds(List.of(HOST + ":" + nodePorts.get(0)))
                   .environment(Map.of())
                   .build()));
     }
@@ -314,7 +418,11 @@ class ReleaseArchiveIT {
   }
 
   private WeirClient connectClient() {
-    return WeirClient.builder().seeds(formatAddress(0)).eventLoopThreadCount(1).build();
+    return connectClient(formatAddress(0));
+  }
+
+  private static WeirClient connectClient(String address) {
+    return WeirClient.builder().seeds(address).eventLoopThreadCount(1).build();
   }
 
   private void restoreBackup(String name) {
@@ -322,14 +430,20 @@ class ReleaseArchiveIT {
   }
 
   private void runWeir(String... words) {
-    String[] arguments =
+    runCommand(
         Stream.concat(Stream.of(words), Stream.of("--host", formatAddress(0)))
-            .toArray(String[]::new);
+            .toArray(String[]::new));
+  }
+
+  private static void runCommand(String... arguments) {
     var output = new StringWriter();
+    int exitStatus = executeCommand(output, arguments);
+    assertThat(exitStatus).as("%s: %s", List.of(arguments), output).isZero();
+  }
+
+  private static int executeCommand(StringWriter output, String... arguments) {
     var writer = new PrintWriter(output, true);
-    int exitStatus =
-        Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
-    assertThat(exitStatus).as("%s: %s", List.of(words), output).isZero();
+    return Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
   }
 
   /** Returns the archive's {@code expected.json}. */
