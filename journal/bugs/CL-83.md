@@ -1,6 +1,6 @@
 # CL-83: Unfinished HTTP trailers exhaust the heap of a small node
 
-Status: open
+Status: fixed
 
 **Found by** the independent tester of [CL-82](CL-82.md)'s fix (a model).
 
@@ -11,4 +11,6 @@ By reading, unfinished heads need no password, and can do the same.
 
 **Attempts.** None. Discarding trailers was rejected by reasoning, because the codec still holds the last field. Deriving `http.max_connections` from the heap is untried.
 
-**Test.** `uncharged_http_heads_exhaust_heap.py --trailer` is expected to fail.
+**Fix.** The count of 16 heads above 80 KiB became a byte limit for all unfinished heads and trailers above 8 KiB, which follows the heap size. The line buffers of persistent connections have a second such limit, beyond which a reply closes its connection.
+
+**Test.** `HttpConnectionTest.boundsTheUnfinishedHeadsAndTrailersOfAllConnections`, `HttpResourcesTest.boundsTheLineBuffersOfPersistentConnections` and `uncharged_http_heads_exhaust_heap.py --trailer`.

@@ -22,12 +22,12 @@ final class ConnectionSlots {
     REFUSED
   }
 
-  /** The request line and headers that every connection may buffer before it is authorized. */
-  static final int MAX_SMALL_HEAD_BYTES = 80 * 1024;
+  /** The heads and trailers that no {@link BodyBudget} counts, because they are unfinished or not authorized. */
+  private final ChannelByteBudget undecodedInput;
 
-  private static final int MAX_LARGE_HEAD_COUNT = 16;
+  /** The line buffers of authorized persistent connections, which the codec never shrinks. */
+  private final ChannelByteBudget lineBuffers;
 
-  private final EvictingChannelSet largeHeads = new EvictingChannelSet(MAX_LARGE_HEAD_COUNT);
   private final int maxClientCount;
   private final Set<Channel> clients = new HashSet<>();
 
@@ -44,7 +44,13 @@ final class ConnectionSlots {
   private final EvictingChannelSet unclassified;
   private final EvictingChannelSet operators;
 
-  ConnectionSlots(int maxClientCount, int reserveCount) {
+  /**
+   * @param maxCodecBytes limits the undecoded input, and separately the line buffers, of all
+   *     connections that have more than {@link BodyBudget#GUARANTEED_BYTES}
+   */
+  ConnectionSlots(int maxClientCount, int reserveCount, long maxCodecBytes) {
+    undecodedInput = new ChannelByteBudget(maxCodecBytes);
+    lineBuffers = new ChannelByteBudget(maxCodecBytes);
     this.maxClientCount = maxClientCount;
     int maxUnclassifiedCount = Math.max(maxClientCount, reserveCount);
     maxExcessWriterCount = maxUnclassifiedCount / 2;
@@ -56,13 +62,20 @@ final class ConnectionSlots {
     unclassified.addChannel(channel);
   }
 
-  /** Counts {@code channel} until it closes, or a budget takes over its request's head. */
-  void addLargeHead(Channel channel) {
-    largeHeads.addChannel(channel);
+  /** Counts the input until {@code channel} closes, or a budget takes over its request's head. */
+  void chargeUndecodedInput(Channel channel, int byteCount) {
+    if (byteCount > BodyBudget.GUARANTEED_BYTES) {
+      undecodedInput.chargeWithEviction(channel, byteCount);
+    }
   }
 
-  void removeLargeHead(Channel channel) {
-    largeHeads.removeChannel(channel);
+  void releaseUndecodedInput(Channel channel) {
+    undecodedInput.release(channel);
+  }
+
+  /** Returns whether {@code channel} may stay open with a line buffer of {@code byteCount}. */
+  boolean tryRetainLineBuffer(Channel channel, int byteCount) {
+    return byteCount <= BodyBudget.GUARANTEED_BYTES || lineBuffers.tryCharge(channel, byteCount);
   }
 
   /** Decides whether {@code channel} may serve a request with this {@code access}. */

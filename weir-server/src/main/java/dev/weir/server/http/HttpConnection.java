@@ -66,7 +66,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_REQUEST_LINE_BYTES = Limits.MAX_VALUE_BYTES + 8 * 1024;
 
   /** The codec's buffer, the URI or header, and the decoded parameters. */
-  private static final int HEAD_COPY_COUNT = 3;
+  static final int HEAD_COPY_COUNT = 3;
 
   /** Fits the change feed's cursor for 2,000 nodes in {@code Last-Event-ID}. */
   private static final int MAX_HEADER_BYTES = 112 * 1024;
@@ -201,10 +201,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startRequest(ChannelHandlerContext context, HttpRequest request) {
-    long headLength = countHeadBytes(request);
-    // The codec never shrinks the buffer of a long line.
-    isKeepAlive =
-        HttpUtil.isKeepAlive(request) && headLength <= ConnectionSlots.MAX_SMALL_HEAD_BYTES;
+    int headLength = countHeadBytes(request);
+    isKeepAlive = HttpUtil.isKeepAlive(request);
     long bodyBytes = HttpUtil.getContentLength(request, 0L);
     isRead = request.method().equals(HttpMethod.GET);
     isWrite = request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
@@ -238,11 +236,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       UnsupportedHeaders.checkRequest(request);
       checkBodySize(bodyBytes);
       long chargedBytes =
-          headLength > BodyBudget.GUARANTEED_BYTES ? HEAD_COPY_COUNT * headLength : 0;
+          headLength > BodyBudget.GUARANTEED_BYTES ? (long) HEAD_COPY_COUNT * headLength : 0;
       if (match.access() != Access.PUBLIC) {
         reservation.addBytes(chargedBytes);
         headBytes = chargedBytes;
-        resources.slots().removeLargeHead(context.channel());
+        resources.slots().releaseUndecodedInput(context.channel());
+        isKeepAlive =
+            isKeepAlive && resources.slots().tryRetainLineBuffer(context.channel(), headLength);
       } else if (hasBody && chargedBytes > 0) {
         throw HttpError.of(ErrorCode.TOOLARGE, "this route takes no body");
       }
@@ -268,8 +268,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private static long countHeadBytes(HttpRequest request) {
-    long byteCount = request.uri().length();
+  private static int countHeadBytes(HttpRequest request) {
+    int byteCount = request.uri().length();
     for (Map.Entry<String, String> header : request.headers()) {
       byteCount += header.getKey().length() + header.getValue().length();
     }

@@ -26,12 +26,13 @@ public final class HttpServer {
       EventLoop nodeLoop,
       Executor serializer,
       ValueBudget valueBudget) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
     var descriptors = DescriptorLimits.ofProcess();
     var slots =
         new ConnectionSlots(
             descriptors.getHttpConnectionCount(settings, MAX_CONNECTIONS),
-            descriptors.getReserveCount());
-    long heapBytes = Runtime.getRuntime().maxMemory();
+            descriptors.getReserveCount(),
+ heapBytes / 12 / HttpConnection.HEAD_COPY_COUNT);
     resources =
         new HttpResources(
             router,

@@ -73,10 +73,8 @@ final class InputGate extends ChannelDuplexHandler {
         chunks.remove().bytes().release();
       }
       undecodedBytes += slice.readableBytes();
-      if (undecodedBytes > ConnectionSlots.MAX_SMALL_HEAD_BYTES) {
-        slots.addLargeHead(context.channel());
-      }
       context.fireChannelRead(slice);
+      slots.chargeUndecodedInput(context.channel(), undecodedBytes);
     }
     if (!isInputEnded) {
       read(context);

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpConnectionTest {
   /** Counts the decoded requests, and completes no write, like a client that does not read. */
@@ -45,7 +46,7 @@ class HttpConnectionTest {
       new BodyBudget(1 << 20, new ValueBudget(1 << 30), ValueBudget.Use.REQUEST);
   private final HttpResources resources =
       new HttpResources(
-          new Router(), null, null, null, new ConnectionSlots(512, 512), budget, budget, budget, 0);
+          new Router(), null, null, null, new ConnectionSlots(512, 512, 1_650_000), budget, budget, budget, 0);
 
   private EmbeddedChannel openChannel() {
     var channel = new EmbeddedChannel();
@@ -204,6 +205,27 @@ class HttpConnectionTest {
     channel.writeInbound(Unpooled.copiedBuffer(request.repeat(100), US_ASCII));
 
     assertThat(output.requestCount).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /%s",
+        "GET /key HTTP/1.1\r\nA: %s",
+        "DELETE /key HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: %s"
+      })
+  void boundsTheUnfinishedHeadsAndTrailersOfAllConnections(String template) {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(1).buildUninitialized();
+    List<EmbeddedChannel> channels =
+        Stream.generate(() -> openChannel(cluster, call -> new CompletableFuture<>()))
+            .limit(100)
+            .toList();
+
+    for (EmbeddedChannel channel : channels) {
+      channel.writeInbound(Unpooled.copiedBuffer(template.formatted("x".repeat(54_500)), US_ASCII));
+    }
+
+    assertThat(channels).filteredOn(EmbeddedChannel::isOpen).isEqualTo(channels.subList(70, 100));
   }
 
   @Test

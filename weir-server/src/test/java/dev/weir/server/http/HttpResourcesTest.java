@@ -92,7 +92,7 @@ class HttpResourcesTest {
         new RequestGuard(new Authenticator(() -> Credentials.UNSET), "localhost"),
         inlineLoop,
         Runnable::run,
-        new ConnectionSlots(SLOT_COUNT, SLOT_COUNT),
+        new ConnectionSlots(SLOT_COUNT, SLOT_COUNT, 50_000),
         createBudget(),
         createBudget(),
         createBudget(),
@@ -243,6 +243,18 @@ class HttpResourcesTest {
 
     assertThat(sendRequest(slowWriter, "v")).contains(" 200 ");
     assertThat(sendRequest(openConnection(), longHead + "v")).contains(" 200 ");
+  }
+
+  @Test
+  void boundsTheLineBuffersOfPersistentConnections() {
+    String request = "PUT /data?context=%s HTTP/1.1\r\n\r\n".formatted("A".repeat(20_000));
+    assertThat(sendRequest(openConnection(), request)).contains(" 200 ", "keep-alive");
+    assertThat(sendRequest(openConnection(), request)).contains(" 200 ", "keep-alive");
+
+    assertThat(sendRequest(openConnection(), request)).contains(" 200 ", "connection: close");
+
+    channels.get(0).close();
+    assertThat(sendRequest(openConnection(), request)).contains(" 200 ", "keep-alive");
   }
 
   @Test
