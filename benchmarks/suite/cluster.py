@@ -25,6 +25,17 @@ SMALL_SETTINGS = [
 ]
 
 
+def delete_evidence(data_directory):
+    """Deletes a node's files in shared memory, as a reboot does, and returns their count."""
+    file_count = 0
+    for path in EVIDENCE_DIRECTORY.glob("*"):
+        with suppress(FileNotFoundError):
+            if path.read_bytes().endswith(os.fsencode(data_directory)):
+                path.unlink()
+                file_count += 1
+    return file_count
+
+
 class Node:
     def __init__(self, index, options, directory, cpus):
         self.name = f"n{index}"
@@ -56,14 +67,7 @@ class Node:
             self.process = None
 
     def delete_evidence(self):
-        """Deletes this node's files in shared memory, as a reboot does, and returns their count."""
-        file_count = 0
-        for path in EVIDENCE_DIRECTORY.glob("*"):
-            with suppress(FileNotFoundError):
-                if path.read_bytes().endswith(os.fsencode(self.data_directory)):
-                    path.unlink()
-                    file_count += 1
-        return file_count
+        return delete_evidence(self.data_directory)
 
     def delete_data(self):
         shutil.rmtree(self.data_directory)

@@ -57,13 +57,13 @@ def inject_host_fault(node, host_fault):
 class ContinuousRepair:
     """Counts per node, because a sum drops whenever a node does not answer."""
 
-    def __init__(self, cluster):
-        self.cluster = cluster
+    def __init__(self, start_repair):
+        self.start_repair = start_repair
         self.first_counters, self.last_counters = {}, {}
 
     def restart_repair(self):
         try:
-            nodes = start_full_repair(self.cluster)["nodes"]
+            nodes = self.start_repair()["nodes"]
         except OSError as error:
             log_progress(f"repair start failed: {error}")
             return
@@ -100,7 +100,7 @@ def run_triple_fault(cluster, load, host_fault, first_phase, last_phase):
     divergent_node.process.send_signal(signal.SIGSTOP)
     load.wait_for_start(first_phase)
     divergent_node.process.send_signal(signal.SIGCONT)
-    repair = ContinuousRepair(cluster)
+    repair = ContinuousRepair(lambda: start_full_repair(cluster))
     start_time = time.time()
     # The host heals first, because a repair request waits for a paused node.
     with repeat_in_background(1, repair.restart_repair), inject_host_fault(faulty_node, host_fault):
@@ -115,23 +115,3 @@ def run_triple_fault(cluster, load, host_fault, first_phase, last_phase):
     # Only these monitor the faulty node.
     peers = [node for node in cluster.list_replication_peers(faulty_node) if node not in (divergent_node, faulty_node)]
     return evidence, get_cool_down_delay_ms(peers, faulty_node, start_time)
-
-
-class Starvation:
-    """Imitates steal time: stops each process for pause_ms, then lets it run for as long."""
-
-    def __init__(self, pause_ms):
-        self.pause_seconds = pause_ms / 1000
-        self.seconds_by_signal = {signal.SIGSTOP: 0.0, signal.SIGCONT: 0.0}
-
-    def pause_in_turns(self, processes, stop_event):
-        while not stop_event.is_set():
-            for signal_number in self.seconds_by_signal:
-                start_time = time.monotonic()
-                for process in processes:
-                    process.send_signal(signal_number)
-                time.sleep(self.pause_seconds)
-                self.seconds_by_signal[signal_number] += time.monotonic() - start_time
-
-    def get_paused_percent(self):
-        return 100 * self.seconds_by_signal[signal.SIGSTOP] / sum(self.seconds_by_signal.values())

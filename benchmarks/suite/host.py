@@ -45,20 +45,18 @@ def measure_floor(
     client_cpus,
     write_rate,
     is_coordinated,
-    server_count=PROBE_SERVER_COUNT,
-    interval_micros=PROBE_INTERVAL_MICROS,
 ):
     """Returns the p50 and p99 of a bare 2-of-3 synced write, on the CPUs and the disk of the benchmark."""
     directory.mkdir()
-    hosts = ",".join(f"{HOST}:{base_port + PORTS_PER_NODE * index}" for index in range(server_count))
+    hosts = ",".join(f"{HOST}:{base_port + PORTS_PER_NODE * index}" for index in range(PROBE_SERVER_COUNT))
     java = ["java", "-XX:-UsePerfData", "-XX:+UseSerialGC", "-Xms256m", "-cp", directory, "TopologyProbe"]
     compiler = Process(["javac", "-d", directory, PROBE_SOURCE], client_cpus, directory / "javac.log")
     compiler.wait_for_success(PROBE_TIMEOUT_SECONDS)
-    log_files = [directory / f"commits-{index}" for index in range(server_count)]
+    log_files = [directory / f"commits-{index}" for index in range(PROBE_SERVER_COUNT)]
     with ExitStack() as stack:
         servers = []
         for index, log_file in enumerate(log_files):
-            command = [*java, "server", hosts, index, log_file, interval_micros, 0, 2 * PROBE_TIMEOUT_SECONDS]
+            command = [*java, "server", hosts, index, log_file, PROBE_INTERVAL_MICROS, 0, 2 * PROBE_TIMEOUT_SECONDS]
             servers.append(Process(command, node_cpus[index % len(node_cpus)], directory / f"probe-{index}.log"))
             stack.callback(servers[-1].kill_and_wait)
 
@@ -68,8 +66,8 @@ def measure_floor(
             return all("ready" in server.log_file.read_text() for server in servers)
 
         wait_until("the probe's servers", PROBE_TIMEOUT_SECONDS, are_servers_ready)
-        command = [*java, "client", hosts, "coordinated" if is_coordinated else "direct", 0, server_count]
-        command += [write_rate, interval_micros, PROBE_WARMUP_SECONDS, PROBE_SECONDS]
+        command = [*java, "client", hosts, "coordinated" if is_coordinated else "direct", 0, PROBE_SERVER_COUNT]
+        command += [write_rate, PROBE_INTERVAL_MICROS, PROBE_WARMUP_SECONDS, PROBE_SECONDS]
         client = Process(command, client_cpus, directory / "probe-client.log")
         client.wait_for_success(PROBE_TIMEOUT_SECONDS)
     for log_file in log_files:

@@ -1,12 +1,10 @@
 """Benchmarks of the triple fault: latency, CPU time at the fleet's rate, and the highest rate."""
 
 import itertools
-import math
-from contextlib import nullcontext
 
 from . import faults
 from .load import Phase
-from .processes import BenchmarkError, run_in_background
+from .processes import BenchmarkError
 
 # As in `weir demo`: the bytes of a sample of the copies are verified, at this multiple of the write rate.
 VALUE_READS_PER_WRITE = 8
@@ -14,23 +12,16 @@ VALUE_SAMPLE_SHARE = 1 / 16
 BURST_FACTOR = 3
 BATCH_READS_PER_WRITE = 2
 MIN_ACCEPTED_PERCENT = 99.99
-STARVED_SHARE = 0.1
-# The nodes before this one have roles in the triple fault.
-FIRST_STARVED_INDEX = 3
 
 
-def run_fault_phases(
-    fixture, fault_phases, healthy_seconds=15, healing_seconds=0, starvation=None, read_rate=None, arguments=()
-):
+def run_fault_phases(fixture, fault_phases, healthy_seconds=15, healing_seconds=0, read_rate=None, arguments=()):
     """Runs a cold start, the healthy baseline, and fault_phases in the triple fault.
 
     With healing_seconds, the faults then heal, and the load lasts at least that long and until the replicas converge.
-    starvation(), if given, returns the context that lasts from the baseline's end to the end of the load.
     """
     create_phase, load = fixture.create_phase, fixture.load
     phases = [create_phase("start", 15)]
     phases += [create_phase("warmup", fixture.options.warmup_seconds), create_phase("healthy", healthy_seconds)]
-    phases += [create_phase("starved", 20)] if starvation else []
     phases += [Phase("prepare", faults.PREPARE_SECONDS, fixture.fleet_rate), *fault_phases]
     arguments = [*arguments, "--fault-phase", fault_phases[0].name]
     if healing_seconds:
@@ -42,11 +33,10 @@ def run_fault_phases(
     load.wait_until_time(load.get_start_time("start") + phases[0].seconds / 3)
     faults.start_full_repair(fixture.cluster)
     load.wait_for_end("healthy")
-    with starvation() if starvation else nullcontext():
-        evidence, cool_down_ms = faults.run_triple_fault(
-            fixture.cluster, load, fixture.options.fault, fault_phases[0].name, fault_phases[-1].name
-        )
-        fixture.finish_load()
+    evidence, cool_down_ms = faults.run_triple_fault(
+        fixture.cluster, load, fixture.options.fault, fault_phases[0].name, fault_phases[-1].name
+    )
+    fixture.finish_load()
     fixture.figures |= {**evidence, "cool_down_ms": cool_down_ms}
     fixture.failures += [f"the fault was incomplete: {name}=0" for name, count in evidence.items() if count <= 0]
     if healing_seconds:
@@ -138,31 +128,6 @@ def measure_batch_reads(fixture):
     fixture.add_phase_details("fault")
     fixture.figures["fault_reads_accepted_percent"] = fixture.report.phases["fault"]["reads"]["accepted_percent"]
     fixture.move_to_end("healthy_write_p99_ms", "fault_write_p99_ms")
-
-
-def measure_starvation(fixture):
-    """Promises 3 and 4 while a tenth of the nodes and generators lose half their CPU time."""
-    options = fixture.options
-    start_fault_cluster(fixture, generator_cpu_counts=[1] * options.generators)
-    starvation = faults.Starvation(options.pause_ms)
-
-    def starve_processes():
-        nodes = fixture.cluster.members[FIRST_STARVED_INDEX:][: math.ceil(STARVED_SHARE * options.nodes)]
-        # The first generator samples the servers' CPU time.
-        generators = fixture.load.processes[-math.ceil(STARVED_SHARE * options.generators) :]
-        processes = [node.process for node in nodes] + generators
-        return run_in_background(lambda stop_event: starvation.pause_in_turns(processes, stop_event))
-
-    run_fault_phases(
-        fixture,
-        [fixture.create_phase("fault", 60)],
-        healing_seconds=get_healing_seconds(fixture),
-        starvation=starve_processes,
-    )
-    fixture.figures["paused_percent"] = starvation.get_paused_percent()
-    fixture.add_phase_figures("healthy", "starved", "healing")
-    fixture.add_phase_details("fault")
-    fixture.move_to_end("promise_3", "promise_4", "all_confirmed_s", "fault_write_p99_ms")
 
 
 def measure_highest_rate(fixture):

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 
 POLL_INTERVAL_SECONDS = 0.1
 LOG_TAIL_CHARACTERS = 1200
+BUILD_TIMEOUT_SECONDS = 900
 
 
 class BenchmarkError(Exception):
@@ -67,8 +68,7 @@ def allocate_cpus(cpu_counts, is_shared):
         return [free_cpus] * len(cpu_counts)
     if sum(cpu_counts) > len(free_cpus):
         raise BenchmarkError(
-            f"this benchmark needs {sum(cpu_counts)} CPUs, but {len(free_cpus)} are allowed;"
-            " --small runs it on fewer, as a smoke test"
+            f"this benchmark needs {sum(cpu_counts)} CPUs, but {len(free_cpus)} are allowed; see --help"
         )
     return [[free_cpus.pop(0) for _ in range(count)] for count in cpu_counts]
 
@@ -77,6 +77,13 @@ def create_environment(**variables):
     """The temporary cluster has no passwords, and no build may start during a measurement."""
     inherited = {name: value for name, value in os.environ.items() if name == "WEIR_JAVA_HOME" or name[:5] != "WEIR_"}
     return {**inherited, "WEIR_NO_BUILD": "1", **variables}
+
+
+def prepare_launchers(generator, server, server_arguments):
+    """Builds each checkout if needed. With the argument `train`, it creates the nodes' ahead-of-time cache once."""
+    environment = create_environment(WEIR_NO_BUILD=os.environ.get("WEIR_NO_BUILD", ""))
+    for command in ([generator, "--version"], [server, *server_arguments]):
+        subprocess.run(command, stdout=sys.stderr, env=environment, timeout=BUILD_TIMEOUT_SECONDS, check=True)
 
 
 class Process(subprocess.Popen):

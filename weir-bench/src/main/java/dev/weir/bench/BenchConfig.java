@@ -161,6 +161,11 @@ public final class BenchConfig {
       description = "Promise 1: seconds to wait for a write that is not yet readable.")
   public double verifyTimeoutSeconds = 60;
 
+  @Option(
+      names = "--read-back-seconds",
+      description = "Promise 1: read back only the sample of vehicles that takes this long.")
+  public @Nullable Double readBackSeconds;
+
   public int getWorkerCount() {
     if (threadCount > 0) {
       return threadCount;
@@ -242,6 +247,9 @@ public final class BenchConfig {
     requireRange("--convergence-rate", convergenceRate, 1, 100_000_000);
     requireRange("--convergence-share", convergenceShare, 0.01, 1);
     requireRange("--verify-timeout", verifyTimeoutSeconds, 0.1, 86_400);
+    if (readBackSeconds != null) {
+      requireRange("--read-back-seconds", readBackSeconds, 0.001, 86_400);
+    }
   }
 
   public static void requireWriteRate(String name, double writeRate) {

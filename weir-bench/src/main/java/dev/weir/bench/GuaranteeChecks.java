@@ -57,9 +57,10 @@ public final class GuaranteeChecks {
     return new Verdict(
         1,
         Status.PASS,
-        "no acknowledged write lost: %d keys read back%s"
+        "no acknowledged write lost: %d keys read back%s%s"
             .formatted(
                 readBack.confirmedCount(),
+                config.readBackSeconds == null ? "" : " within --read-back-seconds, which may be a sample",
                 config.feedConsumerCount == 0 ? "" : ", and no gap in the change feed"));
   }
 

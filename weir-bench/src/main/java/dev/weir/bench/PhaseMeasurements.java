@@ -32,13 +32,8 @@ final class PhaseMeasurements {
     return windows.get(second);
   }
 
-  RequestStats getPartitionStats(int partition, int significantDigits) {
-    RequestStats stats = writesByPartition.get(partition);
-    if (stats == null) {
-      stats = new RequestStats(significantDigits);
-      writesByPartition.put(partition, stats);
-    }
-    return stats;
+  RequestStats getPartitionStats(int partition) {
+    return writesByPartition.computeIfAbsent(partition, unused -> new RequestStats());
   }
 
   void add(PhaseMeasurements other) {
@@ -47,7 +42,7 @@ final class PhaseMeasurements {
     }
     other.writesByPartition.forEach(
         (partition, stats) ->
-            getPartitionStats(partition, stats.getSignificantDigits()).add(stats));
+            getPartitionStats(partition).add(stats));
     feed.add(other.feed);
     startEpochMs = Math.min(startEpochMs, other.startEpochMs);
     seconds = Math.max(seconds, other.seconds);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * worker's thread.
  */
 final class RequestRecorder {
+  /** Adjacent partitions share a histogram, so that the results do not grow with the cluster. */
+  private static final int MAX_PARTITION_GROUP_COUNT = 256;
+
   private record Phase(String name, long startNanos, PhaseMeasurements measurements) {
     Window getWindow(long scheduledNanos) {
       return measurements.getWindow((int) (Math.max(0, scheduledNanos - startNanos) / 1e9));
@@ -19,15 +22,14 @@ final class RequestRecorder {
   private final List<Phase> phases = new ArrayList<>();
   private final ReplicaMap replicaMap;
   private final boolean[] watchedPartitions;
-  private final int partitionDigits;
+  private final int partitionGroupSize;
 
   /** The replies since the last progress report. */
   private Window progress = Window.createEmpty();
 
   RequestRecorder(ReplicaMap replicaMap, @Nullable String watchedNode) {
     this.replicaMap = replicaMap;
-    // A histogram with one significant digit is an eighth of the size, and accurate within 7%.
-    partitionDigits = replicaMap.getPartitionCount() <= 1024 ? 2 : 1;
+    partitionGroupSize = Math.max(1, replicaMap.getPartitionCount() / MAX_PARTITION_GROUP_COUNT);
     watchedPartitions = new boolean[replicaMap.getPartitionCount()];
     for (int partition = 0; partition < watchedPartitions.length; partition++) {
       watchedPartitions[partition] =
@@ -51,7 +53,7 @@ final class RequestRecorder {
       window.watchedWrites().addResult(code, scheduledNanos, sendNanos, replyNanos);
     }
     measurements
-        .getPartitionStats(partition, partitionDigits)
+        .getPartitionStats(partition - partition % partitionGroupSize)
         .addResult(code, scheduledNanos, sendNanos, replyNanos);
     progress.writes().addResult(code, scheduledNanos, sendNanos, replyNanos);
   }

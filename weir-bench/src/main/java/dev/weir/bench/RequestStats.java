@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Outcomes and latencies of a set of requests; mergeable. Not thread-safe. */
 final class RequestStats {
   /** Microseconds from the scheduled time to the reply, for accepted requests only. */
-  private final Histogram latencyMicros;
+  private final Histogram latencyMicros = new Histogram(2);
 
   private final Map<String, Long> errorCounts = new TreeMap<>();
   private long okCount;
@@ -17,18 +17,6 @@ final class RequestStats {
 
   /** From the actual send to a reply of any kind. */
   private long slowestReplyMicros;
-
-  RequestStats() {
-    this(2);
-  }
-
-  RequestStats(int significantDigits) {
-    latencyMicros = new Histogram(significantDigits);
-  }
-
-  int getSignificantDigits() {
-    return latencyMicros.getNumberOfSignificantValueDigits();
-  }
 
   void addResult(String code, long scheduledNanos, long sendNanos, long replyNanos) {
     slowestReplyMicros = Math.max(slowestReplyMicros, (replyNanos - sendNanos) / 1000);

@@ -10,6 +10,7 @@ import dev.weir.bench.history.History;
 import dev.weir.bench.store.ReplicaMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -153,7 +154,7 @@ final class Verifier implements AutoCloseable {
     List<CompletableFuture<SweepResult>> results =
         startChecks(
             workers,
-            worker -> new ReadBackSweep(worker.createCheckContext(), config.verifyTimeoutSeconds));
+            worker -> new ReadBackSweep(worker.createCheckContext(), config.verifyTimeoutSeconds, Objects.requireNonNullElse(config.readBackSeconds, Double.POSITIVE_INFINITY)));
     for (int index = 0; index < workers.size(); index++) {
       SweepResult result = results.get(index).join();
       CheckResults checks = workers.get(index).history.results;

@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A Weir cluster, through the Java client. Local reads and {@code INFO} use a second client, so
+ * A Weir cluster, through the Java client. The checks' reads and {@code INFO} use a second client, so
  * that they do not share connections, limits or node health with the measured load.
  */
 public final class WeirStore implements BenchmarkTarget {
@@ -156,6 +156,11 @@ public final class WeirStore implements BenchmarkTarget {
   @Override
   public CompletableFuture<ReadResult> get(byte[] key) {
     return convertResult(loadClient.get(key));
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> getForCheck(byte[] key) {
+    return convertResult(inspectionClient.get(key));
   }
 
   @Override

@@ -111,6 +111,20 @@ class BenchRunTest {
   }
 
   @Test
+  void readBackStopsAtItsTimeLimit() {
+    configureHistoryOnly();
+    config.readBackSeconds = 0.001;
+    try (BenchRun run = startRun()) {
+      waitForWrites(20_000);
+      run.verifyWrites();
+
+      Verdict verdict = run.getReport().getVerdict(1);
+      assertThat(verdict.status()).isEqualTo(PASS);
+      assertThat(verdict.detail()).matches(".*: \\d{1,4} keys read back .* may be a sample");
+    }
+  }
+
+  @Test
   void closedLoopPassesCorrectStore() {
     config.concurrency = 64;
     assertThat(runAndVerify().getVerdict(1).status()).isEqualTo(PASS);

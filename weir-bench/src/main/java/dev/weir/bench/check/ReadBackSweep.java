@@ -16,10 +16,22 @@ public final class ReadBackSweep extends Sweep {
   /** The in-flight limit bounds the load; the read-back runs after the measured phases. */
   private static final double PROBE_RATE = 1e7;
 
+  private final long startNanos = System.nanoTime();
+  private final double maxScanSeconds;
   private boolean hasStarted;
 
-  public ReadBackSweep(CheckContext context, double timeoutSeconds) {
+  /** After {@code maxScanSeconds}, only the keys that were already read are read again. */
+  public ReadBackSweep(CheckContext context, double timeoutSeconds, double maxScanSeconds) {
     super(context, System.nanoTime(), PROBE_RATE, timeoutSeconds);
+    this.maxScanSeconds = maxScanSeconds;
+  }
+
+  @Override
+  public boolean poll(long nowNanos) {
+    if (hasStarted && (nowNanos - startNanos) / 1e9 > maxScanSeconds) {
+      stopScan();
+    }
+    return super.poll(nowNanos);
   }
 
   @Override
@@ -29,7 +41,7 @@ public final class ReadBackSweep extends Sweep {
 
   @Override
   CompletableFuture<ReadResult> readCopy(History.Read read, String copyName) {
-    return store.get(read.key());
+    return store.getForCheck(read.key());
   }
 
   @Override

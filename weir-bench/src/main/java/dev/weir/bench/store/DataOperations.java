@@ -46,6 +46,11 @@ public interface DataOperations {
   /** A quorum read. */
   CompletableFuture<ReadResult> get(byte[] key);
 
+  /** As {@link #get}, but no figure of the measured load counts it. */
+  default CompletableFuture<ReadResult> getForCheck(byte[] key) {
+    return get(key);
+  }
+
   /** Quorum reads; one result per key, in order. */
   CompletableFuture<List<ReadResult>> getAll(List<byte[]> keys);
 
