@@ -1,5 +1,7 @@
 # Where the time goes
 
+[full-size.md](full-size.md) has the later runs, on 120 machines and with `benchmarks/fleet`, which replaced the benchmark that this page names.
+
 **This is 12 nodes on one machine, a tenth of the fleet's 120.** No separate machines were available. Writes take 2.3 to 5 times the limit, and healing about 65 times.
 At the fleet's rate the nodes mostly wait for their own batch interval. The p99 first passes 50 ms at 2 to 3 times that rate.
 

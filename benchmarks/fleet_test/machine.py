@@ -116,8 +116,11 @@ class Machine(ExitStack):
                 process.send_signal(signal.SIGCONT)
 
     def imitate_steal_time(self, stop_event):
+        """The nodes' warm-up is exempt, so that a short test measures compiled code."""
         share = self.options.pause_percent / 100
         while not stop_event.wait(random.uniform(*PAUSE_RANGE_SECONDS) * (1 - share) / share):
+            if self.plan.server_start_time <= time.time() < self.plan.runs[0].intervals["healthy"][0]:
+                continue
             pause_seconds = random.uniform(*PAUSE_RANGE_SECONDS)
             self.pause_process(pause_seconds)
             self.imitated_steal_ms += 1000 * pause_seconds * len(self.cpus)

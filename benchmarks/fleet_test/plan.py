@@ -22,7 +22,7 @@ PROBE_MODES = ("sharded", "unsharded")
 FORMATION_SECONDS = 35
 GENERATOR_START_SECONDS = 15
 # For the end of the checks, and for saving the results.
-GENERATOR_END_SECONDS = 15
+GENERATOR_END_SECONDS = 20
 STEP_FACTORS = (1.5, 2, 3, 4, 5)
 # The independent check loads the nodes, so it starts after the measured phase `healing`.
 HEALING_SECONDS = 25

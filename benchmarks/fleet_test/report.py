@@ -43,6 +43,8 @@ def format_cell(value):
     if isinstance(value, (tuple, list)):
         return "; ".join(map(format_cell, value))
     if isinstance(value, float):
+        if value == math.inf:
+            return "miss"
         return f"{value:.0f}" if abs(value) >= 100 else f"{value:.1f}"
     return str(value)
 
@@ -253,4 +255,4 @@ class Report:
             self.print_run(run)
         print()
         for name, value in self.figures.items():
-            print(f"{name}={format_cell(value)}")
+            print(f"{name}={value:.1f}")

@@ -2,7 +2,7 @@
 
 This is a record of earlier runs. [Performance](../../docs/performance.md) has the current figures.
 
-Measurements on separate machines, with the [procedure](../../benchmarks/README.md#the-scale-test-on-any-hosts) for any list of hosts.
+Measurements on separate machines, with the [procedure](../../benchmarks/README.md#the-full-size-test) for any list of hosts.
 The build is `b37ed55` unless noted. [Performance](performance.md#cluster-size) has the summary by cluster size.
 
 ## Method

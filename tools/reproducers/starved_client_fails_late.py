@@ -4,7 +4,7 @@
 `weir bench` has one core, and is stopped for 20 ms of each 40. It offers several times the writes that it can send,
 and then a low rate, of which none may fail after 10 s.
 
---benchmark  checks promise 5 in `benchmarks/run starvation` instead, which needs 32 idle cores.
+--benchmark  checks promise 5 in `benchmarks/fleet local` instead, which needs 32 idle cores.
 --control    offers the low rate throughout.
 """
 import json
@@ -13,6 +13,7 @@ import re
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 
 from lib.harness import IS_CONTROL, log_message, require_precondition, run_main
@@ -25,10 +26,11 @@ PHASES = f"warmup:15:{LOW_RATE},overload:30:{HIGH_RATE},falling:10:{LOW_RATE},re
 
 
 def run_benchmark():
-    command = "benchmarks/run starvation --client default --duration-factor 0.3".split()
-    output = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
+    with tempfile.TemporaryDirectory() as directory:
+        command = [*"benchmarks/fleet local --skip-floor --duration-factor 0.5 --output-directory".split(), directory]
+        output = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
     log_message(output)
-    verdict = re.search(r"promise 5: (PASS|FAIL): .*", output)
+    verdict = re.search(r"Promise 5: (PASS|FAIL): .*", output)
     require_precondition(verdict, "the benchmark gave no verdict on promise 5")
     return [] if verdict[1] == "PASS" else [verdict[0]]
 

@@ -60,7 +60,9 @@ public final class GuaranteeChecks {
         "no acknowledged write lost: %d keys read back%s%s"
             .formatted(
                 readBack.confirmedCount(),
-                config.readBackSeconds == null ? "" : " within --read-back-seconds, which may be a sample",
+                config.readBackSeconds == null
+                    ? ""
+                    : " within --read-back-seconds, which may be a sample",
                 config.feedConsumerCount == 0 ? "" : ", and no gap in the change feed"));
   }
 

@@ -40,9 +40,7 @@ final class PhaseMeasurements {
     for (int second = 0; second < other.windows.size(); second++) {
       getWindow(second).add(other.windows.get(second));
     }
-    other.writesByPartition.forEach(
-        (partition, stats) ->
-            getPartitionStats(partition).add(stats));
+    other.writesByPartition.forEach((partition, stats) -> getPartitionStats(partition).add(stats));
     feed.add(other.feed);
     startEpochMs = Math.min(startEpochMs, other.startEpochMs);
     seconds = Math.max(seconds, other.seconds);

@@ -154,7 +154,11 @@ final class Verifier implements AutoCloseable {
     List<CompletableFuture<SweepResult>> results =
         startChecks(
             workers,
-            worker -> new ReadBackSweep(worker.createCheckContext(), config.verifyTimeoutSeconds, Objects.requireNonNullElse(config.readBackSeconds, Double.POSITIVE_INFINITY)));
+            worker ->
+                new ReadBackSweep(
+                    worker.createCheckContext(),
+                    config.verifyTimeoutSeconds,
+                    Objects.requireNonNullElse(config.readBackSeconds, Double.POSITIVE_INFINITY)));
     for (int index = 0; index < workers.size(); index++) {
       SweepResult result = results.get(index).join();
       CheckResults checks = workers.get(index).history.results;

@@ -27,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A Weir cluster, through the Java client. The checks' reads and {@code INFO} use a second client, so
- * that they do not share connections, limits or node health with the measured load.
+ * A Weir cluster, through the Java client. The checks' reads and {@code INFO} use a second client,
+ * so that they do not share connections, limits or node health with the measured load.
  */
 public final class WeirStore implements BenchmarkTarget {
   private static final Logger LOG = LoggerFactory.getLogger(WeirStore.class);

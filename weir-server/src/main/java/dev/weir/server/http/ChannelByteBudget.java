@@ -35,7 +35,9 @@ final class ChannelByteBudget {
     return true;
   }
 
-  /** Closes the channels that were charged first, until the charge fits or {@code channel} closes. */
+  /**
+   * Closes the channels that were charged first, until the charge fits or {@code channel} closes.
+   */
   void chargeWithEviction(Channel channel, long byteCount) {
     while (!tryCharge(channel, byteCount)) {
       Channel oldest = bytesByChannel.keySet().stream().findFirst().orElse(channel);

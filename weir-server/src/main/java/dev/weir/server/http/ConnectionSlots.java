@@ -22,7 +22,10 @@ final class ConnectionSlots {
     REFUSED
   }
 
-  /** The heads and trailers that no {@link BodyBudget} counts, because they are unfinished or not authorized. */
+  /**
+   * The heads and trailers that no {@link BodyBudget} counts, because they are unfinished or not
+   * authorized.
+   */
   private final ChannelByteBudget undecodedInput;
 
   /** The line buffers of authorized persistent connections, which the codec never shrinks. */

@@ -32,7 +32,7 @@ public final class HttpServer {
         new ConnectionSlots(
             descriptors.getHttpConnectionCount(settings, MAX_CONNECTIONS),
             descriptors.getReserveCount(),
- heapBytes / 12 / HttpConnection.HEAD_COPY_COUNT);
+            heapBytes / 12 / HttpConnection.HEAD_COPY_COUNT);
     resources =
         new HttpResources(
             router,

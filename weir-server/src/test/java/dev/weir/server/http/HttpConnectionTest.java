@@ -46,7 +46,15 @@ class HttpConnectionTest {
       new BodyBudget(1 << 20, new ValueBudget(1 << 30), ValueBudget.Use.REQUEST);
   private final HttpResources resources =
       new HttpResources(
-          new Router(), null, null, null, new ConnectionSlots(512, 512, 1_650_000), budget, budget, budget, 0);
+          new Router(),
+          null,
+          null,
+          null,
+          new ConnectionSlots(512, 512, 1_650_000),
+          budget,
+          budget,
+          budget,
+          0);
 
   private EmbeddedChannel openChannel() {
     var channel = new EmbeddedChannel();
