@@ -4,7 +4,6 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
-import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,12 +100,7 @@ class ArchitectureTest {
   /** A slice includes its subpackages here, so a subpackage cannot hide a cycle. */
   @Test
   void topLevelPackagesHaveNoDependencyCycle() {
-    slices()
-        .matching("dev.weir.(*).(*)..")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(nameMatching(".*\\.HolderCheck.*"), resideInAPackage("..request.."))
-        .check(CLASSES);
+    slices().matching("dev.weir.(*).(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

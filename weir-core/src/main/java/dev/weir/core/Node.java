@@ -130,9 +130,7 @@ public final class Node {
             handoff,
             repair.getCatchUp()::isQuorumEligible,
             repair::countsWithAllReplicas,
-            repair::hasPendingBackfill,
-            repair::getCompleteTimeMs,
-            health::isUsable);
+            repair::getCompleteTimeMs);
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);

@@ -266,12 +266,7 @@ class FrameFuzzTest {
     stopped.start();
     fixture.runSeconds(10);
     var write = new KeyEntry(Key.of("key"), createWrite("writer", 1, fixture.getNowMs()));
-    cluster.callNode(
-        stopped,
-        node ->
-            node.getContext()
-                .rpc()
-                .call(coordinator.getId(), ReplicaProtocol.CHECK_RESTART, write, 1_000));
+
     var marker = new KeyEntry(write.key(), write.state().retainVersions(version -> false));
     cluster.callNode(
         stopped,

@@ -47,7 +47,7 @@ public final class Repair {
   private final CatchUp catchUp;
   private final InSyncReporter inSyncReporter;
   private final Watermarks watermarks;
-  private final DeliveryRecords deliveries;
+
   private final Exchange exchange;
   private final ManualRepair manualRepair;
   private final CatchUpMeter catchUpMeter;
@@ -66,14 +66,13 @@ public final class Repair {
             scheduler,
             isPeerUsable,
             new PartitionStates(node, topology),
-            new RepairCounters(),
-            HolderCheck::new);
+            new RepairCounters());
     sync = new PartitionPuller(context);
     catchUp = new CatchUp(context, sync);
     inSyncReporter = new InSyncReporter(context, sync, catchUp);
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
-    deliveries = new DeliveryRecords(context, handoff, catchUp, this::hasSyncedSince);
+
     manualRepair = new ManualRepair(context, sync);
     catchUpMeter = new CatchUpMeter(context, catchUp, exchange);
   }
@@ -85,8 +84,8 @@ public final class Repair {
     sync.start();
     catchUp.start();
     context.store().setCatchUpCheck(this::needsMissingWrites);
-    deliveries.start();
-    watermarks.start(deliveries::runRound);
+
+    watermarks.start();
     exchange.start();
     catchUpMeter.start();
     new OldWritePush(context, sync).start();

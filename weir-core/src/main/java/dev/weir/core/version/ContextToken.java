@@ -57,7 +57,7 @@ public final class ContextToken {
   private static ByteBuf encodeBody(VersionVector context) {
     ByteBuf output = Wire.createBuffer(64);
     output.writeByte(FORMAT_VERSION);
-    KeyStateCodec.encodeVector(context, output);
+    KeyStateCodec.encodeVector(context.removeLifetimes(), output);
     return output;
   }
 
@@ -115,7 +115,7 @@ public final class ContextToken {
     try {
       return switch (formatVersion) {
         case 1 -> Format1.decodeVector(input, timestampMs, KeyStateCodec.NO_ENTRY_LIMIT);
-        case FORMAT_VERSION -> KeyStateCodec.decodeVector(input);
+        case FORMAT_VERSION -> KeyStateCodec.decodeVector(input).removeLifetimes();
         default -> throw new IllegalArgumentException("unknown formatVersion=" + formatVersion);
       };
     } catch (IndexOutOfBoundsException e) {

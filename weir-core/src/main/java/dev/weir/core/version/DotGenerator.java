@@ -161,8 +161,7 @@ public final class DotGenerator {
 
   /**
    * Returns the dot of the tombstone that stands in for {@code version} after a merge has absorbed
-   * it. It differs from {@link #deriveDot}, which {@link LateMarkers} takes as proof that {@code
-   * version} never got {@code OK}.
+   * it. It differs from {@link #deriveDot}, which release 0.4.1 stored for another purpose.
    */
   public static Dot deriveAbsorbedWriteDot(Version version) {
     return deriveDot(version.withDot(deriveDot(version)));

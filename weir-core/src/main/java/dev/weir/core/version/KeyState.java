@@ -63,8 +63,9 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   /**
-   * Returns the join of both states. It is commutative, associative and idempotent. Where both hold
-   * an equal version, the result has this state's object.
+   * Returns the join of both states. It is commutative, associative and idempotent, and reads no
+   * clock: see {@link StateJoin}. Where both hold an equal version, the result has this state's
+   * object.
    *
    * <p>The exception is a writer floor of release 0.2.0. A write that meets a higher marker before
    * the floor that drops that marker leaves no trace. It is then absent but not replaced, so the
@@ -80,10 +81,21 @@ public record KeyState(VersionVector vector, List<Version> versions) {
       return other;
     }
     if (vector.floors.isEmpty() && other.vector.floors.isEmpty()) {
-      return isSameSingleWrite(other) ? this : mergeAboveFloors(other);
+      return isSameSingleWrite(other) ? this : new StateJoin(this, other).joinStates();
     }
     PrunedVersionBounds floors = vector.floors.merge(other.vector.floors);
-    return applyFloors(floors).mergeAboveFloors(other.applyFloors(floors));
+    return new StateJoin(applyFloors(floors), other.applyFloors(floors)).joinStates();
+  }
+
+  /**
+   * Detects the usual client write: this is one write without a context, and merging it into {@code
+   * current} gives this state.
+   */
+  public boolean isSingleWriteReplacing(KeyState current) {
+    return versions.size() == 1
+        && vector.floors.isEmpty()
+        && vector.countEntries() == 1
+        && (current.isEmpty() || current.vector.isReplacedBy(vector));
   }
 
   /** Detects the usual case of a read: two replicas' copies differ at most in their payloads. */
@@ -124,51 +136,6 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return result.equals(this) ? this : result;
   }
 
-  /** Both states have the same floors, and nothing below them. */
-  private KeyState mergeAboveFloors(KeyState other) {
-    VersionVector mergedVector = vector.merge(other.vector);
-    List<Version> merged = new ArrayList<>(versions.size() + other.versions.size());
-    boolean changesCopy = false;
-    for (Version version : versions) {
-      Version otherCopy = other.findVersion(version.dot());
-      if (otherCopy == null) {
-        if (!other.vector.covers(version)) {
-          merged.add(version);
-        }
-        continue;
-      }
-      Version copy = mergeCopies(version, other, otherCopy);
-      Dot coveringDot =
-          copy.equals(otherCopy) && copy.equals(version)
-              ? null
-              : mergedVector.findCoveringDot(copy);
-      if (coveringDot == null || coveringDot.equals(copy.dot())) {
-        merged.add(copy);
-        changesCopy |=
-            copy.kind() != version.kind() || copy.forwardedArrival() != version.forwardedArrival();
-      }
-    }
-    for (Version version : other.versions) {
-      if (findVersion(version.dot()) == null && !vector.covers(version)) {
-        merged.add(version);
-      }
-    }
-    if (merged.size() > 1) {
-      merged.sort((left, right) -> left.dot().compareTo(right.dot()));
-    }
-    return !changesCopy && merged.equals(versions) && mergedVector.equals(vector)
-        ? this
-        : new KeyState(mergedVector, merged);
-  }
-
-  /** A write that is repeated after its bound is a new write, not a retry. */
-  private Version mergeCopies(Version copy, KeyState other, Version otherCopy) {
-    if (!vector.covers(otherCopy)) {
-      return otherCopy;
-    }
-    return other.vector.covers(copy) ? copy.merge(otherCopy) : copy;
-  }
-
   /** Returns whether merging {@code other} would change this state's versions. */
   public boolean lacksWritesOf(KeyState other) {
     return !merge(other).versions.equals(versions);
@@ -203,16 +170,6 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return vector.hasSharedActorId()
         ? new KeyState(vector, CrossOriginRule.selectVisibleVersions(this, current.versions))
         : current;
-  }
-
-  /**
-   * Returns the highest bound of the markers that replace some attempt of the write with {@code
-   * dot}, or {@link Bounds#NONE}.
-   */
-  public long getReplacingBoundMs(Dot dot) {
-    return vector.findCoverage(dot.actor()) instanceof WriterCoverage writer
-        ? writer.getCoveringBoundMs(dot, /* includesOwnMarker= */ !hasVersion(dot))
-        : Bounds.NONE;
   }
 
   public boolean hasExpiringVersion() {

@@ -535,12 +535,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     if ((flags & REMOVAL_FLAG) == 0) {
       return entry;
     }
-    entry = entry.withRemoval(readOptionalTime(input), decodeLifetime(input));
-    requireValid(
-        entry.isPartlyRemoved()
-            || (entry.removedUntilMs() == coverBoundMs && entry.lifetime() == null),
-        "removal");
-    return entry;
+    return entry.withRemoval(readOptionalTime(input), decodeLifetime(input));
   }
 
   private static long readLocalBound(Actor actor, int flags, long boundMs, ByteBuf input) {

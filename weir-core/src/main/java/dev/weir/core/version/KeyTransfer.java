@@ -57,7 +57,7 @@ public final class KeyTransfer {
         StateParts.isolateVersions(
             part, part.versions().stream().filter(version -> version.value() != null).toList());
     KeyState previous = known;
-    known = mergeDelta(previous, delta);
+    known = previous.merge(delta.toMetadata());
     // The source no longer holds a target that is still missing.
     boolean isTargetMissing = !findMissingValue(target).isEmpty();
     if (goal.isEmpty() || isTargetMissing || findMissingValue(source).isEmpty()) {
@@ -65,18 +65,13 @@ public final class KeyTransfer {
     }
     if (findMissingValue(goal).isEmpty()) {
       delta = delta.merge(StateParts.omitValues(goal));
-      known = mergeDelta(previous, delta);
+      known = previous.merge(delta.toMetadata());
       // Its floors can drop the marker that had replaced a value for the receiver.
       isComplete = findMissingValue(goal).isEmpty();
     } else if (isTargetMissing && findMissingValue(goal).equals(target)) {
       throw new OperationException("the source did not send a value that it lists");
     }
     return delta;
-  }
-
-  /** The receiver's store moves the same retries. */
-  private static KeyState mergeDelta(KeyState state, KeyState delta) {
-    return state.merge(LateMarkers.addMovedRetries(state, delta.toMetadata()));
   }
 
   /** Returns a state with the first missing version of {@code state}, or the empty state. */

@@ -189,9 +189,9 @@ public final class ReadContext {
     return new VersionVector(coverages, vector.floors);
   }
 
-  /** The marker of its original also replaces a copy: see {@link ReplacedOriginals}. */
+  /** The marker of its original also replaces a copy: see {@link PreservedCopies}. */
   private static Stream<Dot> streamCoveringDots(KeyState state, Version version) {
-    Dot original = LateMarkers.findOriginalDot(version.dot());
+    Dot original = PreservedCopies.findOriginalDot(version.dot());
     return original == null || state.hasVersion(original)
         ? Stream.of(version.dot())
         : Stream.of(version.dot(), original);

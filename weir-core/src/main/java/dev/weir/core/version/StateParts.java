@@ -71,9 +71,7 @@ public final class StateParts {
                 coverage == null ? List.of() : List.of(coverage), known.vector().floors),
             copy == null ? List.of() : List.of(copy));
     KeyState isolated = isolateVersion(state.vector(), version);
-    return relevant.merge(isolated) != relevant
-        || (LateMarkers.extendsPreservedCopy(known, version)
-            && known.lacksWritesOf(LateMarkers.addMovedRetries(known, isolated)));
+    return relevant.merge(isolated) != relevant;
   }
 
   /** Returns {@code state} without the versions that have bytes, and without their own entries. */

@@ -1,6 +1,5 @@
 package dev.weir.core.version;
 
-import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -51,22 +50,6 @@ public record Version(
    * delay that distorts a clock sample on a usable link.
    */
   public static final long MAX_CLOCK_SKEW_MS = 2_000;
-
-  /** Release 0.3.0 added this to a TTL, which is in whole seconds, in place of a timeline tag. */
-  private static final long LAG_MARK_MS = 1;
-
-  /**
-   * The longest TTL wins, so no acknowledged TTL is cut short. Otherwise a retry changes nothing.
-   */
-  private static final Comparator<Version> COPY_ORDER =
-      Comparator.comparingLong(
-              (Version version) -> version.getTtlMs() - (version.hasLagMark() ? LAG_MARK_MS : 0))
-          .reversed()
-          .thenComparingLong(version -> version.isImported() ? version.writtenAtMs : 0)
-          .thenComparingLong(Version::timestampMs)
-          .thenComparingLong(Version::writtenAtMs)
-          .thenComparing(version -> !version.hasLagMark())
-          .thenComparing(version -> version.kind() == Kind.EXPIRED);
 
   /** The ordinal is part of the storage and peer formats. */
   public enum Kind {
@@ -305,21 +288,12 @@ public record Version(
     return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : expiresAtMs - writtenAtMs;
   }
 
-  /** The timestamp is then that of a restore, which says nothing about the order of attempts. */
-  private boolean isImported() {
-    return dot.actor().origin().isForeign() || dot.actor().origin().branch() < 0;
-  }
-
   /**
    * Returns false if the TTL began at {@code timestampMs}: a coordinator tags each value with a
    * TTL, and every import clears the tag. A client's write under peer protocol 5 has none either.
    */
   boolean mayHaveImportStamp() {
     return timelineTag == 0;
-  }
-
-  private boolean hasLagMark() {
-    return getTtlMs() % 1_000 == LAG_MARK_MS;
   }
 
   /** Returns the expiry time on the stamp clock, or {@link #NEVER_EXPIRES}. */
@@ -338,24 +312,22 @@ public record Version(
   }
 
   /**
-   * Merges two copies of one dot, which differ when a retry was stamped again. On a tie this copy
-   * is kept, with its payload, unless only the other still has one. What replaces either copy
-   * replaces the result.
+   * Joins two copies of one dot. The result has the payload of the higher lifetime, with which its
+   * store has filed the bytes. On a tie that is this copy's, unless only the other still has one.
    */
   Version merge(Version other) {
-    Version first = COPY_ORDER.compare(this, other) <= 0 ? this : other;
-    if (timestampMs == other.timestampMs
-        && writtenAtMs == other.writtenAtMs
-        && expiresAtMs == other.expiresAtMs
-        && forwardedArrival != other.forwardedArrival) {
-      first =
-          first.withArrivals(
-              first.arrival, Arrival.selectByRank(forwardedArrival, other.forwardedArrival));
+    int order = equals(other) ? 0 : getLifetime().compareTo(other.getLifetime());
+    boolean keepsPayload = kind != Kind.EXPIRED || other.kind == Kind.EXPIRED;
+    Version joined = order > 0 || (order == 0 && keepsPayload) ? this : other;
+    if (order == 0 && forwardedArrival != other.forwardedArrival) {
+      joined =
+          joined.withArrivals(
+              joined.arrival, Arrival.selectByRank(forwardedArrival, other.forwardedArrival));
     }
-    long leastHorizonMs = Math.min(horizonMs, other.horizonMs);
-    return first.horizonMs == leastHorizonMs
-        ? first
-        : first.withStamp(first.timestampMs, leastHorizonMs);
+    long maxHorizonMs = Math.max(horizonMs, other.horizonMs);
+    return joined.horizonMs == maxHorizonMs
+        ? joined
+        : joined.withStamp(joined.timestampMs, maxHorizonMs);
   }
 
   @Override

@@ -134,12 +134,6 @@ public final class VersionVector {
         : null;
   }
 
-  /** Returns whether {@code writer} has a marker that was stamped after {@code timeMs}. */
-  public boolean hasMarkerAfter(Actor writer, long timeMs) {
-    return findCoverage(writer) instanceof WriterCoverage coverage
-        && coverage.getLatestTimeMs() > timeMs;
-  }
-
   public int getActorCount() {
     return coverages.size();
   }
@@ -273,6 +267,24 @@ public final class VersionVector {
       }
     }
     return new VersionVector(adopted, floors);
+  }
+
+  /** A context is not always signed, so it must not supply the times of a later attempt. */
+  VersionVector removeLifetimes() {
+    List<Coverage> stripped = null;
+    for (int i = 0; i < coverages.size(); i++) {
+      if (coverages.get(i) instanceof WriterCoverage writer
+          && writer.markers.stream().anyMatch(it -> it.lifetime() != null)) {
+        stripped = stripped == null ? new ArrayList<>(coverages) : stripped;
+        stripped.set(
+            i,
+            WriterCoverage.of(
+                writer.markers.stream()
+                    .map(it -> it.withRemoval(it.removedUntilMs(), /* newLifetime= */ null))
+                    .toList()));
+      }
+    }
+    return stripped == null ? this : new VersionVector(stripped, floors);
   }
 
   /** Drops the markers that a later one outlasts. */

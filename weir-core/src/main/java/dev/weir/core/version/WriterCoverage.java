@@ -102,7 +102,7 @@ public final class WriterCoverage implements Coverage {
       return true;
     }
     return index >= 0
-        ? markers.get(index).coverBoundMs() >= version.horizonMs()
+        ? markers.get(index).removedUntilMs() >= version.horizonMs()
         : findCoveringDot(version.dot(), version.horizonMs()) != null;
   }
 
@@ -111,24 +111,25 @@ public final class WriterCoverage implements Coverage {
     for (int i = markers.size() - 1; i >= 0; i--) {
       Dot dot = markers.get(i).dot();
       int order = dot.comparePosition(covered);
-      if (markers.get(i).coverBoundMs() >= horizonMs
-          && (order > 0 || (order == 0 && dot.digest() == covered.digest()))) {
+      if (order > 0
+          ? markers.get(i).coverBoundMs() >= horizonMs
+          : dot.equals(covered) && markers.get(i).removedUntilMs() >= horizonMs) {
         return dot;
       }
     }
     return null;
   }
 
-  /** Returns the highest horizon with which a version of {@code covered} is covered. */
-  long getCoveringBoundMs(Dot covered, boolean includesOwnMarker) {
-    long boundMs = Bounds.NONE;
-    for (int i = 0; i < markers.size(); i++) {
-      Dot dot = markers.get(i).dot();
-      if (dot.comparePosition(covered) > 0 || (includesOwnMarker && dot.equals(covered))) {
-        boundMs = Math.max(boundMs, markers.get(i).coverBoundMs());
-      }
-    }
-    return boundMs;
+  /** Returns the highest bound of the positions above that of the entry at {@code index}. */
+  long getHigherBoundMs(int index) {
+    return laterBoundsMs[index];
+  }
+
+  /** {@code entry} has the dot and the bounds of the one at {@code index}. */
+  WriterCoverage withEntry(int index, WriterEntry entry) {
+    List<WriterEntry> entries = new ArrayList<>(markers);
+    entries.set(index, entry);
+    return new WriterCoverage(entries);
   }
 
   /** Returns whether both have one marker, and that of {@code other} is later and lasts as long. */
@@ -142,12 +143,20 @@ public final class WriterCoverage implements Coverage {
 
   @Override
   public Coverage merge(Coverage other) {
-    return of(
-        SortedLists.mergeLists(
-            markers,
-            ((WriterCoverage) other).markers,
-            (left, right) -> left.dot().compareWithinActor(right.dot()),
-            WriterEntry::merge));
+    WriterCoverage joined =
+        of(
+            SortedLists.mergeLists(
+                markers,
+                ((WriterCoverage) other).markers,
+                (left, right) -> left.dot().compareWithinActor(right.dot()),
+                WriterEntry::merge));
+    for (int i = 0; i < joined.markers.size(); i++) {
+      WriterEntry entry = joined.markers.get(i);
+      if (entry.removedUntilMs() < joined.laterBoundsMs[i]) {
+        joined = joined.withEntry(i, entry.withRemoval(joined.laterBoundsMs[i], entry.lifetime()));
+      }
+    }
+    return joined;
   }
 
   /**

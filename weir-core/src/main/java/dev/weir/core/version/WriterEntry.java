@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,17 +78,25 @@ public record WriterEntry(
     return removedUntilMs < coverBoundMs;
   }
 
+  /** Drops a lifetime that ends by the removal time, since every later attempt has a higher one. */
   WriterEntry withRemoval(long newRemovedUntilMs, @Nullable Lifetime newLifetime) {
-    return new WriterEntry(
-        dot,
-        timestampMs,
-        boundMs,
-        localBoundMs,
-        expiresAtMs,
-        coverBoundMs,
-        copiedAtMs,
-        newRemovedUntilMs,
-        newLifetime);
+    long untilMs = Math.min(newRemovedUntilMs, coverBoundMs);
+    Lifetime retained =
+        newLifetime != null && untilMs < Math.min(coverBoundMs, newLifetime.getExpiryStampMs())
+            ? newLifetime
+            : null;
+    return untilMs == removedUntilMs && Objects.equals(retained, lifetime)
+        ? this
+        : new WriterEntry(
+            dot,
+            timestampMs,
+            boundMs,
+            localBoundMs,
+            expiresAtMs,
+            coverBoundMs,
+            copiedAtMs,
+            untilMs,
+            retained);
   }
 
   public WriterEntry withExpiryTime(long newExpiresAtMs) {
@@ -161,13 +170,22 @@ public record WriterEntry(
         : coverBoundMs > other.coverBoundMs;
   }
 
-  /** Merges the markers of a write and its retry. */
+  /** Joins the entries of two attempts of one write, as if both were superseded. */
   WriterEntry merge(WriterEntry other) {
+    boolean keepsLifetime =
+        other.lifetime == null || (lifetime != null && lifetime.compareTo(other.lifetime) >= 0);
+    return mergeBounds(other)
+        .withRemoval(
+            Math.max(removedUntilMs, other.removedUntilMs),
+            keepsLifetime ? lifetime : other.lifetime);
+  }
+
+  private WriterEntry mergeBounds(WriterEntry other) {
     if (boundMs != other.boundMs || coverBoundMs != other.coverBoundMs) {
       return other.outlasts(this) ? other : this;
     }
     if (timestampMs != other.timestampMs) {
-      return other.timestampMs < timestampMs ? other : this;
+      return other.timestampMs > timestampMs ? other : this;
     }
     return localBoundMs == other.localBoundMs
             && expiresAtMs == other.expiresAtMs
@@ -177,7 +195,7 @@ public record WriterEntry(
             dot,
             timestampMs,
             boundMs,
-            Math.min(localBoundMs, other.localBoundMs),
+            Math.max(localBoundMs, other.localBoundMs),
             Math.max(expiresAtMs, other.expiresAtMs),
             coverBoundMs,
             Math.min(copiedAtMs, other.copiedAtMs));

@@ -50,7 +50,7 @@ class WriteRuleTest {
   }
 
   @Test
-  void refusalOfARetryDoesNotCoverTheAttemptThatIsHeld() {
+  void retryWithinAnEndedPeriodIsDurableIfALaterAttemptIsCurrent() {
     KeyState delete = createDelete(1, 9, TIMESTAMP_MS);
     long laterMs = delete.getCollectionTimeMs() + 1;
     Dot dot = createDelete(1, 1, laterMs).versions().get(0).dot();
@@ -58,8 +58,8 @@ class WriteRuleTest {
     KeyState current = delete.merge(KeyState.ofWrite(held, VersionVector.EMPTY));
     KeyState retry = KeyState.ofWrite(held.withStamp(laterMs, laterMs - 1), VersionVector.EMPTY);
 
-    assertThat(WriteRule.decideWrite(current, retry, Origin.CLIENT, 0).result())
-        .isEqualTo(ApplyResult.ofSuperseded(0, 9, SupersededTerm.ENDING));
+    assertThat(decideWrite(current, retry).result()).isEqualTo(ApplyResult.DURABLE);
+    assertThat(decideWrite(current, retry).state()).isEqualTo(current);
   }
 
   @Test
@@ -262,34 +262,96 @@ class WriteRuleTest {
   }
 
   @Test
-  void sequenceRestartsOnlyWhenTheWatermarkHasPassedTheBound() {
-    KeyState current = createDelete(1, 9, TIMESTAMP_MS);
-    long laterMs = current.getCollectionTimeMs() + 1;
-    KeyState restart = createDelete(1, 1, laterMs);
+  void sequenceRestartsAfterTheBoundWhateverTheWatermark() {
+    KeyState state = createDelete(1, 9, TIMESTAMP_MS);
+    long boundMs = state.getCollectionTimeMs();
+    for (long sequence : List.of(5L, 1L)) {
+      KeyState restart = createDelete(1, sequence, boundMs + 1);
 
-    assertThat(
-            WriteRule.decideWrite(current, restart, Origin.CLIENT, laterMs - 1).result().status())
-        .isEqualTo(ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK);
-    assertThat(WriteRule.decideWrite(current, restart, Origin.CLIENT, laterMs).result())
-        .isEqualTo(ApplyResult.DURABLE);
-    assertThat(
-            WriteRule.decideWrite(
-                    current.merge(restart), createDelete(1, 2, laterMs), Origin.CLIENT, 0)
-                .result())
-        .isEqualTo(ApplyResult.ofRestart(laterMs - 1));
+      assertThat(decideWrite(state, createDelete(1, sequence, boundMs)).result().status())
+          .isEqualTo(ApplyResult.Status.SUPERSEDED);
+      assertThat(decideWrite(state, restart).result()).isEqualTo(ApplyResult.DURABLE);
+
+      state = decideWrite(state, restart).state();
+      boundMs = restart.getCollectionTimeMs();
+    }
   }
 
   @Test
-  void secondRestartWaitsForTheWatermarkToo() {
-    KeyState high = createDelete(1, 9, TIMESTAMP_MS);
-    KeyState restart = createDelete(1, 5, high.getCollectionTimeMs() + 1);
-    KeyState secondRestart = createDelete(1, 1, restart.getCollectionTimeMs() + 1);
+  void retryAfterThePeriodOfItsSuccessorIsSupersededOnlyIfThatSuccessorObservedIt() {
+    KeyState lower = createExpiringWrite(4, TIMESTAMP_MS, /* ttlMs= */ 86_400_000);
+    KeyState higher = createExpiringWrite(5, TIMESTAMP_MS + 1, /* ttlMs= */ 1_000);
+    KeyState retry = createExpiringWrite(4, higher.getCollectionTimeMs() + 1, 86_400_000);
 
-    assertThat(
-            WriteRule.decideWrite(high.merge(restart), secondRestart, Origin.CLIENT, 0)
-                .result()
-                .status())
-        .isEqualTo(ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK);
+    WriteRule.Decision decision = decideWrite(lower, higher);
+
+    assertThat(decideWrite(decision.state(), retry).result().status())
+        .isEqualTo(ApplyResult.Status.SUPERSEDED);
+    assertThat(WriteRule.mergeUnchecked(lower, decision.loggedDelta())).isEqualTo(decision.state());
+    assertThat(decideWrite(WriteRule.mergeUnchecked(lower, higher), retry).result())
+        .isEqualTo(ApplyResult.DURABLE);
+  }
+
+  @Test
+  void delayedRequestRemovesALaterWriteOnlyForItsOwnPeriod() {
+    KeyState delayed = createExpiringWrite(5, TIMESTAMP_MS, /* ttlMs= */ 1_000);
+    long boundMs = delayed.getCollectionTimeMs();
+    KeyState restart = createExpiringWrite(4, boundMs + 1, /* ttlMs= */ 86_400_000);
+    KeyState early = createExpiringWrite(4, boundMs, /* ttlMs= */ 86_400_000);
+    Dot dot = restart.versions().get(0).dot();
+
+    assertThat(decideWrite(restart, delayed).state().hasVersion(dot)).isTrue();
+    assertThat(decideWrite(early, delayed).state().hasVersion(dot)).isFalse();
+    assertThat(decideWrite(decideWrite(early, delayed).state(), restart).state().hasVersion(dot))
+        .isTrue();
+  }
+
+  /** The bounds are rounded, and that of the first attempt is the higher one. */
+  @Test
+  void everyAttemptGetsItsWholeTtl() {
+    long ttlMs = 4_000_000;
+    KeyState first = createExpiringWrite(1, TIMESTAMP_MS, ttlMs);
+    KeyState retry = createExpiringWrite(1, TIMESTAMP_MS + ttlMs / 2, ttlMs / 2 + 1_000);
+    assertThat(retry.getCollectionTimeMs()).isLessThan(first.getCollectionTimeMs());
+
+    for (KeyState state :
+        List.of(decideWrite(first, retry).state(), decideWrite(retry, first).state())) {
+      assertThat(state.versions())
+          .extracting(Version::expiresAtMs)
+          .containsExactly(TIMESTAMP_MS + ttlMs + 1_000);
+    }
+  }
+
+  @Test
+  void retryWithAShorterTtlLeavesAVersionByWhichRepairFindsIt() {
+    KeyState first = createExpiringWrite(1, TIMESTAMP_MS, /* ttlMs= */ 86_400_000);
+    KeyState retry = createExpiringWrite(1, 50_000, /* ttlMs= */ 1_000);
+
+    KeyState state = decideWrite(first, retry).state();
+
+    assertThat(state.findVersion(first.versions().get(0).dot()).horizonMs()).isEqualTo(50_000);
+    assertThat(state.versions()).anyMatch(it -> it.timestampMs() == 50_000);
+    assertThat(WriteRule.mergeUnchecked(retry, first)).isEqualTo(state);
+  }
+
+  @Test
+  void usualWriteIsStoredAndLoggedAsItArrived() {
+    KeyState write = createWrite(1, 6);
+
+    for (KeyState current : List.of(KeyState.EMPTY, createWrite(1, 5))) {
+      assertThat(decideWrite(current, write).state()).isSameAs(write);
+      assertThat(decideWrite(current, write).loggedDelta()).isSameAs(write);
+    }
+  }
+
+  private static WriteRule.Decision decideWrite(KeyState current, KeyState write) {
+    return WriteRule.decideWrite(current, write, Origin.CLIENT, 0);
+  }
+
+  private static KeyState createExpiringWrite(long sequence, long timeMs, long ttlMs) {
+    Dot dot = createWrite(1, sequence).versions().get(0).dot();
+    return KeyState.ofWrite(
+        Version.ofValue(dot, timeMs, timeMs + ttlMs, new byte[1]), VersionVector.EMPTY);
   }
 
   private static WriteRule.Decision decideWithTinyLimits(KeyState current, KeyState write) {

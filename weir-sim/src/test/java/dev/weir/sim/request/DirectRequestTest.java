@@ -22,7 +22,6 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -34,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectRequestTest {
   private static final String KEY = "vehicle";
-  private static final int CHECK_RESTART_MESSAGE_ID = 12;
+
   private static final int DESCRIBE_MESSAGE_ID = 50;
 
   private final SimulatedCluster cluster = SimulatedCluster.builder().build();
@@ -255,16 +254,8 @@ class DirectRequestTest {
   }
 
   @Test
-  void transferTargetStoresAForwardedWriteWithoutARestartCheck() {
-    var messageIds = new HashSet<Integer>();
-    cluster
-        .getNetwork()
-        .setFrameFilter(
-            (sender, receiver, id) -> {
-              messageIds.add(id);
-              // A target that has finished a sync checks no write.
-              return id != DESCRIBE_MESSAGE_ID;
-            });
+  void transferTargetStoresAForwardedWriteBeforeItsFirstSync() {
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != DESCRIBE_MESSAGE_ID);
     SimulatedHost target = cluster.addHost();
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(first.getNode().getContext().stamps().getWriteTime().horizonMs()).isPositive();
@@ -285,7 +276,6 @@ class DirectRequestTest {
     cluster.runFor(Duration.ofMillis(50));
 
     assertThat(cluster.getDurableValues(target, key)).containsExactly("v");
-    assertThat(messageIds).doesNotContain(CHECK_RESTART_MESSAGE_ID);
   }
 
   private void runLoad(int durationMs) {

@@ -128,6 +128,14 @@ public final class SegmentTable {
     usage.expiry = usage.expiry.merge(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
   }
 
+  /** Keeps a segment until {@code version}, whose value it holds, expires. It may be removed. */
+  public void extendExpiry(int segmentId, Version version) {
+    Usage usage = usages.get(segmentId);
+    if (usage != null) {
+      usage.expiry = usage.expiry.merge(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
+    }
+  }
+
   /** Starts the ages of the values that have been added since the previous call. */
   public void markStoredBefore(ExpiryTime time) {
     for (Usage usage : usages.values()) {

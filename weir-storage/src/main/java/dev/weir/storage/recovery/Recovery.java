@@ -4,6 +4,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.migration.Format1Replay;
 import dev.weir.core.migration.Format1Settings;
+import dev.weir.core.migration.Format4Replay;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.KeyEntry;
@@ -359,7 +360,11 @@ public final class Recovery {
           RecordFormat.SYNC,
           RecordFormat.REFUSAL -> {}
       case RecordFormat.STAGED_VALUE -> stageValue(frame, address);
-      case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
+      case RecordFormat.DELTA,
+          RecordFormat.FIRST_DELTA,
+          RecordFormat.UNDECIDED_WRITE,
+          RecordFormat.FORMAT_4_DELTA,
+          RecordFormat.FORMAT_4_FIRST_DELTA -> {
         byte[] body = frame.copyBody();
         KeyState delta = Rows.decodeState(body);
         if (!damagedRanges.isEmpty()) {
@@ -379,7 +384,9 @@ public final class Recovery {
         PartitionKey key = frame.owner();
         // An earlier process may have been unable to read a run that this replay has added.
         boolean isNewKey =
-            frame.type() == RecordFormat.FIRST_DELTA && !index.cache.mayBeImported(key);
+            (frame.type() == RecordFormat.FIRST_DELTA
+                    || frame.type() == RecordFormat.FORMAT_4_FIRST_DELTA)
+                && !index.cache.mayBeImported(key);
         KeyState current;
         try {
           current = isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key);
@@ -388,7 +395,9 @@ public final class Recovery {
           return;
         }
         replayDelta(
-            new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address), current);
+            frame.type(),
+            new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
+            current);
         if (nextSequence >= firstUnlistedSequence) {
           index.changeLog.addChange(key.partitionIndex(), key.key(), delta);
         }
@@ -500,24 +509,36 @@ public final class Recovery {
     }
   }
 
-  private void replayDelta(LoggedDelta logged, KeyState current) {
-    KeyState delta = logged.delta();
+  @SuppressWarnings("ReferenceEquality") // A join returns its receiver when nothing changes.
+  private void replayDelta(byte type, LoggedDelta logged, KeyState current) {
     if (refusals.isRefused(logged.address())) {
       return;
     }
-    if (delta.versions().size() == 1) {
+    KeyState next =
+        switch (type) {
+          case RecordFormat.UNDECIDED_WRITE -> replayUndecidedWrite(logged, current);
+          case RecordFormat.FORMAT_4_DELTA, RecordFormat.FORMAT_4_FIRST_DELTA ->
+              Format4Replay.replayDelta(current, logged.delta(), refusals.hasLostCommit());
+          default -> WriteRule.mergeUnchecked(current, logged.delta());
+        };
+    if (next != current) {
+      index.replaceState(logged.key(), current, next);
+    }
+  }
+
+  /** Without a logged refusal the write was admitted, unless a lost commit held that refusal. */
+  private KeyState replayUndecidedWrite(LoggedDelta logged, KeyState current) {
+    // A damaged value has taken its version from the delta.
+    if (logged.delta().versions().size() == 1) {
       WriteRule.Decision decision =
-          index.errors.decideWrite(logged.key(), current, delta, Origin.CLIENT, 0);
-      if (decision.loggedDelta() != null) {
-        index.replaceState(logged.key(), current, decision.state());
-        return;
-      }
-      // The lost commit may have held its refusal. If it was a repair, the catch-up repeats it.
-      if (refusals.hasLostCommit() && decision.result().status() == ApplyResult.Status.SUPERSEDED) {
-        return;
+          index.errors.decideWrite(logged.key(), current, logged.delta(), Origin.CLIENT, 0);
+      ApplyResult.Status status = decision.result().status();
+      if (decision.loggedDelta() != null
+          || (refusals.hasLostCommit() && status == ApplyResult.Status.SUPERSEDED)) {
+        return decision.state();
       }
     }
-    index.mergeDelta(logged.key(), current, delta);
+    return WriteRule.mergeUnchecked(current, logged.delta());
   }
 
   /** Bounds the memory of values that wait for their value segment. */

@@ -208,7 +208,11 @@ final class SkippedWriteReader implements AutoCloseable {
       Frame frame = RecordFormat.decodeFrame(payload);
       long endAddress = Addresses.of(segmentId, logReader.getOffset());
       switch (frame.type()) {
-        case RecordFormat.DELTA, RecordFormat.FIRST_DELTA ->
+        case RecordFormat.DELTA,
+            RecordFormat.FIRST_DELTA,
+            RecordFormat.UNDECIDED_WRITE,
+            RecordFormat.FORMAT_4_DELTA,
+            RecordFormat.FORMAT_4_FIRST_DELTA ->
             readDelta(frame, logReader.getFrameAddress(), endAddress);
         case RecordFormat.IMPORTED_RUN -> {
           if (overlapsSkippedBlock(logReader.getFrameAddress(), endAddress)) {

@@ -6,7 +6,6 @@ import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.MetadataLimit;
-import dev.weir.core.store.WriteRule;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -20,6 +19,7 @@ import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.StateCache;
 import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.ValueLog;
 import dev.weir.storage.run.RunLocations;
 import dev.weir.storage.run.RunWriter;
@@ -451,8 +451,13 @@ public final class KeyIndex {
     }
     for (int i = 0; i < stored.versions().size(); i++) {
       Version version = stored.versions().get(i);
-      if (version.location() != 0 && findVersionAt(oldState, version.location()) == null) {
+      Version previous =
+          version.location() == 0 ? version : findVersionAt(oldState, version.location());
+      if (previous == null) {
         resources.segments.addValue(version, RecordFormat.getValueFrameBytes(key, version));
+      } else if (!previous.equals(version)) {
+        // The value may have inherited the lifetime of a superseded attempt.
+        resources.segments.extendExpiry(getSegmentId(version), version);
       }
     }
     for (int i = 0; i < oldState.versions().size(); i++) {
@@ -492,16 +497,6 @@ public final class KeyIndex {
     cache.putState(partitionIndex, key, stored, flags);
   }
 
-  /** Merges a logged delta into {@code current}. */
-  @SuppressWarnings("ReferenceEquality")
-  public // merge returns its receiver when nothing changes.
-  void mergeDelta(PartitionKey key, KeyState current, KeyState locatedDelta) {
-    KeyState merged = WriteRule.mergeUnchecked(current, locatedDelta);
-    if (merged != current) {
-      replaceState(key, current, merged);
-    }
-  }
-
   /** Forgets versions, of which a peer may still hold a predecessor. */
   public void dropVersions(PartitionKey key, KeyState current, KeyState remaining) {
     replaceState(key, current, remaining);
@@ -512,6 +507,17 @@ public final class KeyIndex {
     if (!pruned.equals(current)) {
       replaceState(key, current, pruned);
     }
+  }
+
+  private int getSegmentId(Version version) {
+    long location = version.location();
+    return RunLocations.isInRun(version)
+        ? Objects.requireNonNull(resources.runs.findRun(RunLocations.getRunId(location)))
+            .getLayout()
+            .valueShares()
+            .get(RunLocations.getShareIndex(location))
+            .segmentId()
+        : Addresses.getSegmentId(location);
   }
 
   private static boolean isStaged(Version version) {

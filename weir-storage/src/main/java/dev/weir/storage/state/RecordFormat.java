@@ -27,12 +27,14 @@ import java.util.Objects;
  * DELTA          body = a key state whose locations are the value frames just before it,
  *                or in value segments
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
+ * UNDECIDED_WRITE  as DELTA, for a client write that a replay must still admit or refuse
+ * FORMAT_4_DELTA, FORMAT_4_FIRST_DELTA  any of those three, of a release up to 0.4.1
  * WATERMARK      no key; body = watermarkMs:i64
  * FORMAT_1_COLLECTION  body = the watermarkMs:i64 at which the key was collected, then
  *                      optionally its state in the database; no longer written
  * FORMAT_1_DISCARD     body = the timeMs:i64 before which writes were discarded; no longer written
  * SYNC           no key, no body
- * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
+ * REFUSAL        no key; body = the address:i64 of an UNDECIDED_WRITE that was refused
  * VALUE_SEGMENT  no key; body = the segmentId:i32 and durable fileBytes:i64 of a value segment
  *                that later deltas refer to
  * IMPORTED_RUN   no key; body = an {@link ImportRecord}
@@ -41,16 +43,19 @@ import java.util.Objects;
 public final class RecordFormat {
   public static final byte VALUE = 1;
   public static final byte STAGED_VALUE = 2;
-  public static final byte DELTA = 3;
+  public static final byte FORMAT_4_DELTA = 3;
   public static final byte WATERMARK = 4;
   public static final byte SYNC = 5;
   public static final byte REFUSAL = 6;
-  public static final byte FIRST_DELTA = 7;
+  public static final byte FORMAT_4_FIRST_DELTA = 7;
   public static final byte FORMAT_1_COLLECTION = 8;
   public static final byte FORMAT_1_DISCARD = 9;
   public static final byte VALUE_SEGMENT = 11;
   public static final byte HISTORY_VALUE = 12;
   public static final byte IMPORTED_RUN = 13;
+  public static final byte DELTA = 14;
+  public static final byte FIRST_DELTA = 15;
+  public static final byte UNDECIDED_WRITE = 16;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -94,7 +99,7 @@ public final class RecordFormat {
     }
     byte type = prefix.get();
     int keyBytes = prefix.getChar(prefix.position() + Character.BYTES);
-    return type >= VALUE && type <= IMPORTED_RUN && keyBytes <= Limits.MAX_KEY_BYTES;
+    return type >= VALUE && type <= UNDECIDED_WRITE && keyBytes <= Limits.MAX_KEY_BYTES;
   }
 
   public static Frame decodeFrame(ByteBuffer payload) {
@@ -128,9 +133,9 @@ public final class RecordFormat {
    * that is not loaded must be durable at its location.
    */
   public KeyState appendDelta(
-      CommitLog log, int partitionIndex, Key key, KeyState delta, boolean isNewKey) {
+      CommitLog log, int partitionIndex, Key key, KeyState delta, byte type) {
     log.beginRecord(getLoadedBytes(delta) + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
-    boolean isRunCandidate = isNewKey && RunWriter.isEligible(key, delta);
+    boolean isRunCandidate = type == FIRST_DELTA && RunWriter.isEligible(key, delta);
     byte valueType = isRunCandidate ? HISTORY_VALUE : VALUE;
     KeyState located =
         delta.mapVersions(
@@ -147,7 +152,7 @@ public final class RecordFormat {
               return version.withPayload(value.length, isStaged ? value : null, address);
             });
     ByteBuf body = stateEncoder.encodeState(located);
-    encodeHead(isNewKey ? FIRST_DELTA : DELTA, partitionIndex, key.getBytes())
+    encodeHead(type, partitionIndex, key.getBytes())
         .writeBytes(body.array(), 0, body.writerIndex());
     lastDeltaAddress = log.appendFrame(head.array(), head.writerIndex(), NO_BYTES);
     return located;

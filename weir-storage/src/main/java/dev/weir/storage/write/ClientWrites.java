@@ -112,7 +112,7 @@ public final class ClientWrites {
       completion.refuseRecord(recordIndex, ApplyResult.FAILED);
       return;
     }
-    KeyState located = writer.appendDelta(key, delta, false);
+    KeyState located = writer.appendUndecidedWrite(key, delta);
     var write = new Write(key, located, origin, log.getPosition(), completion, recordIndex);
     write.deltaAddress = resources.records.getLastDeltaAddress();
     unmergedWrites.addOperation(write);

@@ -116,18 +116,30 @@ public final class DeltaWriter {
     return decision
         .state()
         .mapVersions(
-            version ->
-                version.value() == null
-                    ? version
-                    : Objects.requireNonNull(locatedDelta.findVersion(version.dot()))
-                        .withStamp(version.timestampMs(), version.horizonMs()));
+            version -> {
+              if (version.value() == null) {
+                return version;
+              }
+              Version located = Objects.requireNonNull(locatedDelta.findVersion(version.dot()));
+              return version.withPayload(
+                  located.valueLength(), located.value(), located.location());
+            });
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {
     // The next replay may read a skipped block of a run, and find the key there.
     boolean isFirstDelta = isNewKey && !resources.files.hasSkippedBlock();
+    return appendRecord(key, delta, isFirstDelta ? RecordFormat.FIRST_DELTA : RecordFormat.DELTA);
+  }
+
+  /** Logs a client write before {@link WriteRule} has decided it. */
+  KeyState appendUndecidedWrite(PartitionKey key, KeyState write) {
+    return appendRecord(key, write, RecordFormat.UNDECIDED_WRITE);
+  }
+
+  private KeyState appendRecord(PartitionKey key, KeyState delta, byte type) {
     KeyState located =
-        resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isFirstDelta);
+        resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, type);
     // A value that stays loaded is copied to a value segment. Each of its frames repeats the key.
     diskSpace.chargeBytes(
         RecordFormat.getLoadedBytes(delta)

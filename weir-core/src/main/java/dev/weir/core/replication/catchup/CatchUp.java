@@ -118,7 +118,6 @@ public final class CatchUp {
   private final DataLossDetector lossDetector;
   private final LateRollbackDetector lateRollbacks;
   private final SourceCheck sourceCheck;
-  private final IntactPeriod intactPeriod;
   private final BlobWriter<Saved> blob;
   private final CatchUpClaims claims;
 
@@ -146,7 +145,6 @@ public final class CatchUp {
     this.lossRecords = new LossRecords(context);
     this.lossDetector = new DataLossDetector(context.node(), diskCheck, lossRecords);
     this.lateRollbacks = new LateRollbackDetector(context.node(), diskCheck, lossDetector);
-    this.intactPeriod = new IntactPeriod(context.node(), diskCheck);
     this.registry =
         new PositionRegistry(
             context.node(),
@@ -173,7 +171,6 @@ public final class CatchUp {
     diskCheck.start();
     context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
     context.store().addDataLossListener(lossDetector::recordCorruption);
-    context.store().addDataLossListener(index -> intactPeriod.recordLoss());
     context.topology().addListener(this::followView);
     loop.scheduleRepeating(TICK_MS, this::updatePartitions);
     followView();
@@ -270,15 +267,6 @@ public final class CatchUp {
     Map<NodeId, List<LogPosition>> positions = new TreeMap<>();
     context.getPeers().forEach(peer -> positions.put(peer, registry.listPositions(peer)));
     return positions;
-  }
-
-  /** Returns the last position that each process of {@code peer} has reported to this node. */
-  public List<LogPosition> listReportedPositions(NodeId peer) {
-    return registry.listReportedPositions(peer);
-  }
-
-  public IntactPeriod getIntactPeriod() {
-    return intactPeriod;
   }
 
   public LossRecords getLossRecords() {
@@ -396,7 +384,6 @@ public final class CatchUp {
 
   private void handleRollback(boolean isSeparateLoss) {
     lossDetector.recordRollback(synced, isSeparateLoss);
-    intactPeriod.recordLoss();
     // Under a slow clock, a clone that has run since the syncs looks like an earlier process.
     if (!caughtUp.isEmpty()) {
       resetAllPartitions();
@@ -420,7 +407,6 @@ public final class CatchUp {
   }
 
   private void updatePartitions() {
-    intactPeriod.updateTimes();
     if (hasAddressConflict()) {
       resetAllPartitions();
       return;

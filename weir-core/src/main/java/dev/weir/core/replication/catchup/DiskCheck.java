@@ -210,16 +210,6 @@ final class DiskCheck {
     return !wasChecked && positions.hasStartedEmpty();
   }
 
-  /** Returns whether no peer has answered this process yet, unless it has no peers. */
-  boolean isUnverified() {
-    return !isChecked && replies.isEmpty();
-  }
-
-  /** Returns the starts that a peer that has not answered yet may show to be rollbacks. */
-  List<RecoveredPositions.Start> listUncheckedStarts() {
-    return isChecked ? List.of() : positions.listStartsAfterRollbacks();
-  }
-
   /** Returns what the last answer of {@code peer} told of its own directory. */
   LateRollbackDetector.@Nullable Status findRollbacks(NodeId peer) {
     Reply reply = replies.get(peer);

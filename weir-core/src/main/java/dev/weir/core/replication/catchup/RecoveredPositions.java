@@ -45,11 +45,6 @@ public record RecoveredPositions(
     return new RecoveredPositions(updated, lostPositions);
   }
 
-  /** Returns the wall time of the start after the last recorded loss, or 0 if that is unknown. */
-  long getLastLossWallMs() {
-    return lostPositions.stream().mapToLong(LostPosition::startIncarnation).max().orElse(0);
-  }
-
   RecoveredPositions withLostPositions(List<LogPosition> positions) {
     return new RecoveredPositions(
         starts,
@@ -183,12 +178,6 @@ public record RecoveredPositions(
                 streamRolledBackStarts()
                     .anyMatch(
                         it -> it.incarnation() > latestIncarnation && it.skipsPosition(position)));
-  }
-
-  /** Returns the starts that follow the last known rollback. */
-  List<Start> listStartsAfterRollbacks() {
-    int lastIndex = streamRolledBackStarts().mapToInt(starts::indexOf).max().orElse(-1);
-    return List.copyOf(starts.subList(lastIndex + 1, starts.size()));
   }
 
   private Stream<Start> streamRolledBackStarts() {

@@ -187,15 +187,6 @@ public final class Handoff {
     return spareHolders;
   }
 
-  /**
-   * Returns whether a quorum of the owners has every hint that the partition had here at {@code
-   * nanos} and that counted towards an acknowledgement. It starts no scan.
-   */
-  public boolean hasDeliveredToQuorum(int partitionIndex, long nanos) {
-    return !holdsHints(partitionIndex)
-        || List.of().equals(progress.listSpareHolders(partitionIndex, nanos));
-  }
-
   private boolean holdsHints(int partitionIndex) {
     ClusterView view = topology.getView();
     return view != null

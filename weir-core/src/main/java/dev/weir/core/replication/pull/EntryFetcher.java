@@ -22,7 +22,6 @@ import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyTransfer;
-import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.PartRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,7 +64,6 @@ final class EntryFetcher {
   private final RepairContext context;
   private final Store store;
   private final PullProtocol.FetchMethods fetchMethods;
-  private final LateMarkerGuard lateMarkers;
 
   private long unstoredBytes;
   private boolean isBackingOff;
@@ -75,7 +73,6 @@ final class EntryFetcher {
     this.context = context;
     this.store = context.store();
     this.refusedListings = new RefusedListings(context);
-    this.lateMarkers = new LateMarkerGuard(context);
   }
 
   /** Splits {@code items} into pages of one scheduler step each. */
@@ -181,7 +178,7 @@ final class EntryFetcher {
     if (local.equals(entry.state())) {
       return false;
     }
-    KeyState merged = local.merge(LateMarkers.addMovedRetries(local, entry.state()));
+    KeyState merged = local.merge(entry.state());
     return !merged.equals(local)
         && !collectState(target, merged).equals(collectState(target, local));
   }
@@ -330,30 +327,26 @@ final class EntryFetcher {
     long oldestMs = findOldestTimeMs(deltas);
     long costBytes = computeCost(deltas);
     int keyCount = deltas.size(); // A step that waits for the scheduler must not retain the values.
-    CompletableFuture<Void> durable =
-        lateMarkers
-            .addPreservedValues(target.partitionIndex(), target.source().getSourceId(), deltas)
-            .thenCompose(complete -> storeDeltas(target, complete));
+    CompletableFuture<Void> durable = storeDeltas(target, deltas);
     return chargeStorage(target, costBytes, durable)
         .thenRun(() -> recordRepair(target.partitionIndex(), keyCount, oldestMs));
   }
 
   /**
-   * Stores those entries at {@code indexes} that need no merge and no flag, with the page's blocks.
+   * Stores those entries at {@code indexes} that need no merge, with the page's blocks.
    *
    * @return the indexes of the stored entries, once they are durable
    */
   CompletableFuture<BitSet> importEntries(Target target, RunPage page, BitSet indexes) {
     checkSourceIsMember(target);
     int partitionIndex = target.partitionIndex();
-    long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
+
     long dueTimeMs =
         Math.max(store.getWatermarkMs(partitionIndex), store.getPurgeTimeMs(partitionIndex));
     var selectedIndexes = new BitSet();
     for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
       KeyState state = page.entries().get(i).state();
-      if (state.getCollectionTimeMs() > dueTimeMs
-          && LateMarkers.flagLateValues(KeyState.EMPTY, purgeTimeMs, state).isEmpty()) {
+      if (state.getCollectionTimeMs() > dueTimeMs) {
         selectedIndexes.set(i);
       }
     }

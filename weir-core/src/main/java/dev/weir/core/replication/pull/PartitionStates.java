@@ -1,6 +1,5 @@
 package dev.weir.core.replication.pull;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -41,14 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionStates {
   /** {@code position} ties the times to the data, in case only the data is rolled back. */
   record Saved(
-      LogPosition position,
-      Map<Integer, Long> completeTimesMs,
-      Set<Integer> backfillPartitions,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> purgeTimesMs) {
-    Saved {
-      purgeTimesMs = Objects.requireNonNullElse(purgeTimesMs, Map.of());
-    }
-  }
+      LogPosition position, Map<Integer, Long> completeTimesMs, Set<Integer> backfillPartitions) {}
 
   private record TreeIdentity(HashTree tree, long id) {}
 
@@ -57,7 +48,6 @@ public final class PartitionStates {
   private final Topology topology;
   private final BlobWriter<Saved> blob;
   private final Int2LongMap completeTimesMs = new Int2LongOpenHashMap();
-  private final Int2LongMap purgeTimesMs = new Int2LongOpenHashMap();
 
   /** By partition: the number of the latest unfinished request for a {@link OldWritePush}. */
   private final Map<Integer, Long> backfillRequests = new TreeMap<>();
@@ -91,14 +81,13 @@ public final class PartitionStates {
       // A start raises the incarnation of a store that has lost data too, and then proves nothing.
       if (saved.position().incarnation() == recovered.incarnation()) {
         completeTimesMs.putAll(saved.completeTimesMs());
-        purgeTimesMs.putAll(saved.purgeTimesMs());
       }
       saved.backfillPartitions().forEach(index -> backfillRequests.put(index, 0L));
     }
   }
 
   public void start() {
-    if (!completeTimesMs.isEmpty() || !purgeTimesMs.isEmpty()) {
+    if (!completeTimesMs.isEmpty()) {
       blob.requestWrite(); // With this incarnation, for the next start.
     }
     store.addDataLossListener(this::resetPartition);
@@ -141,28 +130,6 @@ public final class PartitionStates {
   public void raiseCompleteTime(int partitionIndex, long timeMs) {
     if (timeMs > getCompleteTimeMs(partitionIndex) && !foreignPartitions.get(partitionIndex)) {
       completeTimesMs.put(partitionIndex, timeMs);
-      blob.requestWrite();
-    }
-  }
-
-  /**
-   * Unlike {@link Store#getPurgeTimeMs}, this includes the purges of earlier processes, and of the
-   * sources of its syncs.
-   */
-  long getPurgeTimeMs(int partitionIndex) {
-    return purgeTimesMs.get(partitionIndex);
-  }
-
-  /** The copy must durably have merged every write below {@code timeMs} that got {@code OK}. */
-  public void setPurgeTime(int partitionIndex, long timeMs) {
-    raisePurgeTime(partitionIndex, timeMs);
-    store.setPurgeTimeMs(partitionIndex, timeMs);
-  }
-
-  /** As {@link #setPurgeTime}, but it only makes the copy flag late values, and frees nothing. */
-  void raisePurgeTime(int partitionIndex, long timeMs) {
-    if (timeMs > getPurgeTimeMs(partitionIndex) && !foreignPartitions.get(partitionIndex)) {
-      purgeTimesMs.put(partitionIndex, timeMs);
       blob.requestWrite();
     }
   }
@@ -235,10 +202,7 @@ public final class PartitionStates {
 
   private Saved createSaved() {
     return new Saved(
-        store.getDurablePosition(),
-        new TreeMap<>(completeTimesMs),
-        backfillRequests.keySet(),
-        new TreeMap<>(purgeTimesMs));
+        store.getDurablePosition(), new TreeMap<>(completeTimesMs), backfillRequests.keySet());
   }
 
   private void applyView() {
@@ -272,8 +236,8 @@ public final class PartitionStates {
   }
 
   private void clearTimes(int partitionIndex) {
-    boolean hadPurgeTime = purgeTimesMs.remove(partitionIndex) != 0;
-    if (completeTimesMs.remove(partitionIndex) != 0 || hadPurgeTime) {
+
+    if (completeTimesMs.remove(partitionIndex) != 0) {
       blob.requestWrite();
     }
     if (store.getWatermarkMs(partitionIndex) != 0) {

@@ -58,11 +58,9 @@ final class PullProtocol {
    * Holds either {@code buckets} or {@code leaves}; the other is empty.
    *
    * @param oldDigest with buckets: {@link HashTree#computeDigestBefore} the higher watermark
-   * @param purgeTimeMs see {@link PartitionStates#getPurgeTimeMs}
    */
   record Description(
       SourceState state,
-      long purgeTimeMs,
       OverwriteMark mark,
       long keyCount,
       List<BucketDigest> buckets,
@@ -118,10 +116,6 @@ final class PullProtocol {
       Codec.listOf(Codec.of((id, output) -> Wire.writeVarLong(output, id), Wire::readVarLong));
   private static final Codec<List<RunSummary>> RUNS = Codec.listOf(RunSummary.CODEC);
   private static final Codec<List<KeyEntry>> RUN_ENTRIES = Codec.listOf(KeyEntry.METADATA_CODEC);
-
-  private static final int LEAVES_FLAG = 1;
-
-  private static final int PURGE_TIME_FLAG = 2;
 
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
   private static final ScanRange.Dimension[] DIMENSIONS = ScanRange.Dimension.values();
@@ -472,13 +466,9 @@ final class PullProtocol {
     MARK.encode(description.mark(), output);
     Wire.writeVarLong(output, description.keyCount());
     BUCKETS.encode(description.buckets(), output);
-    boolean hasPurgeTime = description.purgeTimeMs() != 0;
+
     output.writeLong(description.oldDigest());
-    output.writeByte(
-        (description.leaves().length > 0 ? LEAVES_FLAG : 0) | (hasPurgeTime ? PURGE_TIME_FLAG : 0));
-    if (hasPurgeTime) {
-      output.writeLong(description.purgeTimeMs());
-    }
+    output.writeBoolean(description.leaves().length > 0);
     Arrays.stream(description.leaves()).forEach(output::writeLong);
   }
 
@@ -488,10 +478,9 @@ final class PullProtocol {
     long keyCount = Wire.readVarLong(input);
     List<BucketDigest> buckets = BUCKETS.decode(input);
     long oldDigest = input.readLong();
-    int flags = input.readByte();
-    long purgeTimeMs = (flags & PURGE_TIME_FLAG) != 0 ? input.readLong() : 0;
-    long[] leaves = new long[(flags & LEAVES_FLAG) != 0 ? HashTree.LEAF_COUNT : 0];
+
+    long[] leaves = new long[input.readBoolean() ? HashTree.LEAF_COUNT : 0];
     Arrays.setAll(leaves, index -> input.readLong());
-    return new Description(state, purgeTimeMs, mark, keyCount, buckets, oldDigest, leaves);
+    return new Description(state, mark, keyCount, buckets, oldDigest, leaves);
   }
 }

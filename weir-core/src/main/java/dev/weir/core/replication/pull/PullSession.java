@@ -116,11 +116,6 @@ final class PullSession {
         });
   }
 
-  /** Returns the source's complete time in its first answer, or 0 before that. */
-  long getSourceCompleteTimeMs() {
-    return firstSourceState == null ? 0 : firstSourceState.completeTimeMs();
-  }
-
   long getLocalWatermarkMs() {
     return context.store().getWatermarkMs(partitionIndex);
   }

@@ -104,14 +104,13 @@ public final class PullSource {
         0,
         () -> {
           SourceState state = getState(partitionIndex);
-          long purgeTimeMs = context.partitions().getPurgeTimeMs(partitionIndex);
+
           return store
               .readTree(partitionIndex, tree -> takeSnapshot(tree, request, state.watermarkMs()))
               .thenApply(
                   snapshot ->
                       new Description(
                           state,
-                          purgeTimeMs,
                           new OverwriteMark(
                               context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
                               snapshot.overwriteSequence()),

@@ -15,7 +15,6 @@ import dev.weir.core.store.tree.BucketDigest;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.Version;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -74,9 +73,7 @@ final class PullTask {
                         context
                             .partitions()
                             .raiseCompleteTime(partitionIndex, source.completeTimeMs());
-                        context
-                            .partitions()
-                            .raisePurgeTime(partitionIndex, description.purgeTimeMs());
+
                         context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
                         return createResult(source);
                       });
@@ -328,23 +325,10 @@ final class PullTask {
   }
 
   /**
-   * Records the keys that the source must get before this sync ends. If a marker of this copy is
-   * late for the source, only the source can preserve the values that it covers.
-   */
-  private void recordCorrection(KeyEntry entry, KeyState local) {
-    if (LateMarkers.coversValue(
-        entry.state(), session.getSourceCompleteTimeMs(), /* nowMs= */ 0, local)) {
-      corrections.add(entry.key());
-    } else {
-      recordMissingMarker(entry, local);
-    }
-  }
-
-  /**
    * Records a value that only a marker without a recent version replaces. The source finds no such
    * marker by time, so it must get it before the watermark passes the value.
    */
-  private void recordMissingMarker(KeyEntry entry, KeyState local) {
+  private void recordCorrection(KeyEntry entry, KeyState local) {
     if (session.options.workClass() != WorkClass.WATERMARK) {
       return;
     }

@@ -24,8 +24,7 @@ public record RepairContext(
     Scheduler scheduler,
     Predicate<NodeId> isPeerUsable,
     PartitionStates partitions,
-    RepairCounters counters,
-    SourceClassifier.Factory sourceClassifiers) {
+    RepairCounters counters) {
 
   public EventLoop loop() {
     return node.loop();

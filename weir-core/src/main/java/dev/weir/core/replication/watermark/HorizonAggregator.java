@@ -63,7 +63,7 @@ final class HorizonAggregator {
   private Delivery delivery = new Delivery(0, 0);
   private boolean isAwaitingDelivery;
   private @Nullable StampState savedState;
-  private @Nullable StampFloor stampFloor;
+
   private boolean isSaving;
   private boolean isReporting;
 
@@ -96,10 +96,6 @@ final class HorizonAggregator {
   /** The store has merged every write that this node accepted below the result. */
   long getSavedHorizonFloorMs() {
     return savedState == null ? 0 : savedState.horizonFloorMs();
-  }
-
-  @Nullable StampFloor getStampFloor() {
-    return stampFloor;
   }
 
   @Nullable MemberTimeBounds getClusterFloors() {
@@ -148,10 +144,7 @@ final class HorizonAggregator {
             .thenAccept(
                 saved -> {
                   savedState = saved;
-                  stampFloor =
-                      new StampFloor(
-                          saved.stampMs() - ClusterMonotonicClock.FLOOR_LAG_MS,
-                          context.loop().getNanos());
+
                   // A purge raises the floor above the bounds of an absent pair's lagging writes.
                   awaitDelivery(Math.min(saved.horizonFloorMs(), saved.horizonMs()));
                 })

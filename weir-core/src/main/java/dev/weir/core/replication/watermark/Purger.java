@@ -133,7 +133,7 @@ final class Purger {
                 () -> {
                   if (context.partitions().getGeneration(partitionIndex) == generation
                       && canPurge(partitionIndex)) {
-                    context.partitions().setPurgeTime(partitionIndex, timeMs);
+                    context.store().setPurgeTimeMs(partitionIndex, timeMs);
                   }
                 })
             .whenComplete((result, failure) -> syncingPartitions.remove(partitionIndex)));

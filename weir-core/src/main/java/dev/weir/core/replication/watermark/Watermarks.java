@@ -23,8 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the watermarks of the owned partitions. Invariant: a watermark passes the horizon of a
@@ -92,22 +90,14 @@ public final class Watermarks {
     partitions.addResetListener(ownerships::remove);
   }
 
-  /** {@code roundListener} gets this node's floor of the previous round, or null. */
-  public void start(Consumer<@Nullable StampFloor> roundListener) {
+  public void start() {
     aggregator.start();
     context
         .loop()
         .scheduleRepeating(
             Math.max(MIN_ROUND_INTERVAL_MS, roundIntervalMs / REPORTS_PER_ROUND),
             aggregator::reportFloors);
-    context
-        .loop()
-        .scheduleRepeating(
-            roundIntervalMs,
-            () -> {
-              roundListener.accept(aggregator.getStampFloor());
-              runRound();
-            });
+    context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
     raiseFirstWriteHorizon();
     context.node().stamps().enableTrailingHorizon();
   }

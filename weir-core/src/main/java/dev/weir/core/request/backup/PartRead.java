@@ -53,7 +53,7 @@ final class PartRead extends QuorumExport<KeyState> {
 
   @Override
   KeyState mergeCopies() {
-    KeyState merged = CopyMerger.of(context).mergeDecidedCopies(copies);
+    KeyState merged = CopyMerger.mergeCopies(copies);
     for (ReplicaCopy copy : copies) {
       merged = StateParts.attachValues(merged, copy.state()::findVersion);
     }

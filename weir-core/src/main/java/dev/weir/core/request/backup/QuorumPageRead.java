@@ -133,8 +133,7 @@ final class QuorumPageRead extends QuorumExport<BackupPage> {
 
   @Override
   BackupPage mergeCopies() {
-    List<KeyEntry> entries =
-        CopyMerger.of(context).mergePages(copies, Comparator.naturalOrder()).entries();
+    List<KeyEntry> entries = CopyMerger.mergePages(copies, Comparator.naturalOrder()).entries();
     Key endKey = lastKey;
     if (endKey != null && Objects.equals(endKey, omittedKey)) {
       entries = entries.stream().filter(entry -> !Objects.equals(entry.key(), omittedKey)).toList();

@@ -2,7 +2,6 @@ package dev.weir.core.request.coordinator;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.StateSummaries;
 import dev.weir.core.version.Version;
@@ -106,18 +105,8 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     }
   }
 
-  /**
-   * A summary beside a result includes no lower sequence if its marker may be late for the other
-   * replica, whose complete time is at most this node's horizon floor.
-   */
   private DirectReply<ReadResult> createReply(KeyState state, @Nullable ReadResult result) {
-    StateSummary summary = StateSummaries.summarizeState(key, state);
-    boolean mayBeLate =
-        result != null
-            && summary.writerHash() != 0
-            && LateMarkers.hasMarkerBefore(state, context.stamps().getState().horizonFloorMs());
-    return new DirectReply<>(
-        replyVote, mayBeLate ? new StateSummary(summary.digest(), 0, 0, 0) : summary, result);
+    return new DirectReply<>(replyVote, StateSummaries.summarizeState(key, state), result);
   }
 
   private ReadResult createResult(KeyState state) {

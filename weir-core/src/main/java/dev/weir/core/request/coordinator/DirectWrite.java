@@ -129,7 +129,7 @@ final class DirectWrite extends Operation<Long> {
           succeed(
               isFallback
                   ? service.votes.getReceipt(placement.partitionIndex())
-                  : getWriteVote(result));
+                  : service.votes.getWriteVote(placement.partitionIndex(), fallbackHash));
       case SUPERSEDED -> {
         long vote =
             result.hasHigherPosition(dot)
@@ -139,18 +139,10 @@ final class DirectWrite extends Operation<Long> {
         var refusal = new DirectRefusal(vote, DeltaFactory.describeSuperseded(dot, result));
         fail(ErrorCode.SUPERSEDED, refusal.toMessage());
       }
-      // Only a coordinator can decide this. Unlike a missing vote, ERR says that nothing is stored.
-      case SUPERSEDED_UNTIL_WATERMARK ->
-          fail(ErrorCode.ERR, "use a coordinator: " + DeltaFactory.describeSuperseded(dot, result));
       case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA, METADATA_BUDGET_EXCEEDED ->
           succeed(ReplicaAck.NONE);
       case NOT_ADMITTED, FAILED -> expire();
     }
-  }
-
-  private long getWriteVote(ApplyResult result) {
-    long vote = service.votes.getWriteVote(placement.partitionIndex(), fallbackHash);
-    return result.isQuorumEligible() ? vote : ReplicaAck.makeProvisional(vote);
   }
 
   @Override

@@ -62,9 +62,6 @@ final class ReadOperation extends Operation<ReadResult> {
   private final Consumer<KeyState> stateListener;
   private List<ReplicaCopy> countedCopies = new ArrayList<>(QUORUM_SIZE);
 
-  /** The node of the last result of {@link CopyMerger#findUndecidedCopy}. */
-  private @Nullable NodeId undecidedNode;
-
   private @Nullable KeyState staleState;
   private ReadBudget.@Nullable Reservation reservation;
   private long maxValueBytes;
@@ -175,7 +172,7 @@ final class ReadOperation extends Operation<ReadResult> {
       attempt.result = needsAllReplicas ? Attempt.Result.UNCOUNTED : Attempt.Result.COUNTED;
       countedCopies.add(new ReplicaCopy(node, state, reply.watermarkMs()));
       omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
-      discardUndecidedCopy();
+
     } else {
       isRetryUseful |= isOwner && !isCurrent;
       hasUncountedOwner |= isOwner;
@@ -192,22 +189,6 @@ final class ReadOperation extends Operation<ReadResult> {
       KeyState stale = Objects.requireNonNullElse(staleState, KeyState.EMPTY);
       values.retainValues(
           dot -> counted.findVersion(dot) != null || stale.findVersion(dot) != null, maxValueBytes);
-    }
-  }
-
-  /** Another replica then forms the quorum. If it has the same marker, repair keeps no version. */
-  private void discardUndecidedCopy() {
-    ReplicaCopy copy = CopyMerger.of(dispatcher.context).findUndecidedCopy(countedCopies);
-    if (copy == null || (undecidedNode != null && !undecidedNode.equals(copy.node()))) {
-      return;
-    }
-    undecidedNode = copy.node();
-    countedCopies.remove(copy);
-    hasUncountedOwner = true;
-    for (Attempt attempt : attempts) {
-      if (attempt.peer.getId().equals(copy.node())) {
-        attempt.result = Attempt.Result.NONE;
-      }
     }
   }
 
@@ -329,7 +310,7 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   private KeyState mergeCountedCopies() {
-    return CopyMerger.of(dispatcher.context).mergeCopies(countedCopies);
+    return CopyMerger.mergeCopies(countedCopies);
   }
 
   /** Only a result with an expiring version waits for a starting process to confirm its clock. */

@@ -297,17 +297,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
     ApplyResult.Status status = reply.result().status();
     switch (status) {
       case DURABLE -> {
-        boolean isCurrent =
-            isOwner(attempt)
-                && checkEpoch(attempt, reply.epoch())
-                && !refusals.isLaggingOwner(node);
+        boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
         copies.recordDurableCopy(attempt, reply, isCurrent);
         if (!refusals.hasRefusal()) {
           sender.sendSpareCopyIfDue(node, nowNanos);
         }
       }
       case SUPERSEDED -> refusals.recordSuperseded(attempt, reply);
-      case SUPERSEDED_UNTIL_WATERMARK -> refusals.recordSupersededUntilWatermark(attempt, reply);
+
       case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA, METADATA_BUDGET_EXCEEDED -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(node)) {

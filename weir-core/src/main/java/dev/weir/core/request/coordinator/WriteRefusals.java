@@ -47,22 +47,12 @@ final class WriteRefusals {
   /** Set once the write has stopped waiting for a quorum of copies or of refusals. */
   private boolean isQuorumLate;
 
-  /** The owners whose watermark refused a restarted sequence. They count for no quorum. */
-  private int laggingOwnerMask;
-
-  /** Those of them that have been sent the write again, as a spare copy. */
-  private int resentOwnerMask;
-
   WriteRefusals(WriteOperation write) {
     this.write = write;
   }
 
   boolean hasRefusal() {
     return refusal != null;
-  }
-
-  boolean isLaggingOwner(NodeId node) {
-    return laggingOwnerMask != 0 && (laggingOwnerMask & write.placement.getOwnerBit(node)) != 0;
   }
 
   void recordSuperseded(Attempt attempt, WriteReply reply) {
@@ -77,13 +67,6 @@ final class WriteRefusals {
     }
   }
 
-  void recordSupersededUntilWatermark(Attempt attempt, WriteReply reply) {
-    // A copy that is not caught up may have lost its watermark, and a restart that got OK.
-    supersedingNodeCount += write.checkEpoch(attempt, reply.epoch()) ? 1 : 0;
-    recordRefusal(reply.result());
-    laggingOwnerMask |= write.placement.getOwnerBit(attempt.peer.getId());
-  }
-
   void recordRefusal(ApplyResult result) {
     if (refusal == null
         || (result.currentEpoch() == refusal.currentEpoch()
@@ -95,13 +78,6 @@ final class WriteRefusals {
 
   /** Returns whether the refusals have decided this step, which then needs no further copies. */
   boolean tryAdvanceWrite(long nowNanos) {
-    // Once an owner has stored a restarted sequence, repair spreads it and no refusal can be true.
-    if (refusal != null
-        && refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
-        && !listStoringOwners().isEmpty()) {
-      refusal = null;
-      resendToLaggingOwners(nowNanos);
-    }
     SequenceDispute open = findOpenDispute();
     if (open != null && open.isReplacedOnQuorum()) {
       advanceDispute(open, nowNanos);
@@ -212,18 +188,6 @@ final class WriteRefusals {
         write.dispatcher.context.rpc().call(owner, ReplicaProtocol.MERGE_MARKER, marker, timeoutMs),
         handleResponse,
         failure -> handleResponse.accept(false));
-  }
-
-  /** A spare copy skips the check of the watermark. */
-  private void resendToLaggingOwners(long nowNanos) {
-    int ownerMask = laggingOwnerMask & ~resentOwnerMask;
-    resentOwnerMask = laggingOwnerMask;
-    for (Attempt attempt : List.copyOf(write.attempts)) {
-      NodeId node = attempt.peer.getId();
-      if ((ownerMask & write.placement.getOwnerBit(node)) != 0) {
-        write.sender.resendWrite(attempt, /* isSpare= */ true, nowNanos);
-      }
-    }
   }
 
   /** Answers an expired write, unless no refusal applies. */

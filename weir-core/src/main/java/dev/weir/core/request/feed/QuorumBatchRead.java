@@ -234,21 +234,20 @@ final class QuorumBatchRead {
     }
   }
 
-  private void mergeKey(
+  private static void mergeKey(
       Key key, List<ReplicaCopy> copies, List<ReplicaCopy> counted, Map<Key, Merged> results) {
     List<ReplicaCopy> selected =
         counted.size() == copies.size() ? copies : selectCopies(copies, counted);
-    if (CopyMerger.of(scope.context()).findUndecidedCopy(selected) == null) {
-      KeyState state = mergeCopies(selected, copies);
-      results.put(key, new Merged(state, ReplicaCopy.getWatermarkMs(copies), copies, counted));
-    }
+    KeyState state = mergeCopies(selected, copies);
+    results.put(key, new Merged(state, ReplicaCopy.getWatermarkMs(copies), copies, counted));
   }
 
   /**
    * Only repair may decide about an uncounted copy's write below the watermark, whose replacement
    * the quorum may have collected. Each replica that accepts it will list it.
    */
-  private List<ReplicaCopy> selectCopies(List<ReplicaCopy> copies, List<ReplicaCopy> counted) {
+  private static List<ReplicaCopy> selectCopies(
+      List<ReplicaCopy> copies, List<ReplicaCopy> counted) {
     KeyState countedState = mergeCopies(counted, copies);
     long watermarkMs = ReplicaCopy.getWatermarkMs(counted);
     return copies.stream()
@@ -262,8 +261,8 @@ final class QuorumBatchRead {
         .toList();
   }
 
-  private KeyState mergeCopies(List<ReplicaCopy> copies, List<ReplicaCopy> valueSources) {
-    KeyState state = CopyMerger.of(scope.context()).mergeCopies(copies);
+  private static KeyState mergeCopies(List<ReplicaCopy> copies, List<ReplicaCopy> valueSources) {
+    KeyState state = CopyMerger.mergeCopies(copies);
     for (int i = 0; i < valueSources.size() && !state.isLoaded(); i++) {
       state = StateParts.attachValues(state, valueSources.get(i).state()::findVersion);
     }

@@ -7,7 +7,6 @@ import dev.weir.core.request.range.RangeProtocol.Request;
 import dev.weir.core.request.range.RangeProtocol.Response;
 import dev.weir.core.request.replica.CopyMerger;
 import dev.weir.core.request.replica.ReplicaPage;
-import dev.weir.core.request.replica.UndecidedKeyException;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
@@ -244,16 +243,7 @@ final class QuorumScan {
                 it ->
                     new ReplicaPage(it.getKey(), it.getValue().page(), it.getValue().watermarkMs()))
             .toList();
-    KeyPage page;
-    try {
-      page =
-          values.attachValues(
-              CopyMerger.of(dependencies.context()).mergePages(pages, range.getScanOrder()));
-    } catch (UndecidedKeyException e) {
-      result.completeExceptionally(
-          new RangeException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage())));
-      return;
-    }
+    KeyPage page = values.attachValues(CopyMerger.mergePages(pages, range.getScanOrder()));
     if (!limit.loadsValues() || ReceivedValues.hasAllValues(page)) {
       result.complete(createResult(page));
       return;

@@ -11,9 +11,6 @@ public enum PriorAttemptOutcome {
   CONCURRENT_READ,
   /** This replica may have given the write's value to a recent read. */
   VALUE_READ,
-  /**
-   * A copy leaves a marker with a later bound than that of the higher sequence, or may be
-   * preserved.
-   */
+  /** A copy leaves an entry with a later bound than that of the higher sequence. */
   LATER_BOUND
 }

@@ -45,7 +45,7 @@ public final class Replica {
   private final Topology topology;
   private final IntPredicate isCaughtUp;
   private final IntPredicate countsWithAllReplicas;
-  private final IntPredicate hasPendingBackfill;
+
   private final IntToLongFunction completeTimesMs;
   private final WriteService writeService;
   private final ReadService readService;
@@ -60,17 +60,14 @@ public final class Replica {
       Handoff handoff,
       IntPredicate isCaughtUp,
       IntPredicate countsWithAllReplicas,
-      IntPredicate hasPendingBackfill,
-      IntToLongFunction completeTimesMs,
-      Predicate<NodeId> isUsable) {
+      IntToLongFunction completeTimesMs) {
     this.context = context;
     this.topology = topology;
     this.isCaughtUp = isCaughtUp;
     this.countsWithAllReplicas = countsWithAllReplicas;
-    this.hasPendingBackfill = hasPendingBackfill;
+
     this.completeTimesMs = completeTimesMs;
-    this.writeService =
-        new WriteService(context, topology, this, scheduler, handoff, isCaughtUp, isUsable);
+    this.writeService = new WriteService(context, topology, this, scheduler, handoff);
     this.readService = new ReadService(context, this);
   }
 
@@ -157,8 +154,8 @@ public final class Replica {
     }
     int partitionIndex =
         Objects.requireNonNull(topology.getView()).getPartitionIndex(key.getSlot());
-    // Until a backfill ends, the higher sequence may be late for a replica, which preserves a copy.
-    return result.isOutlasted() || hasPendingBackfill.test(partitionIndex)
+
+    return result.isOutlasted()
         ? PriorAttemptOutcome.LATER_BOUND
         : recentReads.recordRefusal(partitionIndex, key, dot, result);
   }

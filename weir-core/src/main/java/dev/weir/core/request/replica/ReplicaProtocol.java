@@ -451,17 +451,6 @@ public final class ReplicaProtocol {
           Key.CODEC,
           KeyStateCodec.METADATA);
 
-  /** Asks whether a replica refuses a write until its watermark passes. */
-  public static final RpcMethod<KeyEntry, SequenceReply> CHECK_RESTART =
-      new RpcMethod<>(
-          12,
-          "restart check",
-          TrafficClass.FOREGROUND,
-          MessageSafety.CLIENT_REQUEST,
-          MessageSafety.REPLICA_ACKNOWLEDGEMENT,
-          KeyEntry.METADATA_CODEC,
-          Codec.of(SequenceReply::encode, SequenceReply::decode));
-
   private ReplicaProtocol() {}
 
   private static void encodeDot(Dot dot, ByteBuf output) {

@@ -47,7 +47,7 @@ public final class SequenceCheckService {
   public void start() {
     context.rpc().registerQuery(ReplicaProtocol.READ_METADATA, this::readMetadata);
     context.rpc().registerQuery(ReplicaProtocol.CHECK_CONTEXT, this::checkContext);
-    context.rpc().registerQuery(ReplicaProtocol.CHECK_RESTART, this::checkRestart);
+
     context
         .rpc()
         .registerQuery(
@@ -61,22 +61,6 @@ public final class SequenceCheckService {
       throw new OperationException("node " + context.selfId() + " refuses the metadata read");
     }
     return readState(placement.partitionIndex(), key);
-  }
-
-  private CompletableFuture<SequenceReply> checkRestart(NodeId owner, KeyEntry write) {
-    int partitionIndex = requirePlacement(owner, write).partitionIndex();
-    Version version = write.state().versions().get(0);
-    return readState(partitionIndex, write.key())
-        .thenApply(
-            state ->
-                new SequenceReply(
-                    ReplicaProtocol.NO_EPOCH,
-                    // A marker that covers the write may be recent, and not yet durable.
-                    state.vector().covers(version)
-                        ? null
-                        : WriteRule.findRestartRefusal(
-                            state, version, context.store().getWatermarkMs(partitionIndex)),
-                    /* needsAllReplicas= */ false));
   }
 
   private Placement requirePlacement(NodeId sender, KeyEntry write) {

@@ -18,14 +18,11 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.LateMarkers;
 import dev.weir.core.version.Version;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +46,8 @@ public final class WriteService {
   private final Replica replica;
   private final Scheduler scheduler;
   private final Handoff handoff;
-  private final IntPredicate isCaughtUp;
-  private final RestartCheck restartCheck;
 
-  /** The heap of the writes that wait for a save of the clock or a {@link RestartCheck}. */
+  /** The heap of the writes that wait for a save of the clock. */
   private long waitingBytes;
 
   private long writeCount;
@@ -63,16 +58,12 @@ public final class WriteService {
       Topology topology,
       Replica replica,
       Scheduler scheduler,
-      Handoff handoff,
-      IntPredicate isCaughtUp,
-      Predicate<NodeId> isUsable) {
+      Handoff handoff) {
     this.context = context;
     this.topology = topology;
     this.replica = replica;
     this.scheduler = scheduler;
     this.handoff = handoff;
-    this.isCaughtUp = isCaughtUp;
-    this.restartCheck = new RestartCheck(context, isUsable);
   }
 
   void start() {
@@ -176,7 +167,7 @@ public final class WriteService {
     CompletableFuture<?> clockSave =
         context.stamps().trackWrite(coordinator, key, delta.versions().get(0));
     if (clockSave == null) {
-      checkAndStoreWrite(placement, key, delta, isSpare, callback);
+      storeWrite(placement, key, delta, isSpare, callback);
     } else if (waitingBytes >= MAX_WAITING_BYTES) {
       context.loop().execute(() -> callback.accept(ApplyResult.FAILED));
     } else {
@@ -185,7 +176,7 @@ public final class WriteService {
       Futures.handleOutcome(
           context.loop(),
           clockSave.whenComplete((saved, failure) -> waitingBytes -= heapBytes),
-          saved -> checkAndStoreWrite(placement, key, delta, isSpare, callback),
+          saved -> storeWrite(placement, key, delta, isSpare, callback),
           failure -> callback.accept(ApplyResult.FAILED));
     }
   }
@@ -194,42 +185,6 @@ public final class WriteService {
     return key.getBytes().length
         + delta.getValueBytes()
         + HEAP_BYTES_PER_ENTRY * delta.countMetadataEntries();
-  }
-
-  /** Checks take at most half of the heap for waiting writes, so that they fail no write. */
-  private void checkAndStoreWrite(
-      Placement placement,
-      Key key,
-      KeyState delta,
-      boolean isSpare,
-      Consumer<ApplyResult> callback) {
-    int partitionIndex = placement.partitionIndex();
-    Version version = delta.versions().get(0);
-    if (isSpare
-        || (isCaughtUp.test(partitionIndex) && placement.isReplica(context.selfId()))
-        || !placement.isOwner(context.selfId())
-        || !restartCheck.mayLackMarker(version, replica.getCompleteTimeMs(partitionIndex))
-        || waitingBytes >= MAX_WAITING_BYTES / 2) {
-      storeWrite(placement, key, delta, isSpare, callback);
-      return;
-    }
-    long heapBytes = estimateHeapBytes(key, delta);
-    waitingBytes += heapBytes;
-    Futures.detachFuture(
-        context.loop(),
-        restartCheck
-            .findRefusal(placement, key, version)
-            .thenAccept(
-                refusal -> {
-                  waitingBytes -= heapBytes;
-                  if (refusal.isPresent()) {
-                    callback.accept(refusal.get());
-                  } else if (version.horizonMs() < context.stamps().getState().horizonFloorMs()) {
-                    callback.accept(ApplyResult.NOT_ADMITTED);
-                  } else {
-                    storeWrite(placement, key, delta, /* isSpare= */ false, callback);
-                  }
-                }));
   }
 
   private void storeWrite(
@@ -244,7 +199,7 @@ public final class WriteService {
     hintWriteCount += isOwner ? 0 : 1;
     long valueBytes = delta.getValueBytes();
     long startNanos = context.loop().getNanos();
-    long completeTimeMs = replica.getCompleteTimeMs(partitionIndex);
+
     context
         .store()
         .apply(
@@ -255,7 +210,7 @@ public final class WriteService {
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);
-              callback.accept(result.withCompleteTime(completeTimeMs));
+              callback.accept(result);
             });
   }
 
@@ -281,10 +236,7 @@ public final class WriteService {
       NodeId coordinator, WriteHeader header, ApplyResult result, PriorAttemptOutcome effect) {
     int partitionIndex = header.partitionIndex();
 
-    long epoch =
-        result.isQuorumEligible()
-            ? replica.getQuorumEpoch(partitionIndex)
-            : ReplicaProtocol.NO_EPOCH;
+    long epoch = replica.getQuorumEpoch(partitionIndex);
     boolean mayCountAsCopy =
         result.status() == ApplyResult.Status.DURABLE
             || result.status() == ApplyResult.Status.SUPERSEDED;
@@ -321,45 +273,14 @@ public final class WriteService {
       return CompletableFuture.completedFuture(false);
     }
     return scheduler.submit(
-        WorkClass.READ_REPAIR, entry.state().getValueBytes(), () -> mergeEntry(placement, entry));
+        WorkClass.READ_REPAIR, entry.state().getValueBytes(), () -> storeEntry(placement, entry));
   }
 
   private CompletableFuture<Boolean> handleMarkerMerge(NodeId coordinator, KeyEntry entry) {
     Placement placement = replica.findPlacement(coordinator, entry.key());
     return placement == null || !placement.isOwner(context.selfId())
         ? CompletableFuture.completedFuture(false)
-        : mergeEntry(placement, entry);
-  }
-
-  /**
-   * Refuses an {@code entry} whose markers may be late for a local version that it does not
-   * preserve, because its sender has not seen that version. Only repair can ask the other holders.
-   */
-  private CompletableFuture<Boolean> mergeEntry(Placement placement, KeyEntry entry) {
-    if (!LateMarkers.hasMarkerBefore(entry.state(), context.stamps().getWriteTime().horizonMs())) {
-      return storeEntry(placement, entry);
-    }
-    int partitionIndex = placement.partitionIndex();
-    return context
-        .store()
-        .readMetadata(partitionIndex, List.of(entry.key()))
-        .thenCompose(
-            states ->
-                mayRemoveRestart(partitionIndex, states.get(0), entry.state())
-                    ? CompletableFuture.completedFuture(false)
-                    : storeEntry(placement, entry));
-  }
-
-  private boolean mayRemoveRestart(int partitionIndex, KeyState local, KeyState remote) {
-    return remote.lacksWritesOf(
-        LateMarkers.preserveValues(
-            local,
-            Math.max(
-                replica.getCompleteTimeMs(partitionIndex), context.stamps().getHorizonFloorMs()),
-            context.stamps().getMillis(),
-            remote,
-            LateMarkers.Source.ONLY_HOLDER,
-            /* keepsWriter= */ true));
+        : storeEntry(placement, entry);
   }
 
   private CompletableFuture<Boolean> storeEntry(Placement placement, KeyEntry entry) {

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A refusal that covers all attempts of a write must not leave that write's permanent marker. */
-class SupersededRetryMarkerTest extends SingleKeyScenario {
-  SupersededRetryMarkerTest() {
+/** A write without a TTL is retried after a higher sequence with one. */
+class SupersededRetryTest extends SingleKeyScenario {
+  SupersededRetryTest() {
     super(3);
     fixture.runSeconds(10);
   }
@@ -24,17 +24,16 @@ class SupersededRetryMarkerTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-91")
-  void supersededRetryLeavesNoMarkerThatRefusesARestart() {
+  void firstAttemptRefusesARestartAlthoughItsRetryIsSuperseded() {
     // The client does not receive this response.
     putSequence(first, 16, 0).getResult();
 
-    Response<WriteOutcome> retry = retryAfterHigherSequence();
+    assertThat(retryAfterHigherSequence().getErrorMessage()).contains(SupersededTerm.QUORUM_PREFIX);
+    fixture.runSeconds(40);
 
-    if (!retry.isSuccess() && retry.getErrorMessage().contains(SupersededTerm.QUORUM_PREFIX)) {
-      fixture.runSeconds(40);
-      assertThat(putSequence(first, 9, 0).getResult()).isEqualTo(WriteOutcome.OK);
-    }
+    assertThat(putSequence(first, 9, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(putSequence(first, 16, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(putSequence(first, 17, 0).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
   private Response<WriteOutcome> retryAfterHigherSequence() {

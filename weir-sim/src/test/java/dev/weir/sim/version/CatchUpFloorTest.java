@@ -10,20 +10,18 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of a write's two reachable holders is catching up, and its horizon floor rises. */
-class RestartCheckFloorTest extends SingleKeyScenario {
-  private static final int CHECK_RESTART_MESSAGE_ID = 12;
+class CatchUpFloorTest extends SingleKeyScenario {
 
-  RestartCheckFloorTest() {
+  CatchUpFloorTest() {
     super(3);
   }
 
   @BeforeEach
   void eraseFirstReplica() {
     fixture.runSeconds(30);
-    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, CHECK_RESTART_MESSAGE_ID);
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
     first.replaceDisk(new DiskImage());
     first.start();
     fixture.runSeconds(3);
@@ -31,15 +29,14 @@ class RestartCheckFloorTest extends SingleKeyScenario {
   }
 
   @Test
-  void writeSucceedsIfTheFloorRisesBeforeTheRestartCheck() {
+  void writeSucceedsIfTheFloorRisesBeforeIt() {
     raiseHorizonFloor();
 
     assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
   }
 
   @Test
-  @ExpectedToFail("VE-90")
-  void writeSucceedsIfTheFloorRisesDuringTheRestartCheck() {
+  void writeSucceedsIfTheFloorRisesDuringIt() {
     Response<WriteOutcome> response = submitWrite(second, "writer", 1, "value", null, 0);
     cluster.runFor(Duration.ofMillis(10));
 
