@@ -71,7 +71,7 @@ class ArchitectureTest {
   /** Each name is a package of the core, without its subpackages. */
   @ParameterizedTest
   @CsvSource({
-    "migration, clock runtime version",
+    "migration, clock codec runtime version",
     "migration.cluster, clock codec context net replication.pull replication.scheduler ring runtime store store.tree version",
     "version, codec net runtime",
     "request.restore, codec migration store version",

@@ -14,12 +14,11 @@ import dev.weir.core.cluster.membership.Membership;
 import dev.weir.core.cluster.relay.FanOut;
 import dev.weir.core.cluster.time.ClockSampler;
 import dev.weir.core.cluster.time.ExpiryClock;
-import dev.weir.core.cluster.time.StampTrailer;
+import dev.weir.core.cluster.time.FrameStamps;
 import dev.weir.core.cluster.transfer.TransferExecutor;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.migration.cluster.Format1Resync;
-import dev.weir.core.replication.ArrivalForwarder;
 import dev.weir.core.replication.Repair;
 import dev.weir.core.replication.catchup.LossRecords;
 import dev.weir.core.replication.hint.DisplacedHandoff;
@@ -74,7 +73,7 @@ public final class Node {
   private final PeerHealth health;
   private final Repair repair;
   private final TransferExecutor transfers;
-  private final ArrivalForwarder arrivals;
+
   private final HintReceiver hintReceiver;
   private final Handoff handoff;
   private final Replica replica;
@@ -114,7 +113,7 @@ public final class Node {
     operations = new ClusterOperations(context, topology, lastCopies, poller);
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
-    arrivals = new ArrivalForwarder(context, topology, scheduler);
+
     hintReceiver =
         new HintReceiver(
             context,
@@ -157,7 +156,7 @@ public final class Node {
   }
 
   public void start() {
-    new StampTrailer(context).start();
+    new FrameStamps(context).start();
     topology.start();
     operations.start();
     scheduler.start(this::getQuorumRole, health::getSlowLatencyNanos);
@@ -168,13 +167,10 @@ public final class Node {
     repair.start();
     repair.getInSyncReporter().start(poller::isWorking, operations::changeInSyncReplicas);
     transfers.start();
-    arrivals.start();
+
     hintReceiver.start(
         (partitionIndex, source, entries) ->
-            repair
-                .getPuller()
-                .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF)
-                .thenRun(() -> arrivals.recordHints(partitionIndex, entries)),
+            repair.getPuller().fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF),
         repair.getPuller()::fetchDisplaced);
     Futures.detachFuture(
         context.loop(),

@@ -44,7 +44,9 @@ import org.junit.jupiter.api.TestInstance;
 /** Mutates frames of every message type, recorded from a running cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FrameFuzzTest {
-  private static final int HEADER_BYTES = 1 + Long.BYTES;
+  /** The type, the cluster id and a stamp clock that has skipped no time. */
+  private static final int HEADER_BYTES = 1 + Long.BYTES + Long.BYTES + 1;
+
   private static final int ITERATIONS_PER_TYPE = 300;
 
   /** One frame per power of two of its length, which tells the variants of a type apart. */

@@ -280,6 +280,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public void applyBatch(WriteBatch batch, Runnable onCompletion) {
+    batch.recordStorage(checkpointer.getExpiryTime());
     batchWriter.applyBatch(batch, onCompletion);
   }
 
@@ -288,7 +289,12 @@ public final class LogStore implements Store, AutoCloseable {
       int partitionIndex, List<KeyEntry> deltas, Origin origin, Consumer<ApplyResult> callback) {
     KeyIndex.listPartitionKeys(partitionIndex, deltas).forEach(remover::cancelRemoval);
 
-    repairWrites.applyPage(partitionIndex, deltas, origin, callback);
+    ExpiryTime time = checkpointer.getExpiryTime();
+    repairWrites.applyPage(
+        partitionIndex,
+        deltas.stream().map(it -> new KeyEntry(it.key(), time.recordStorage(it.state()))).toList(),
+        origin,
+        callback);
   }
 
   @Override

@@ -31,6 +31,14 @@ public record AgeSnapshot(List<Range> ranges) {
                   new Range(
                       Wire.readVarLong(input), Wire.readVarLong(input), Wire.readVarLong(input))));
 
+  /**
+   * Takes the ages of the writes below {@code horizonMs} from their stamps and {@code stampMs}. For
+   * the data of a release that recorded no ages, which would otherwise be kept for another TTL.
+   */
+  public static AgeSnapshot ofStamps(long horizonMs, long stampMs) {
+    return new AgeSnapshot(List.of(new Range(horizonMs, 0, stampMs)));
+  }
+
   /** Returns whether an {@link AgeMap} can have produced this snapshot. */
   boolean isPlausible() {
     long startMs = 0;

@@ -5,38 +5,34 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.DirectoryEpoch;
-import dev.weir.core.store.Store;
-import dev.weir.core.version.Arrival;
-import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
-import dev.weir.core.version.Downtime;
-import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
-import dev.weir.core.version.OffsetHistory;
+import dev.weir.core.version.LegacyExpiry;
 import dev.weir.core.version.ReadTime;
-import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stamps writes, and decides which stamps this node accepts. The clock advances with monotonic
- * time, adopts higher values from peers and resumes from disk. It never follows wall time, so the
- * highest clock in the cluster never runs faster than real time.
+ * The stamp clock: it stamps writes, and decides which stamps this node accepts
+ * (journal/cluster-clock.md). It advances with monotonic time and adopts higher values from peers.
+ * It never falls, and no jump of it is recorded or corrected.
+ *
+ * <p>A reboot or a suspension of the kernel <i>stops</i> the clock. It runs again once it has the
+ * value of a running peer, or once two stopped nodes have estimated their downtime from wall time.
+ * It is <i>confirmed</i> once no member's clock can be ahead of it.
  *
  * <p>The <i>horizon</i> is the least of the stamp floors that all members have saved. Invariant: a
  * write that starts after any node knows a horizon is not acknowledged with a lower stamp. An
@@ -54,8 +50,8 @@ public final class ClusterMonotonicClock {
           365L * 24 * 3_600_000);
 
   /**
-   * Whether reads count the {@link Downtime}. Without it no wall-clock error hides a live value,
-   * but every outage of all nodes prolongs the TTLs (journal/ttl-invariant.md).
+   * Whether stopped nodes estimate their downtime. Without it no fast wall clock hides a live
+   * value, but every outage of all nodes prolongs the TTLs (journal/cluster-clock.md).
    */
   public static final Setting<Boolean> COUNT_DOWNTIME =
       Setting.ofBoolean("ttl.count_downtime", true);
@@ -63,32 +59,40 @@ public final class ClusterMonotonicClock {
   /** Exceeds a write's deadline, so that a floor refuses no write that is merely in flight. */
   public static final long FLOOR_LAG_MS = 2_500;
 
+  /** A clock that is further ahead of wall time needs over two days to return to it. */
+  public static final long MAX_WALL_LEAD_MS = 3_600_000;
+
+  /** While it is ahead of wall time, the clock loses 1 ms in this many. */
+  public static final int SLEW_DIVISOR = 64;
+
+  /** Clocks this close count as equal, because one round trip cannot compare them better. */
+  static final long TOLERANCE_MS = ClusterWallClock.MAX_ROUND_TRIP_MS;
+
+  /** How long after a stopped peer's answer a running peer can still prevent an estimate. */
+  private static final long ESTIMATE_DELAY_MS = 300;
+
   private static final Logger LOG = LoggerFactory.getLogger(ClusterMonotonicClock.class);
-  private static final String BLOB_NAME = "stamp-clock";
-  private static final int RANDOM_ID_BITS = 20;
 
   private final EventLoop loop;
   private final ClusterWallClock wallClock;
-  private final Store store;
   private final BlobStore blobs;
   private final DirectoryEpoch lineage;
-  private final long graceMs;
   private final boolean countsDowntime;
   private final CopyAges ages;
-  private final LagTracker lags;
-  private final DowntimeTracker downtimes;
-  private final HiddenPauseTracker hiddenPauses;
-  private final ClockPeriods periods;
-  private final BackwardStepDetector backwardSteps;
-  private final JumpDetector lagJumps;
-  private final JumpDetector suspensionJumps;
+  private final JumpDetector jumps;
   private final List<Runnable> suspensionListeners = new ArrayList<>();
-  private Runnable lagListener = () -> {};
 
   /** The clock's value at {@link #baseNanos}, or 0 until it starts. */
   private long baseMs;
 
   private long baseNanos;
+  private boolean isSlewing;
+
+  /** The estimated downtime and the jumps to a restore's source, which are no suspension. */
+  private long skippedMs;
+
+  /** Stamp minus wall time when the clock last ran. */
+  private long offsetMs;
 
   private long horizonMs;
   private long horizonFloorMs;
@@ -96,162 +100,121 @@ public final class ClusterMonotonicClock {
   /** The horizon of new writes. It can pass {@link #horizonMs}. */
   private long writeHorizonMs;
 
-  private boolean hasTrailingHorizon;
+  private boolean isStopped;
+
+  /** When a stopped peer first answered this stopped clock. */
+  private @Nullable Long firstAnswerNanos;
+
+  private boolean isConfirmed;
+
+  /** The clock after it last started, resumed or jumped. Only all members together pass it. */
+  private long continuousSinceMs;
+
+  /** The nodes whose clocks have been sampled since then. */
+  private final Set<NodeId> sampledNodes = new HashSet<>();
 
   private boolean hasHeardFromPeer;
+
+  /** Whether this process has had the cluster's time, so that only a standstill puts it behind. */
+  private boolean hasSynchronized;
+
+  /** Whether the kernel has suspended this process since the clock was last confirmed. */
+  private boolean hasKernelSuspension;
+
   private boolean hasSteppedForward;
-
-  /** Whether a step of the wall clock has ended a confirmation since the last jump. */
-  private boolean wasConfirmed;
-
   private int suspensionCount;
 
   /** The last reading of {@link EventLoop#readSuspendedMillis}. */
   private long suspendedMs;
 
-  /** The timeline with which the clock last agreed. Only a suspension puts it behind that one. */
-  private long joinedTimelineId = -1;
-
   /** A lower stamp was issued before the last suspension, and after contact with a peer. */
   private long checkedUntilMs;
 
-  /** The clock after it last started, resumed or jumped. Only all members together pass it. */
-  private long timelineStartMs;
-
-  /** The nodes whose clocks have been sampled since then. */
-  private final Set<NodeId> sampledNodes = new HashSet<>();
-
-  /** The coordinators that have answered a request since the start or the last suspension. */
-  private final Set<NodeId> checkedCoordinators = new HashSet<>();
-
-  private Timeline savedTimeline;
+  private LegacyExpiry legacyExpiry;
+  private LegacyExpiry.@Nullable Lag pendingLag;
   private CompletableFuture<?> periodicSave = CompletableFuture.completedFuture(null);
 
-  /** The first save that has the present unconfirmed writes and lag. */
-  private CompletableFuture<?> timelineSave = CompletableFuture.completedFuture(null);
-
+  /** All versions in the store have a stamp below {@code storedEndMs}. */
   public ClusterMonotonicClock(
-      NodeId selfId,
       EventLoop loop,
       Settings settings,
       ClusterWallClock wallClock,
-      Store store,
       BlobStore blobs,
-      DirectoryEpoch lineage) {
-    this.store = store;
-    this.lineage = lineage;
+      DirectoryEpoch lineage,
+      SavedClock saved,
+      long storedEndMs) {
     this.loop = loop;
     this.wallClock = wallClock;
     this.blobs = blobs;
-    lagJumps = new JumpDetector(LagTracker.TOLERANCE_MS, loop.getNanos());
-    suspensionJumps = new JumpDetector(Version.MAX_CLOCK_SKEW_MS, loop.getNanos());
-    graceMs = settings.get(GRACE);
+    this.lineage = lineage;
     countsDowntime = settings.get(COUNT_DOWNTIME);
-    byte[] bytes = blobs.get(BLOB_NAME);
-    SavedClock savedClock =
-        bytes == null
-            ? SavedClock.of(
-                StampState.NOT_STARTED,
-                BackwardStep.NONE,
-                null,
-                AgeSnapshot.EMPTY,
-                0,
-                OffsetHistory.EMPTY,
-                List.of())
-            : SavedClock.CODEC.fromBytes(bytes);
+    jumps = new JumpDetector(Version.MAX_CLOCK_SKEW_MS, loop.getNanos());
     suspendedMs = loop.readSuspendedMillis();
     SavedClock.HostTime now = readHostTime();
-    StampState saved = savedClock.computeStartState(now, bytes == null ? 0 : store.getEndStampMs());
-    backwardSteps =
-        new BackwardStepDetector(
-            savedClock.computeBackwardStep(now, saved.stampMs()),
-            now.wallMs() - NANOSECONDS.toMillis(now.monotonicNanos()));
-    hiddenPauses = new HiddenPauseTracker(selfId, lineage.id());
-    setMillis(saved.stampMs());
-    hiddenPauses.takeRecentWrites(saved.stampMs());
-
-    horizonMs = saved.horizonMs();
-    horizonFloorMs = saved.horizonFloorMs();
-    writeHorizonMs = Math.max(horizonMs, horizonFloorMs);
-    savedTimeline = saved.timeline();
-    lags = new LagTracker(savedTimeline, saved.extension().previousTimelineId());
-    downtimes = new DowntimeTracker(wallClock, saved, savedClock);
-    ages = new CopyAges(() -> Math.floorDiv(loop.getNanos(), 1_000_000), savedClock.uptimeMs());
-    if (savedClock.ages() == null) {
-      ages.trustStamps(horizonMs, saved.stampMs() - savedTimeline.lag().lagMs());
-    } else {
-      ages.adoptSnapshot(savedClock.ages(), savedClock.computeElapsedMs(now));
+    if (saved.isPlausible()) {
+      setMillis(saved.computeStartStampMs(now, storedEndMs));
+      skippedMs = saved.skippedMs();
+      offsetMs = saved.offsetMs();
+      horizonMs = saved.horizonMs();
+      horizonFloorMs = saved.horizonFloorMs();
+      writeHorizonMs = Math.max(horizonMs, horizonFloorMs);
+      isStopped = saved.isStoppedAt(now);
+      isConfirmed = saved.isConfirmedAt(now);
+      continuousSinceMs = baseMs;
     }
-    long newTimelineId = createTimelineId();
-    if (!isStarted() || !savedClock.isContinuous(now)) {
-      lags.startTimeline(newTimelineId);
-    }
-    periods = new ClockPeriods(savedClock.periods());
-    if (savedClock.periods().isEmpty() || !savedClock.isContinuous(now)) {
-      startPeriod(Math.max(0, saved.stampMs() - savedClock.stampMs()));
-    }
-    savedClock.findSuspendedMs(now).ifPresent(this::detectKernelSuspension);
-    wallClock.setStepListener(this::handleSuspension);
+    legacyExpiry = saved.legacyExpiry();
+    pendingLag = saved.pendingLag();
+    ages =
+        new CopyAges(
+            () -> Math.floorDiv(loop.getNanos(), 1_000_000),
+            saved.uptimeMs() + saved.computeElapsedMs(now),
+            saved.uptimeId() != 0
+                ? saved.uptimeId()
+                : loop.getRandom().nextInt(1, Integer.MAX_VALUE));
+    ages.adoptSnapshot(saved.ages(), saved.computeElapsedMs(now));
+    wallClock.setStepListener(this::handleForwardStep);
   }
 
-  /**
-   * The kernel takes the length of a suspension from the host's real-time clock. It is therefore
-   * only downtime: added to this clock, one host's error would age every value for ever.
-   */
-  private void detectKernelSuspension(long previousSuspendedMs) {
+  /** The step may be a pause of this host, and is downtime if the kernel reports a suspension. */
+  private void handleForwardStep() {
+    long previousSuspendedMs = suspendedMs;
     suspendedMs = loop.readSuspendedMillis();
-    if (suspendedMs - previousSuspendedMs >= ClusterWallClock.MIN_STEP_MS) {
-      downtimes.recordSuspension(getMillis());
+    if (isStarted() && suspendedMs - previousSuspendedMs >= ClusterWallClock.MIN_STEP_MS) {
+      isStopped = true;
+      hasKernelSuspension = true;
     }
-  }
-
-  private void startPeriod(long jumpMs) {
-    periods.startPeriod(loop.getRandom().nextLong(1, Arrival.PERIOD_ID_LIMIT), getMillis(), jumpMs);
-  }
-
-  public ClockPeriods.Readings getVerifiedReadings() {
-    return periods.getReadings(getMillis());
-  }
-
-  /** Returns an accepted {@code write} with its {@link Arrival} here, if it has a timeline tag. */
-  public KeyState addArrival(KeyState write) {
-    Version version = write.versions().get(0);
-    if (version.timelineTag() == 0) {
-      return write;
-    }
-    long arrival =
-        Arrival.encodeArrival(periods.getCurrentId(), getMillis() - version.timestampMs());
-    return new KeyState(write.vector(), List.of(version.withArrivals(arrival, Arrival.NONE)));
-  }
-
-  private void handleSuspension() {
-    detectKernelSuspension(suspendedMs);
+    firstAnswerNanos = null;
+    isConfirmed = false;
+    restartConfirmation();
     hasSteppedForward = true;
-    checkedCoordinators.clear();
-    wasConfirmed |= lags.isConfirmed();
-    lags.startTimeline(createTimelineId());
     checkedUntilMs = hasHeardFromPeer ? getMillis() : checkedUntilMs;
     hasHeardFromPeer = false;
+  }
+
+  private void restartConfirmation() {
+    continuousSinceMs = getMillis();
+    sampledNodes.clear();
   }
 
   public CopyAges getAges() {
     return ages;
   }
 
-  public HiddenPauseTracker getHiddenPauses() {
-    return hiddenPauses;
+  public LegacyExpiry getLegacyExpiry() {
+    return legacyExpiry;
   }
 
-  public OffsetHistory getOffsets() {
-    return downtimes.getOffsets();
-  }
-
-  public void adoptOffsets(OffsetHistory peerOffsets) {
-    downtimes.adoptOffsets(peerOffsets);
+  public void adoptLegacyExpiry(LegacyExpiry other) {
+    legacyExpiry = legacyExpiry.merge(other);
   }
 
   public boolean isStarted() {
     return baseMs != 0;
+  }
+
+  /** Returns whether the clock lacks the time of a reboot or of a suspension of the kernel. */
+  public boolean isStopped() {
+    return isStopped;
   }
 
   /** Returns whether the clock has adopted a peer's state since its start or last suspension. */
@@ -259,73 +222,63 @@ public final class ClusterMonotonicClock {
     return hasHeardFromPeer;
   }
 
-  /** Returns false while the clock may lag after a start or a detected suspension. */
+  /** Returns false while a member's clock may be ahead, after a start or a detected suspension. */
   public boolean isConfirmed() {
-    return lags.isConfirmed();
+    return isConfirmed;
   }
 
-  /**
-   * Returns an even tag from {@code issuerHash}, or the timeline's odd one if the clock is
-   * unconfirmed and has met another such clock, which accepts its stamps, or has met none. In a
-   * large cluster, a write can be the first frame between the two.
-   */
-  public int getTimelineTag(long issuerHash) {
-    boolean mayLag = lags.tracksWrites() || (!lags.isConfirmed() && !hasHeardFromPeer);
-    return mayLag
-        ? (int) (lags.getTimeline().id() >> RANDOM_ID_BITS) | 1
-        : ((int) issuerHash << 2) | 2;
-  }
-
-  /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
-  public boolean isTimelineNew() {
-    return isStarted()
-        && !lags.isConfirmed()
-        && getMillis() - timelineStartMs < LagTracker.TOLERANCE_MS;
+  /** Returns whether the clock is stopped, or has just become unconfirmed. */
+  public boolean needsSamples() {
+    return isStopped || (!isConfirmed && getMillis() - continuousSinceMs < TOLERANCE_MS);
   }
 
   /** Returns 0 until the clock has started. */
   public long getMillis() {
-    return isStarted() ? baseMs + NANOSECONDS.toMillis(loop.getNanos() - baseNanos) : 0;
+    return isStarted() ? baseMs + NANOSECONDS.toMillis(getCountedNanos(loop.getNanos())) : 0;
   }
 
-  /** Includes a lag that {@link #getState} does not publish yet. */
-  public StampLag getLag() {
-    return isJumpCheckPending() ? lags.getLag().merge(hiddenPauses.getPendingLag()) : lags.getLag();
+  private long getCountedNanos(long nowNanos) {
+    long elapsedNanos = nowNanos - baseNanos;
+    return isSlewing ? elapsedNanos - elapsedNanos / SLEW_DIVISOR : elapsedNanos;
   }
 
-  /** Returns whether samples may still show which recent writes preceded an unexplained jump. */
-  public boolean isJumpCheckPending() {
-    return hiddenPauses.isCheckPending();
-  }
-
-  /** Returns those {@code members} that have not been sampled since an unexplained jump. */
-  public List<NodeId> listUnsampledAfterJump(List<NodeId> members) {
-    return members.stream().filter(hiddenPauses::awaitsAnswer).toList();
+  /** See {@link StampState#skippedMs}. */
+  public long getSkippedMs() {
+    return skippedMs;
   }
 
   /**
-   * Publishes the lag of an unexplained jump once {@code members} have answered or timed out.
-   *
-   * @param needsReceipts false while a member may run a release without {@link Receipts}
+   * Returns the clock without {@link #getSkippedMs}. No wall clock affects it, so it is behind a
+   * peer's only if this node has stood still.
    */
-  public void advanceJumpCheck(List<NodeId> members, boolean needsReceipts) {
-    StampLag previousLag = getLag();
-    hiddenPauses.advanceCheck(members, needsReceipts, getMillis());
-    publishSharedLag();
-    reportLagChange(previousLag);
-    saveIfChanged();
+  public long getMeasuredMillis() {
+    return getMillis() - skippedMs;
   }
 
-  private void publishSharedLag() {
-    if (hiddenPauses.hasReport() && !isJumpCheckPending()) {
-      lags.addLag(hiddenPauses.takeLagUpdate().dropIfPassed(horizonMs));
-      hiddenPauses.dropPassedReport(horizonMs);
+  /** Returns how far the clock is ahead of a confirmed wall time, or else 0. */
+  public long getWallLeadMs() {
+    return canDetectExpiry() ? Math.max(0, offsetMs) : 0;
+  }
+
+  /** Notes the offset from wall time, and selects the clock's rate. Call it every second. */
+  public void compareWithWallTime() {
+    long newOffsetMs = getMillis() - wallClock.getMillis();
+    if (!canDetectExpiry()) {
+      return;
+    }
+    offsetMs = newOffsetMs;
+    if (isSlewing != (offsetMs > TOLERANCE_MS)) {
+      long nowNanos = loop.getNanos();
+      long countedNanos = getCountedNanos(nowNanos);
+      baseMs += NANOSECONDS.toMillis(countedNanos);
+      baseNanos = nowNanos - countedNanos % 1_000_000;
+      isSlewing = !isSlewing;
     }
   }
 
-  /** {@code listener} runs when the lag has grown, before any write that it covers arrives. */
-  public void setLagListener(Runnable listener) {
-    lagListener = listener;
+  /** Returns the clock's value if wall time has measured its stop. It never passes wall time. */
+  private long estimateMillis() {
+    return Math.max(getMillis(), wallClock.getMillis() + Math.min(0, offsetMs));
   }
 
   /**
@@ -347,34 +300,36 @@ public final class ClusterMonotonicClock {
     return suspensionCount;
   }
 
-  /**
-   * Makes the horizon of new writes follow the stamp clock. The cluster's horizon stalls while a
-   * member is unreachable, and a marker would then cover the writes that follow its period.
-   */
-  public void enableTrailingHorizon() {
-    hasTrailingHorizon = true;
-  }
-
-  /** Returns a time below the stamps of all nodes whose lag is known. */
+  /** Returns a time below the stamps of all writes in flight. */
   public long getTrailingHorizonMs() {
-    return getMillis() - getLag().lagMs() - FLOOR_LAG_MS;
+    return getMillis() - FLOOR_LAG_MS;
   }
 
+  /**
+   * The horizon of a new write follows this clock. The cluster's horizon stalls while a member is
+   * unreachable, and an entry would then cover the writes that follow its period.
+   */
   public WriteTime getWriteTime() {
-    if (hasTrailingHorizon) {
-      raiseWriteHorizon(getTrailingHorizonMs());
-    }
-    return new WriteTime(getMillis(), writeHorizonMs, wallClock.getWriteMillis());
+    long wallMs = wallClock.getWriteMillis();
+    long stampMs = getMillis();
+    raiseWriteHorizon(stampMs - FLOOR_LAG_MS);
+    return new WriteTime(stampMs, writeHorizonMs, wallMs);
   }
 
-  /** Returns whether {@link #getReadTime} hides every value that has expired. */
+  /** Returns whether a clock of {@code time}, which this node accepts now, may be behind. */
+  public boolean isUnconfirmed(WriteTime time) {
+    return !isConfirmed || time.stampMs() - time.wallMs() > Version.MAX_CLOCK_SKEW_MS;
+  }
+
+  /** Returns whether {@link #getReadTime} hides every confirmed value that has expired. */
   public boolean canDetectExpiry() {
-    return wallClock.isConfirmed() && hasHeardFromPeer;
+    return wallClock.isConfirmed() && hasHeardFromPeer && !isStopped;
   }
 
   /** An unconfirmed wall clock confirms no expiry. */
   public ReadTime getReadTime() {
-    return createReadTime(wallClock.getExpiryCutoffMillis(), this::getCountedDowntime);
+    long wallMs = wallClock.getExpiryCutoffMillis();
+    return new ReadTime(wallMs, getMillis(), /* assumedDowntimeMs= */ 0, legacyExpiry);
   }
 
   /**
@@ -383,106 +338,31 @@ public final class ClusterMonotonicClock {
    */
   public ReadTime getStaleReadTime() {
     long wallMs = wallClock.getMillis();
-    boolean assumesOutage = !hasHeardFromPeer && (hasSteppedForward || downtimes.mayHaveStopped());
-    return createReadTime(
-        wallMs, assumesOutage ? downtimes::assumeOutage : this::getCountedDowntime);
-  }
-
-  private Downtime getCountedDowntime(long stampMs) {
-    return countsDowntime ? downtimes.getDowntime(stampMs) : Downtime.NONE;
-  }
-
-  private ReadTime createReadTime(long wallMs, LongFunction<Downtime> downtimeByStamp) {
     long stampMs = getMillis();
+    boolean assumesDowntime =
+        hasHeardFromPeer
+            ? isStopped && countsDowntime
+            : isStopped || hasSteppedForward || !isStarted();
     return new ReadTime(
-        wallMs,
-        stampMs,
-        getLag(),
-        downtimeByStamp.apply(stampMs),
-        countsDowntime
-            ? downtimes.getRestores()
-            : downtimes.getRestores().addDowntime(downtimes.getDowntime(stampMs)),
-        downtimes.getOffsets(),
-        detectBackwardStep());
-  }
-
-  private BackwardStep detectBackwardStep() {
-    // In this order, a pause between the readings does not look like a backward step.
-    long monotonicMs = NANOSECONDS.toMillis(loop.getNanos());
-    return backwardSteps.detectStep(wallClock.getMillis(), monotonicMs, getMillis());
-  }
-
-  /** See {@link DowntimeTracker#recordImport}. */
-  public void recordImport(boolean mayHaveProtocol6Member) {
-    downtimes.recordImport(getMillis(), mayHaveProtocol6Member);
+        wallMs, stampMs, assumesDowntime ? estimateMillis() - stampMs : 0, legacyExpiry);
   }
 
   public StampState getState() {
     wallClock.detectStep();
-    return createState(lags.getTimeline(), List.of());
-  }
-
-  /** As {@link #getState}, with the hidden pauses that other nodes have reported. */
-  public StampState getStateForSample() {
-    wallClock.detectStep();
-    return createState(lags.getTimeline(), hiddenPauses.listPeerReports());
-  }
-
-  private Timeline getLocalTimeline() {
-    Timeline timeline = lags.getTimeline();
-    return new Timeline(timeline.id(), timeline.unconfirmed(), getLag());
-  }
-
-  private StampState createState(
-      Timeline timeline, List<HiddenPauseTracker.Report> relayedReports) {
+    long estimateMs = isStopped ? (countsDowntime ? estimateMillis() : getMillis()) : 0;
     return new StampState(
-        getMillis(),
-        horizonMs,
-        horizonFloorMs,
-        timeline,
-        downtimes.getRecorded(),
-        downtimes.mayHaveStopped(),
-        new StampExtension(
-            downtimes.getAssumedOutage(),
-            downtimes.getOutageEndStampMs(),
-            downtimes.getRestores(),
-            hiddenPauses.getReport(),
-            lags.getPreviousTimelineId(),
-            timeline.lag().lagMs() == 0 ? 0 : hiddenPauses.getContinuousSinceMs(),
-            isJumpCheckPending(),
-            relayedReports));
+        getMillis(), skippedMs, horizonMs, horizonFloorMs, estimateMs, isConfirmed);
   }
 
-  /**
-   * Returns the state if it must precede every message, because stamps may lag or a member may not
-   * know of an import; or else null.
-   */
-  public @Nullable StampState getStateIfLagging() {
-    boolean hasRecentImport = horizonMs < downtimes.getRecorded().importEndStampMs();
-    return isStarted()
-            && (!lags.isConfirmed()
-                || lags.getLag().lagMs() != 0
-                || hasRecentImport
-                || hiddenPauses.hasReport())
-        ? getState()
-        : null;
-  }
-
-  /** Returns whether this node may acknowledge a write, and adopts the write's times if so. */
+  /** Returns whether this node may acknowledge a write, and adopts the write's horizon if so. */
   public boolean tryAcceptWrite(long writeStampMs, long versionHorizonMs) {
-    long leadMs = writeStampMs - getMillis();
-    if (leadMs < -FLOOR_LAG_MS
+    if (writeStampMs < getTrailingHorizonMs()
         || writeStampMs > StampState.MAX_STAMP_MS
         || writeStampMs < Math.max(writeHorizonMs, versionHorizonMs)
         || versionHorizonMs < horizonFloorMs) {
       return false;
     }
-    // A write does not name its timeline, so it cannot show whether the unconfirmed writes lag.
-    if (isStarted()
-        && (!lags.hasUnconfirmedWrites() || lagJumps.computeJumpMs(leadMs, loop.getNanos()) == 0)) {
-      raiseClock(writeStampMs, leadMs, Timeline.INITIAL, /* peerPreviousId= */ 0);
-      raiseWriteHorizon(versionHorizonMs);
-    }
+    raiseWriteHorizon(Math.min(versionHorizonMs, getMillis()));
     return true;
   }
 
@@ -491,155 +371,142 @@ public final class ClusterMonotonicClock {
     return hasHeardFromPeer || stampMs < checkedUntilMs;
   }
 
-  /**
-   * Returns whether a write may have waited in its connection during a stop of this host, or a
-   * pause at its start. The next jump would count as its lag, and as that of all writes with
-   * similar stamps.
-   */
-  public boolean mayPrecedeResumption(NodeId coordinator, Version version) {
-    return lags.tracksWrites()
-        && wallClock.getMillis() - version.writtenAtMs() > LagTracker.TOLERANCE_MS
-        && !checkedCoordinators.contains(coordinator)
-        && Bounds.computeBoundMs(version, version.timestampMs(), graceMs) != Bounds.PERMANENT;
-  }
-
-  /**
-   * Records the end of a request to {@code coordinator} on the connection that carries its writes.
-   */
-  public void recordRoundTrip(NodeId coordinator) {
-    checkedCoordinators.add(coordinator);
-  }
-
-  /**
-   * Returns what must complete before an accepted write is stored, or null.
-   *
-   * @param coordinator the node that stamped the write; null for a direct write
-   */
-  public @Nullable CompletableFuture<?> trackWrite(
-      @Nullable NodeId coordinator, Key key, Version version) {
-    long boundMs = Bounds.computeBoundMs(version, version.timestampMs(), graceMs);
-    // The trailer of an unconfirmed coordinator would have raised the clock to its stamp.
-    if (boundMs == Bounds.PERMANENT
-        || version.timestampMs() - getMillis() > LagTracker.TOLERANCE_MS) {
-      return null;
-    }
-    hiddenPauses.recordWrite(coordinator, key, version, boundMs, getMillis());
-    if (!lags.tracksWrites()) {
-      return null;
-    }
-    boolean isDurable = lags.recordWrite(version, boundMs);
-    saveIfChanged();
-    if (isDurable) {
-      return null;
-    }
-    return timelineSave.isCompletedExceptionally() ? saveState() : timelineSave;
-  }
-
-  /**
-   * Starts the clock if necessary. No time falls.
-   *
-   * @return false if the sender's versions must not be used yet, because their lag is unknown
-   */
-  public boolean adoptState(StampState state) {
-    if (state.stampMs() == 0 || !state.isPlausible()) {
-      return true;
+  /** Raises a started clock to a peer's, as every frame does. */
+  public void adoptStamp(long peerStampMs, long peerSkippedMs) {
+    long stampMs = getMillis();
+    long measuredLeadMs = (peerStampMs - peerSkippedMs) - (stampMs - skippedMs);
+    if (!isStarted()
+        || (peerStampMs <= stampMs && measuredLeadMs <= 0)
+        || !StampState.isPlausible(peerStampMs, peerSkippedMs)) {
+      return;
     }
     wallClock.detectStep();
-    long leadMs = state.stampMs() - getMillis();
-    if (state.horizonMs() > getMillis()) {
-      lags.dropUnconfirmedWrites();
+    if (peerStampMs > stampMs) {
+      setMillis(peerStampMs);
     }
-    raiseClock(state.stampMs(), leadMs, state.timeline(), state.extension().previousTimelineId());
-    StampLag previousLag = getLag();
+    skippedMs += Math.max(0, peerStampMs - stampMs) - Math.max(0, measuredLeadMs);
+    if (peerStampMs - stampMs > TOLERANCE_MS) {
+      restartConfirmation();
+    }
+    // An estimate explains the stop before this process started, but not a stop of this process.
+    long standstillMs =
+        hasKernelSuspension ? measuredLeadMs : Math.min(measuredLeadMs, peerStampMs - stampMs);
+    long jumpMs = standstillMs > 0 ? jumps.recordLead(standstillMs, loop.getNanos()) : 0;
+    if (jumpMs > 0) {
+      handleStandstill(jumpMs);
+    }
+  }
+
+  private void handleStandstill(long jumpMs) {
+    wallClock.suspectSuspension();
+    if (pendingLag != null) {
+      pendingLag = pendingLag.addJump(jumpMs);
+      legacyExpiry = legacyExpiry.addLag(pendingLag);
+    }
+    if (hasSynchronized) {
+      recordSuspension();
+    }
+  }
+
+  /**
+   * Raises the clock to that of a cluster whose entries this one is about to store.
+   *
+   * @return completes when the new value is durable
+   * @throws OperationException if the clock has not started, or no clock can have that value
+   */
+  public CompletableFuture<?> adoptSourceStamp(long sourceStampMs) {
+    if (!isStarted() || sourceStampMs > StampState.MAX_STAMP_MS) {
+      throw new OperationException(
+          "the stamp clock at stampMs=%d cannot adopt sourceStampMs=%d"
+              .formatted(getMillis(), sourceStampMs));
+    }
+    if (sourceStampMs <= getMillis()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    skipTo(sourceStampMs);
+    return saveState();
+  }
+
+  private void skipTo(long stampMs) {
+    adoptStamp(stampMs, stampMs - getMeasuredMillis());
+  }
+
+  /** Starts the clock if necessary. No time falls. */
+  public void adoptState(StampState state) {
+    if (!state.isPlausible()) {
+      return;
+    }
+    wallClock.detectStep();
+    if (isStarted()) {
+      adoptStamp(state.stampMs(), state.skippedMs());
+    } else {
+      startClock(state);
+    }
     raiseHorizon(state.horizonMs());
     raiseWriteHorizon(state.horizonFloorMs());
     raiseHorizonFloor(state.horizonFloorMs());
-    downtimes.adoptState(state);
-    boolean mayBeOutdated = hasSteppedForward && sampledNodes.isEmpty();
-    boolean isLagKnown = lags.mergeTimeline(state.timeline(), -leadMs, mayBeOutdated, horizonMs);
-    hiddenPauses.recordPeerReport(state.extension().pauseReport());
-    state.extension().relayedReports().forEach(hiddenPauses::compareReport);
-    publishSharedLag();
-    reportLagChange(previousLag);
     // The process may end before its first periodic save. A restart of all nodes would then start
     // from wall time again, or set the clock back by more than the interval between two saves.
     if (!hasHeardFromPeer) {
       hasHeardFromPeer = true;
       Futures.detachFuture(loop, saveState());
     }
-    saveIfChanged();
-    return isLagKnown && !state.extension().isJumpCheckPending();
   }
 
-  private void reportLagChange(StampLag previousLag) {
-    if (getLag().lagMs() > previousLag.lagMs()) {
-      LOG.warn(
-          "writes were stamped by a clock that lagged by up to {} ms, which delays their collection",
-          getLag().lagMs());
-    }
-    if (!getLag().equals(previousLag)) {
-      lagListener.run();
-    }
+  private void startClock(StampState state) {
+    setMillis(state.stampMs());
+    skippedMs = state.skippedMs();
+    isStopped = state.isStopped();
+    offsetMs = Math.max(state.stampMs(), state.estimateMs()) - wallClock.getMillis();
+    restartConfirmation();
   }
 
   /**
    * Compares the clock with the adopted {@code state} of {@code peer}, which is at most one round
    * trip old. A confirmed peer confirms it, and so do all other members together.
-   *
-   * @param requestStampMs this clock when the sample was requested
-   * @param hasMoved whether {@code peer} has connected from two addresses, and so may be two
-   *     processes
-   * @param peerReadings null from release 0.3.0, or if this process may be a copy
    */
-  public void recordSample(
-      NodeId peer,
-      StampState state,
-      long requestStampMs,
-      boolean hasMoved,
-      ClockPeriods.@Nullable Readings peerReadings,
-      Predicate<Set<NodeId>> coversMembers) {
-    if (state.stampMs() == 0 || !state.isPlausible()) {
+  public void recordSample(NodeId peer, StampState state, Predicate<Set<NodeId>> coversMembers) {
+    if (!state.isPlausible()) {
       return;
     }
-    downtimes.recordSample(state, getMillis());
-    boolean isClockEqual = getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS;
-    long peerSinceMs = hasMoved ? 0 : state.extension().continuousSinceMs();
-    hiddenPauses.recordSample(peer, requestStampMs, isClockEqual, peerSinceMs);
-    publishSharedLag();
-    if (isClockEqual) {
-      lags.joinTimeline(state.timeline());
-      joinedTimelineId = lags.getTimeline().id();
-      downtimes.adoptMeasurement(state.extension().assumedOutage());
-    }
-    if (isClockEqual && peerReadings != null && !hasMoved) {
-      StampLag previousLag = getLag();
-      periods.dropPassedPeriods(horizonMs, previousLag);
-      lags.addProofs(
-          periods.recordSample(
-              peerReadings, state.timeline().lag().dropIfPassed(horizonMs), requestStampMs));
-      reportLagChange(previousLag);
+    if (isStopped && (!state.isStopped() || tryCountDowntime(state.estimateMs()))) {
+      isStopped = false;
+      Futures.detachFuture(loop, saveState());
     }
     sampledNodes.add(peer);
-    if (coversMembers.test(sampledNodes)) {
+    if (isStopped) {
+      return;
+    }
+    hasSynchronized = true;
+    if ((state.isConfirmed() && getMillis() - state.stampMs() <= TOLERANCE_MS)
+        || coversMembers.test(sampledNodes)) {
       confirmClock();
     }
-    saveIfChanged();
   }
 
-  /** Records that every clock source has been sampled since the previous call. */
-  public void finishSampleRound() {
-    hiddenPauses.finishSampleRound(getMillis());
+  /** The lower estimate counts, so one fast wall clock moves no clock. */
+  private boolean tryCountDowntime(long peerEstimateMs) {
+    if (!countsDowntime) {
+      return true;
+    }
+    if (firstAnswerNanos == null) {
+      firstAnswerNanos = loop.getNanos();
+    }
+    if (NANOSECONDS.toMillis(loop.getNanos() - firstAnswerNanos) < ESTIMATE_DELAY_MS) {
+      return false;
+    }
+    long estimateMs = Math.min(estimateMillis(), peerEstimateMs);
+    LOG.info(
+        "no peer has a running stamp clock; counted downtimeMs={} by wall time",
+        Math.max(0, estimateMs - getMillis()));
+    skipTo(estimateMs);
+    return true;
   }
 
   private void confirmClock() {
-    lags.confirmClock();
-    downtimes.confirmOutage();
-  }
-
-  private void saveIfChanged() {
-    if (hasUnsavedWrites()) {
-      Futures.detachFuture(loop, saveState());
-    }
+    isConfirmed = true;
+    hasKernelSuspension = false;
+    pendingLag = null;
   }
 
   /**
@@ -650,7 +517,7 @@ public final class ClusterMonotonicClock {
   public void recordClusterFloor(long timeMs, long fencedTimeMs) {
     wallClock.detectStep();
     raiseHorizon(Math.min(timeMs, getMillis()));
-    if (Math.min(timeMs, fencedTimeMs) > timelineStartMs) {
+    if (!isStopped && Math.min(timeMs, fencedTimeMs) > continuousSinceMs) {
       confirmClock();
     }
   }
@@ -665,11 +532,14 @@ public final class ClusterMonotonicClock {
     horizonFloorMs = Math.max(horizonFloorMs, Math.min(timeMs, writeHorizonMs));
   }
 
-  /**
-   * No marker whose bound is below {@code timeMs} covers the writes that this node stamps later.
-   */
+  /** No entry whose bound is below {@code timeMs} covers the writes that this node stamps later. */
   public void raiseWriteHorizon(long timeMs) {
     writeHorizonMs = Math.max(writeHorizonMs, timeMs);
+  }
+
+  private void raiseHorizon(long timeMs) {
+    raiseWriteHorizon(timeMs);
+    horizonMs = Math.max(horizonMs, timeMs);
   }
 
   public void startPeriodicSaves() {
@@ -685,88 +555,30 @@ public final class ClusterMonotonicClock {
 
   /** Returns the state once it is durable. */
   public CompletableFuture<StampState> saveState() {
-    wallClock.detectStep();
-    StampState state = createState(getLocalTimeline(), List.of());
+    compareWithWallTime();
+    StampState state = getState();
     // In this order, the next process counts no time twice.
     AgeSnapshot agesSnapshot = ages.takeSnapshot();
+    long uptimeMs = ages.getUptimeMs();
     SavedClock.HostTime hostTime = readHostTime();
-    CompletableFuture<StampState> save =
-        blobs
-            .put(
-                BLOB_NAME,
-                SavedClock.CODEC.toBytes(
-                    SavedClock.of(
-                        state,
-                        detectBackwardStep(),
-                        hostTime,
-                        agesSnapshot,
-                        ages.getUptimeMs(),
-                        downtimes.getOffsets(),
-                        periods.listPeriods())))
-            .thenRun(() -> lags.recordDurable(state.timeline()))
-            .thenApply(durable -> state);
-    if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {
-      timelineSave = save;
-    }
-    savedTimeline = state.timeline();
-    return save;
-  }
-
-  private boolean hasUnsavedWrites() {
-    Timeline timeline = getLocalTimeline();
-    return !timeline.lag().equals(savedTimeline.lag())
-        || ((timeline.hasUnconfirmedWrites() || savedTimeline.hasUnconfirmedWrites())
-            && !Objects.equals(timeline.unconfirmed(), savedTimeline.unconfirmed()));
-  }
-
-  private void raiseHorizon(long timeMs) {
-    raiseWriteHorizon(timeMs);
-    if (timeMs > horizonMs) {
-      horizonMs = timeMs;
-      lags.dropPassedLag(timeMs);
-      hiddenPauses.dropPassedReport(timeMs);
-    }
-  }
-
-  private void raiseClock(long timeMs, long leadMs, Timeline peer, long peerPreviousId) {
-    if (leadMs <= 0) {
-      return;
-    }
-    long peerTimelineId = peer.id();
-    setMillis(timeMs);
-    long jumpMs = lagJumps.recordLead(leadMs, baseNanos);
-    if (jumpMs > 0) {
-      long maxUsedMs = Math.max(timeMs - leadMs + FLOOR_LAG_MS, store.getEndStampMs());
-      StampLag previousLag = getLag();
-      boolean isUnexplained =
-          lags.isConfirmed()
-              || peerTimelineId == lags.getTimeline().id()
-              || (peerTimelineId == joinedTimelineId && hiddenPauses.hasReport());
-      lags.recordJump(jumpMs, maxUsedMs, peer, peerPreviousId, createTimelineId());
-      downtimes.discardMeasurement();
-      startPeriod(jumpMs);
-      if (isUnexplained) {
-        lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));
-        publishSharedLag();
-      } else {
-        hiddenPauses.takeRecentWrites(timeMs);
-      }
-      reportLagChange(previousLag);
-    }
-    if (suspensionJumps.recordLead(leadMs, baseNanos) > 0) {
-      wallClock.suspectSuspension();
-      if (wasConfirmed || lags.isConfirmed() || peerTimelineId == joinedTimelineId) {
-        wasConfirmed = false;
-        recordSuspension();
-      }
-    }
-  }
-
-  /** An older timeline has a lower id. */
-  private long createTimelineId() {
-    timelineStartMs = getMillis();
-    sampledNodes.clear();
-    return (timelineStartMs << RANDOM_ID_BITS) + 1 + loop.getRandom().nextInt(1 << RANDOM_ID_BITS);
+    var saved =
+        new SavedClock(
+            state.stampMs(),
+            skippedMs,
+            horizonMs,
+            horizonFloorMs,
+            offsetMs,
+            isStopped,
+            isConfirmed,
+            hostTime,
+            agesSnapshot,
+            uptimeMs,
+            ages.getUptimeId(),
+            legacyExpiry,
+            pendingLag);
+    return blobs
+        .put(SavedClock.BLOB_NAME, SavedClock.CODEC.toBytes(saved))
+        .thenApply(done -> state);
   }
 
   private SavedClock.HostTime readHostTime() {

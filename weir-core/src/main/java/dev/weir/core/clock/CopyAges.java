@@ -2,7 +2,6 @@ package dev.weir.core.clock;
 
 import dev.weir.core.store.AgeProof;
 import dev.weir.core.store.ExpiryTime;
-import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -20,19 +19,42 @@ import java.util.function.LongSupplier;
  * <p>Thread ownership: the event loop.
  */
 public final class CopyAges implements AgeProof {
+  /** A storage time has 32 bits for the uptime, which last 34 years. */
+  private static final long UPTIME_UNIT_MS = 250;
+
   private final LongSupplier monotonicMs;
   private final AgeMap sinceHorizon = new AgeMap();
 
   /** Uptime minus monotonic time. */
   private final long uptimeOffsetMs;
 
-  CopyAges(LongSupplier monotonicMs, long savedUptimeMs) {
+  /** Keeps a copy that arrives in another directory's file from using that one's uptime. */
+  private final int uptimeId;
+
+  CopyAges(LongSupplier monotonicMs, long savedUptimeMs, int uptimeId) {
+    this.uptimeId = uptimeId;
     this.monotonicMs = monotonicMs;
     uptimeOffsetMs = savedUptimeMs - monotonicMs.getAsLong();
   }
 
   long getUptimeMs() {
     return monotonicMs.getAsLong() + uptimeOffsetMs;
+  }
+
+  int getUptimeId() {
+    return uptimeId;
+  }
+
+  @Override
+  public long readStorageTime() {
+    return ((long) uptimeId << Integer.SIZE) | (getUptimeMs() / UPTIME_UNIT_MS + 1);
+  }
+
+  @Override
+  public long getAgeMs(long storageTime) {
+    return storageTime >> Integer.SIZE == uptimeId
+        ? getUptimeMs() - Integer.toUnsignedLong((int) storageTime) * UPTIME_UNIT_MS
+        : 0;
   }
 
   public ExpiryTime createExpiryTime(long wallMs, long stampMs) {
@@ -58,13 +80,5 @@ public final class CopyAges implements AgeProof {
     if (snapshot.isPlausible()) {
       sinceHorizon.mergeSnapshot(snapshot, monotonicMs.getAsLong() - elapsedMs);
     }
-  }
-
-  /**
-   * Takes the ages of the writes below {@code horizonMs} from their stamps and {@code stampMs}. For
-   * the data of a release that recorded no ages, which would otherwise be kept for another TTL.
-   */
-  public void trustStamps(long horizonMs, long stampMs) {
-    adoptSnapshot(new AgeSnapshot(List.of(new AgeSnapshot.Range(horizonMs, 0, stampMs))), 0);
   }
 }

@@ -2,6 +2,8 @@ package dev.weir.core.context;
 
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.clock.ClusterWallClock;
+import dev.weir.core.clock.SavedClock;
+import dev.weir.core.migration.Format4Clock;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
@@ -43,12 +45,22 @@ public record NodeContext(
     var messenger = new Messenger(self.id(), loop, network);
     var rpc = new Rpc(loop, messenger);
     var clock = new ClusterWallClock(loop);
+    SavedClock saved =
+        Format4Clock.decodeClock(
+            blobs.get(SavedClock.BLOB_NAME), settings.get(ClusterMonotonicClock.COUNT_DOWNTIME));
     return new NodeContext(
         self,
         settings,
         loop,
         clock,
-        new ClusterMonotonicClock(self.id(), loop, settings, clock, store, blobs, lineage),
+        new ClusterMonotonicClock(
+            loop,
+            settings,
+            clock,
+            blobs,
+            lineage,
+            saved,
+            saved.stampMs() == 0 ? 0 : store.getEndStampMs()),
         network,
         messenger,
         rpc,

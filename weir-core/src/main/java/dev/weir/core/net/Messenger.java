@@ -18,9 +18,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends typed messages and dispatches received ones to their handlers.
  *
- * <p>Frame layout: type id (1 byte), cluster id (8 bytes, 0 before the sender has joined), body, an
- * optional {@link FrameTrailer}, CRC-32C of all that (4 bytes). The TCP checksum misses some
- * damage, and handlers trust what they receive.
+ * <p>Frame layout: type id (1 byte), cluster id (8 bytes, 0 before the sender has joined), {@link
+ * FrameClock}, body, CRC-32C of all that (4 bytes). The TCP checksum misses some damage, and
+ * handlers trust what they receive.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -48,7 +48,7 @@ public final class Messenger {
   private final ByteBuf smallFrame = Wire.createBuffer(4096);
   private Predicate<AddressRule> sendFilter = rule -> true;
   private ReceiveFilter receiveFilter = (sender, rule) -> true;
-  private @Nullable FrameTrailer trailer;
+  private FrameClock clock = FrameClock.NONE;
   private long clusterId;
   private long foreignFrameCount;
   private long malformedFrameCount;
@@ -75,8 +75,8 @@ public final class Messenger {
     this.receiveFilter = receiveFilter;
   }
 
-  public void setTrailer(FrameTrailer trailer) {
-    this.trailer = trailer;
+  public void setClock(FrameClock clock) {
+    this.clock = clock;
   }
 
   public <M> void register(MessageType<M> type, BiConsumer<NodeId, M> handler) {
@@ -84,7 +84,7 @@ public final class Messenger {
   }
 
   /**
-   * {@code dropHandler} gets the messages that the {@link FrameTrailer} keeps from {@code handler}.
+   * {@code dropHandler} gets the messages that the {@link FrameClock} keeps from {@code handler}.
    */
   public <M> void register(
       MessageType<M> type, BiConsumer<NodeId, M> handler, BiConsumer<NodeId, M> dropHandler) {
@@ -116,10 +116,8 @@ public final class Messenger {
             type.trafficClass(),
             output -> {
               int startIndex = output.writerIndex();
-              type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId));
-              if (trailer != null) {
-                trailer.writeTrailer(destination, type.safety().stamps(), output);
-              }
+              clock.writeTime(output.writeByte(type.id()).writeLong(clusterId));
+              type.codec().encode(message, output);
               output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
             });
   }
@@ -179,14 +177,10 @@ public final class Messenger {
 
   private <M> void dispatchFrame(Route<M> route, NodeId sender, ByteBuf body) {
     M message;
+    boolean isAccepted;
     try {
+      isAccepted = clock.handleTime(sender, route.type().safety().stamps(), body);
       message = route.type().codec().decode(body);
-      if (body.isReadable()
-          && trailer != null
-          && !trailer.handleTrailer(sender, route.type().safety().stamps(), body)) {
-        route.dropHandler().accept(sender, message);
-        return;
-      }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       recordMalformedFrame(sender, "message id=" + route.type().id() + ": " + e.getClass());
       return;
@@ -194,7 +188,7 @@ public final class Messenger {
       loop.reportRequestFailure("decoding of message id=" + route.type().id(), e);
       return;
     }
-    route.handler().accept(sender, message);
+    (isAccepted ? route.handler() : route.dropHandler()).accept(sender, message);
   }
 
   /** Logs at each power of two, so that a bad link cannot flood the log. */

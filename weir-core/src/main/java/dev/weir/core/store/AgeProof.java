@@ -14,4 +14,14 @@ public interface AgeProof {
    * {@code maxStampMs} is at least T minus its stamp; or {@link #UNPROVEN}.
    */
   long getProvenStampMs(long minStampMs, long maxStampMs);
+
+  /** Returns the {@code Version.storageTime} of a copy that is stored now; 0 without an uptime. */
+  default long readStorageTime() {
+    return 0;
+  }
+
+  /** Returns a lower bound of the time since {@link #readStorageTime} gave {@code storageTime}. */
+  default long getAgeMs(long storageTime) {
+    return 0;
+  }
 }

@@ -30,7 +30,9 @@ public record ExpiryRange(
         version.timestampMs(),
         version.timestampMs(),
         version.expiresAtMs(),
-        version.getExpiryStampMs(),
+        version.expiresAtMs() == Version.NEVER_EXPIRES
+            ? Version.NEVER_EXPIRES
+            : version.timestampMs() + version.getTtlMs(),
         version.getTtlMs(),
         storedUptimeMs);
   }

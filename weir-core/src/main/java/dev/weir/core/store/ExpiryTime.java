@@ -8,12 +8,14 @@ import java.util.function.ToLongFunction;
  * Decides which values a store may free (journal/copy-age.md).
  *
  * <p>Invariant: time removes no value before monotonic clocks have measured its whole TTL, either
- * since this copy was stored or as an {@link AgeProof}. Wall time can only delay that.
+ * since this copy was stored or as an {@link AgeProof}.
  *
  * <p>Each {@code storedUptimes} returns a version's {@link ExpiryRange#storedUptimeMs}.
  *
- * @param stampMs the stamp clock less any known lag, which proves no age
- * @param uptimeMs how long processes have run on this directory. It never outruns real time.
+ * @param wallMs can only delay the removal of a whole file, whose TTLs may be estimates
+ * @param stampMs the stamp clock, which proves no age
+ * @param uptimeMs the monotonic time that processes on this directory have measured. It never
+ *     outruns real time.
  */
 public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages) {
   public static final ExpiryTime NONE =
@@ -25,11 +27,11 @@ public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages
   }
 
   public boolean hasExpired(Version version, ToLongFunction<Version> storedUptimes) {
-    return version.expiresAtMs() <= wallMs && hasReachedTtl(version, storedUptimes);
-  }
-
-  private boolean hasReachedTtl(Version version, ToLongFunction<Version> storedUptimes) {
-    return hasReachedTtl(ExpiryRange.of(version, storedUptimes.applyAsLong(version)));
+    return version.expiresAtMs() != Version.NEVER_EXPIRES
+        && (version.hasReachedTtl()
+            || (version.isUnconfirmed()
+                && ages.getAgeMs(version.storageTime()) >= version.getTtlMs())
+            || hasReachedTtl(ExpiryRange.of(version, storedUptimes.applyAsLong(version))));
   }
 
   /** As {@link #hasExpired(ExpiryRange)}, for values that the watermark has passed. */
@@ -39,30 +41,39 @@ public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages
             <= ages.getProvenStampMs(range.minStampMs(), range.maxStampMs());
   }
 
+  /**
+   * Returns {@code delta} with this directory's uptime in each unconfirmed version. A store calls
+   * it for every delta, so that no other node's age frees its copy.
+   */
+  public KeyState recordStorage(KeyState delta) {
+    for (int i = 0; i < delta.versions().size(); i++) {
+      if (delta.versions().get(i).isUnconfirmed()) {
+        long storageTime = ages.readStorageTime();
+        return delta.mapVersions(it -> it.isUnconfirmed() ? it.withStorageTime(storageTime) : it);
+      }
+    }
+    return delta;
+  }
+
   /** Returns {@code state} with kind {@code EXPIRED} for each value that may be freed. */
   public KeyState dropExpiredValues(KeyState state, ToLongFunction<Version> storedUptimes) {
     return state.hasExpiringVersion()
-        ? state.mapVersions(
-            version -> hasExpired(version, storedUptimes) ? version.toExpired() : version)
+        ? state.mapVersions(it -> hasExpired(it, storedUptimes) ? markExpired(it) : it)
         : state;
+  }
+
+  /** Nothing else hides an unconfirmed version, of which another replica may have a newer copy. */
+  private static Version markExpired(Version version) {
+    Version expired = version.toExpired();
+    return version.isUnconfirmed() ? expired.withStorageTime(Version.TTL_REACHED) : expired;
   }
 
   /**
    * Returns the watermark with which {@code state} may be collected. A bound counts from its
-   * write's stamp, so {@code watermarkMs} can pass that of a lagging write before its TTL has
-   * ended.
+   * write's stamp, so after a jump of the stamp clock {@code watermarkMs} can pass it early.
    */
   public long limitWatermark(
       KeyState state, long watermarkMs, ToLongFunction<Version> storedUptimes) {
-    long limitMs = watermarkMs;
-    for (Version version : state.versions()) {
-      if (version.kind() == Version.Kind.VALUE
-          && version.expiresAtMs() != Version.NEVER_EXPIRES
-          && state.getBoundMs(version) < limitMs
-          && !hasReachedTtl(version, storedUptimes)) {
-        limitMs = state.getBoundMs(version);
-      }
-    }
-    return limitMs;
+    return state.limitWatermark(watermarkMs, version -> !hasExpired(version, storedUptimes));
   }
 }

@@ -66,8 +66,11 @@ record LimitRule(
     return state.selectVisibleVersions(0).versions().stream().filter(this::isSibling).count();
   }
 
-  /** Counts exactly what reads show, because no context covers a value that they hide. */
+  /**
+   * Counts what reads show, because no context covers a value that they hide. The clocks stand in
+   * for the measured age of an unconfirmed version.
+   */
   private boolean isSibling(Version version) {
-    return readTime.withTimesOf(write).isLive(version);
+    return readTime.withTimesOf(write).isLive(version.withUnconfirmed(false));
   }
 }

@@ -4,7 +4,6 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
-import dev.weir.core.version.RestorePeriod;
 import dev.weir.core.version.Version;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -26,9 +25,6 @@ public record PageLimit(
 
   public static final Codec<PageLimit> CODEC = Codec.of(PageLimit::encode, PageLimit::decode);
 
-  /** In the encoded {@code keyCount}. */
-  private static final int HAS_RESTORES = Integer.MIN_VALUE;
-
   private static final int METADATA_BYTES_PER_ACTOR = 64;
   private static final int MAX_METADATA_PAGE_BYTES = 2 << 20;
 
@@ -47,7 +43,7 @@ public record PageLimit(
     public void addKey(Key key, KeyState state) {
       keyCount++;
       metadata.addState(state);
-      liveKeyCount += limit.time.withKey(key).hasLiveVersion(state) ? 1 : 0;
+      liveKeyCount += limit.time.hasLiveVersion(state) ? 1 : 0;
       byteCount +=
           key.getBytes().length
               + limit.countLiveBytes(state)
@@ -69,27 +65,13 @@ public record PageLimit(
   }
 
   private void encode(ByteBuf output) {
-    boolean hasRestores = !time.restores().equals(RestorePeriod.NONE);
-    output.writeInt(hasRestores ? keyCount | HAS_RESTORES : keyCount);
-    ReadTime.CODEC.encode(time, output.writeInt(liveKeyCount).writeInt(byteCount));
-    if (hasRestores) {
-      RestorePeriod.CODEC.encode(time.restores(), output);
-    }
+    ReadTime.CODEC.encode(
+        time, output.writeInt(keyCount).writeInt(liveKeyCount).writeInt(byteCount));
   }
 
   private static PageLimit decode(ByteBuf input) {
-    int head = input.readInt();
-    var limit =
-        new PageLimit(
-            head & ~HAS_RESTORES, input.readInt(), input.readInt(), ReadTime.CODEC.decode(input));
-    return (head & HAS_RESTORES) == 0
-        ? limit
-        : limit.withRestores(RestorePeriod.CODEC.decode(input));
-  }
-
-  public PageLimit withRestores(RestorePeriod restores) {
     return new PageLimit(
-        keyCount, liveKeyCount, byteCount, time.withRestores(restores), loadsValues);
+        input.readInt(), input.readInt(), input.readInt(), ReadTime.CODEC.decode(input));
   }
 
   public PageLimit withoutValues() {

@@ -52,6 +52,13 @@ public final class WriteBatch {
     return origins[index];
   }
 
+  /** See {@link ExpiryTime#recordStorage}. */
+  public void recordStorage(ExpiryTime time) {
+    for (int i = 0; i < count; i++) {
+      deltas[i] = time.recordStorage(deltas[i]);
+    }
+  }
+
   /** Removes and returns a record's delta, so that a batch on a stalled disk retains no value. */
   public KeyState takeDelta(int index) {
     KeyState delta = deltas[index];

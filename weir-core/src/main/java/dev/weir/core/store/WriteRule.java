@@ -125,7 +125,10 @@ public final class WriteRule {
       return new Decision(ApplyResult.DOT_EXISTS, current, null);
     }
     // A writer floor would drop a passed entry together with those of a restart below it.
-    KeyState base = write.vector().hasWriterFloor() ? current.collect(watermarkMs) : current;
+    KeyState base =
+        write.vector().hasWriterFloor()
+            ? collectState(current, version, watermarkMs, readTime)
+            : current;
     KeyState joined = base.merge(write);
     ApplyResult refusal = findCrossOriginRefusal(current, joined, version);
     if (refusal != null) {
@@ -148,8 +151,13 @@ public final class WriteRule {
       return decision;
     }
     // The answer must not depend on whether the store has collected the key yet.
-    KeyState collected = merged.collect(watermarkMs);
-    return new LimitRule(current.collect(watermarkMs), collected, version, limits, readTime)
+    KeyState collected = collectState(merged, version, watermarkMs, readTime);
+    return new LimitRule(
+                collectState(current, version, watermarkMs, readTime),
+                collected,
+                version,
+                limits,
+                readTime)
             .hasTooMuchMetadata()
         ? new Decision(ApplyResult.TOO_MUCH_METADATA, current, null)
         : new Decision(ApplyResult.DURABLE, collected, decision.loggedDelta());
@@ -186,5 +194,11 @@ public final class WriteRule {
   @SuppressWarnings("ReferenceEquality") // merge returns its receiver when nothing changes.
   private static Decision acceptDelta(KeyState current, KeyState delta, KeyState merged) {
     return new Decision(ApplyResult.DURABLE, merged, merged == current ? null : delta);
+  }
+
+  /** After a jump of the stamp clock, the watermark can pass the bound of a live value. */
+  private static KeyState collectState(
+      KeyState state, Version write, long watermarkMs, ReadTime readTime) {
+    return state.collect(state.limitWatermark(watermarkMs, readTime.withTimesOf(write)::isLive));
   }
 }

@@ -106,7 +106,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     Version copy = versions.get(0);
     Version otherCopy = other.versions.get(0);
     return copy.kind() == otherCopy.kind()
-        && copy.forwardedArrival() == otherCopy.forwardedArrival()
+        && copy.hasReachedTtl() == otherCopy.hasReachedTtl()
         && copy.equals(otherCopy)
         && vector.equals(other.vector);
   }
@@ -159,6 +159,26 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    */
   public KeyState dropPassedVersions(long watermarkMs) {
     return hasExpiringVersion() ? StateCollector.dropPassedVersions(this, watermarkMs) : this;
+  }
+
+  /** Returns {@code watermarkMs}, or the least bound of a value that it must not collect. */
+  public long limitWatermark(long watermarkMs, Predicate<Version> isRetained) {
+    long limitMs = watermarkMs;
+    for (int i = 0; i < versions.size(); i++) {
+      Version version = versions.get(i);
+      if (version.kind() == Version.Kind.VALUE
+          && version.expiresAtMs() != Version.NEVER_EXPIRES
+          && getBoundMs(version) < limitMs
+          && isRetained.test(version)) {
+        limitMs = getBoundMs(version);
+      }
+    }
+    return limitMs;
+  }
+
+  /** For a state that stores have read, whose values have not reached their TTLs. */
+  public long limitWatermark(long watermarkMs) {
+    return limitWatermark(watermarkMs, version -> !version.hasReachedTtl());
   }
 
   /**

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound], [copy time]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
- *            [arrival delay], [timeline tag (4 bytes)], [arrival, forwarded arrival (8 bytes each)], payload
+ *            [arrival delay], [timeline tag (4 bytes)], [storage time (8 bytes)], payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
  *
@@ -78,7 +78,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
   /** In the byte of a version's kind. */
   private static final int HAS_TIMELINE_TAG = 0x80;
 
-  private static final int HAS_ARRIVAL = 0x40;
+  /** Without {@link #IS_UNCONFIRMED}, it and the next flag announce unused bytes of release 0.4. */
+  private static final int HAS_STORAGE_TIME = 0x40;
+
   private static final int HAS_FORWARDED_ARRIVAL = 0x20;
   private static final int IS_UNCONFIRMED = 0x10;
   private static final int HAS_ARRIVAL_DELAY = 0x08;
@@ -145,26 +147,21 @@ public enum KeyStateCodec implements Codec<KeyState> {
     writeDifference(output, version.writtenAtMs() - version.timestampMs());
     writeOptionalTime(output, version.getTtlMs());
     boolean hasTag = version.timelineTag() != 0;
-    boolean hasForwardedArrival = version.forwardedArrival() != Arrival.NONE;
-    boolean hasArrival = version.arrival() != Arrival.NONE;
+    boolean hasStorageTime = version.isUnconfirmed() && version.storageTime() != 0;
     output.writeByte(
         version.kind().ordinal()
             | (version.isUnconfirmed() ? IS_UNCONFIRMED : 0)
             | (version.arrivalDelayMs() != 0 ? HAS_ARRIVAL_DELAY : 0)
             | (hasTag ? HAS_TIMELINE_TAG : 0)
-            | (hasArrival ? HAS_ARRIVAL : 0)
-            | (hasForwardedArrival ? HAS_FORWARDED_ARRIVAL : 0));
+            | (hasStorageTime ? HAS_STORAGE_TIME : 0));
     if (version.arrivalDelayMs() != 0) {
       Wire.writeVarLong(output, version.arrivalDelayMs());
     }
     if (hasTag) {
       output.writeInt(version.timelineTag());
     }
-    if (hasArrival) {
-      output.writeLong(version.arrival());
-    }
-    if (hasForwardedArrival) {
-      output.writeLong(version.forwardedArrival());
+    if (hasStorageTime) {
+      output.writeLong(version.storageTime());
     }
     if (version.kind() == Version.Kind.VALUE) {
       Wire.writeVarLong(output, version.valueLength());
@@ -256,9 +253,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
     requireValid(ordinal < KINDS.length, "unknown kind");
     long arrivalDelayMs = (kindByte & HAS_ARRIVAL_DELAY) == 0 ? 0 : readNonNegative(input);
     int timelineTag = (kindByte & HAS_TIMELINE_TAG) == 0 ? 0 : input.readInt();
-    long arrival = (kindByte & HAS_ARRIVAL) == 0 ? Arrival.NONE : input.readLong();
-    long forwardedArrival =
-        (kindByte & HAS_FORWARDED_ARRIVAL) == 0 ? Arrival.NONE : input.readLong();
+    long storageTime = (kindByte & HAS_STORAGE_TIME) == 0 ? 0 : input.readLong();
+    input.skipBytes((kindByte & HAS_FORWARDED_ARRIVAL) == 0 ? 0 : Long.BYTES);
+    boolean isUnconfirmed = (kindByte & IS_UNCONFIRMED) != 0;
     return decodePayload(
         new Version(
             dot,
@@ -270,11 +267,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
             0,
             null,
             0,
-            (kindByte & IS_UNCONFIRMED) != 0,
+            isUnconfirmed,
             arrivalDelayMs,
             timelineTag,
-            arrival,
-            forwardedArrival),
+            isUnconfirmed ? storageTime : 0),
         input);
   }
 

@@ -3,162 +3,78 @@ package dev.weir.core.version;
 import dev.weir.core.codec.Codec;
 
 /**
- * Decides which values a read shows. A value expires when the stamp clock proves that its TTL has
- * passed. Wall time can delay that a little, and shorten it only by the {@link Downtime} or a
- * restore.
+ * Decides which values a read shows. It hides a value once both the stamp clock and wall time have
+ * passed its expiry, so one wrong clock hides nothing early. That does not suffice for a version
+ * that {@link Version#isUnconfirmed}. A store hides any value whose measured age has reached its
+ * TTL.
  *
- * @param restores the restores whose values keep their absolute expiry time
- * @param keyHash see {@link #withKey}; 0 finds a superset of the values live
+ * @param assumedDowntimeMs what this host's wall clock alone adds to {@code stampMs}
  */
 public record ReadTime(
-    long wallMs,
-    long stampMs,
-    StampLag lag,
-    Downtime downtime,
-    RestorePeriod restores,
-    OffsetHistory offsets,
-    BackwardStep backwardStep,
-    long keyHash) {
-  public static final ReadTime INITIAL = new ReadTime(0, 0, StampLag.NONE, Downtime.NONE);
+    long wallMs, long stampMs, long assumedDowntimeMs, LegacyExpiry legacyExpiry) {
+  public static final ReadTime INITIAL = new ReadTime(0, 0);
 
-  /**
-   * Omits the last three components, and a downtime that depends on them, so the receiver finds a
-   * superset of the values live.
-   */
+  /** The receiver finds a superset of the values live. */
   public static final Codec<ReadTime> CODEC =
       Codec.of(
-          (time, output) -> {
-            output.writeLong(time.wallMs).writeLong(time.stampMs);
-            StampLag.CODEC.encode(time.lag, output);
-            Downtime.CODEC.encode(
-                time.offsets.hasEntryBefore(time.downtime) ? Downtime.NONE : time.downtime, output);
-          },
-          input ->
-              new ReadTime(
-                  input.readLong(),
-                  input.readLong(),
-                  StampLag.CODEC.decode(input),
-                  Downtime.CODEC.decode(input)));
+          (time, output) ->
+              output
+                  .writeLong(time.wallMs)
+                  .writeLong(time.stampMs - time.legacyExpiry.getMaxLagMs()),
+          input -> new ReadTime(input.readLong(), input.readLong()));
 
-  /** A monotonic clock runs fast while its host is slewed, which chrony limits to a twelfth. */
-  private static final int TTL_PER_MAX_DELAY = 8;
+  private static final long NO_STAMP = Long.MAX_VALUE;
 
-  public ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtime) {
-    this(
-        wallMs, stampMs, lag, downtime, RestorePeriod.NONE, OffsetHistory.EMPTY, BackwardStep.NONE);
+  public ReadTime(long wallMs, long stampMs) {
+    this(wallMs, stampMs, /* assumedDowntimeMs= */ 0, LegacyExpiry.NONE);
   }
 
-  public ReadTime(
-      long wallMs,
-      long stampMs,
-      StampLag lag,
-      Downtime downtime,
-      RestorePeriod restores,
-      OffsetHistory offsets,
-      BackwardStep backwardStep) {
-    this(wallMs, stampMs, lag, downtime, restores, offsets, backwardStep, /* keyHash= */ 0);
-  }
-
-  /** Returns this time for the versions of {@code key}, which a {@link LagSource} may exclude. */
-  public ReadTime withKey(Key key) {
-    return lag.sources().isEmpty()
-        ? this
-        : new ReadTime(
-            wallMs, stampMs, lag, downtime, restores, offsets, backwardStep, key.getHash());
-  }
-
-  public ReadTime withRestores(RestorePeriod newRestores) {
-    return new ReadTime(
-        wallMs, stampMs, lag, downtime, newRestores, offsets, backwardStep, keyHash);
+  /** Returns a time at which {@code wallMs} alone decides, also for unconfirmed versions. */
+  public static ReadTime ofWallTime(long wallMs) {
+    return new ReadTime(wallMs, NO_STAMP);
   }
 
   /** Returns the time of a read that runs when {@code write} is stamped. */
   public ReadTime withTimesOf(Version write) {
-    return new ReadTime(
-        write.writtenAtMs(),
-        write.timestampMs(),
-        lag,
-        downtime,
-        restores,
-        offsets,
-        backwardStep,
-        keyHash);
-  }
-
-  public static ReadTime ofWallTime(long wallMs) {
-    return new ReadTime(
-        wallMs, 0, StampLag.NONE, new Downtime(Long.MAX_VALUE, -wallMs, Long.MAX_VALUE));
+    return new ReadTime(write.writtenAtMs(), write.timestampMs(), 0, legacyExpiry);
   }
 
   public boolean isLive(Version version) {
-    if (version.kind() != Version.Kind.VALUE) {
-      return false;
-    }
-    long lagMs = lag.getLagMs(keyHash, version);
-    long countedMs = stampMs - lagMs;
-    long overdueMs = countedMs - version.getExpiryStampMs();
-    return (version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version, lagMs))
-        ? overdueMs < getMaxDelayMs(version)
-        : overdueMs < 0
-            && !downtime.hasExpired(version, lagMs, stampMs, offsets)
-            && !restores.hasExpired(version, countedMs);
+    return version.kind() == Version.Kind.VALUE
+        && !version.hasReachedTtl()
+        && (version.expiresAtMs() > wallMs || (stampMs != NO_STAMP && isLiveByStamp(version)));
+  }
+
+  private boolean isLiveByStamp(Version version) {
+    return version.isUnconfirmed() || getExpiryStampMs(version) > stampMs + assumedDowntimeMs;
+  }
+
+  /** As {@link Version#getExpiryStampMs}, also for a version of an earlier release. */
+  public long getExpiryStampMs(Version version) {
+    return version.expiresAtMs() == Version.NEVER_EXPIRES
+        ? Version.NEVER_EXPIRES
+        : legacyExpiry.getExpiryStampMs(version);
   }
 
   /**
    * Returns the wall time from which reads hide {@code version}, which must be live, if all clocks
-   * run on. That is its own expiry time unless the two differ by more than the clock skew.
+   * run on. That is its own expiry time unless the stamp clock is later by more than the skew.
    */
   public long estimateExpiryMs(Version version) {
     long expiresAtMs = version.expiresAtMs();
-    if (expiresAtMs == Version.NEVER_EXPIRES
-        || (isLiveAfter(version, expiresAtMs - Version.MAX_CLOCK_SKEW_MS - wallMs)
-            && !isLiveAfter(version, expiresAtMs + Version.MAX_CLOCK_SKEW_MS - wallMs))) {
+    if (expiresAtMs == Version.NEVER_EXPIRES || stampMs == NO_STAMP || stampMs == 0) {
       return expiresAtMs;
     }
-    long liveDelayMs = 0;
-    long hiddenDelayMs =
-        version.getExpiryStampMs()
-            + lag.getLagMs(keyHash, version)
-            + getMaxDelayMs(version)
-            - stampMs;
-    while (hiddenDelayMs - liveDelayMs > 1) {
-      long delayMs = (liveDelayMs + hiddenDelayMs) >>> 1;
-      if (isLiveAfter(version, delayMs)) {
-        liveDelayMs = delayMs;
-      } else {
-        hiddenDelayMs = delayMs;
-      }
-    }
-    return wallMs + hiddenDelayMs;
+    long byStampMs = wallMs + getExpiryStampMs(version) - (stampMs + assumedDowntimeMs);
+    return byStampMs - expiresAtMs > Version.MAX_CLOCK_SKEW_MS ? byStampMs : expiresAtMs;
   }
 
-  private boolean isLiveAfter(Version version, long delayMs) {
-    return delayMs <= 0
-        || new ReadTime(
-                wallMs + delayMs,
-                stampMs + delayMs,
-                lag,
-                downtime,
-                restores,
-                offsets,
-                backwardStep,
-                keyHash)
-            .isLive(version);
-  }
-
-  private static long getMaxDelayMs(Version version) {
-    return version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS;
-  }
-
-  /**
-   * Returns whether {@code version} is hidden although the stamp clock has not reached its TTL. A
-   * time from {@link #ofWallTime} has no stamp clock, and is exact.
-   */
+  /** Returns whether only the assumed downtime hides {@code version}. */
   boolean isHiddenByWallTime(Version version) {
     return version.kind() == Version.Kind.VALUE
-        && stampMs != 0
+        && assumedDowntimeMs != 0
         && !isLive(version)
-        && stampMs - lag.getLagMs(keyHash, version) < version.getExpiryStampMs();
+        && getExpiryStampMs(version) > stampMs;
   }
 
   public boolean hasLiveVersion(KeyState state) {

@@ -30,8 +30,7 @@ record StateJoin(KeyState left, KeyState right) {
       if (joined != null) {
         versions.add(joined);
         changesCopy |=
-            joined.kind() != version.kind()
-                || joined.forwardedArrival() != version.forwardedArrival();
+            joined.kind() != version.kind() || joined.hasReachedTtl() != version.hasReachedTtl();
       }
     }
     for (Version version : right.versions()) {

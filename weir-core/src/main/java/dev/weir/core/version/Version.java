@@ -19,13 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param isUnconfirmed whether the clocks that stamped the write may have been behind, so that only
  *     a measured age ends its TTL
  * @param arrivalDelayMs {@code timestampMs} minus the stamp of the write; 0 unless it was imported
- * @param timelineTag names the coordinator, the recipients of a direct write, or their timeline
- *     while it is unconfirmed; 0 without a TTL or after an import. It separates a lagging write
- *     from those that got the same times from another clock. The tag of any copy will do, so
- *     equality and the hash ignore it.
- * @param arrival see {@link Arrival}; equality and the hash ignore it too
- * @param forwardedArrival that of another recipient, with a rank. It does not replace {@code
- *     arrival}, whose proof may be still to come.
+ * @param timelineTag 0 unless a coordinator of release 0.4 gave the write a TTL; see {@link
+ *     LegacyExpiry}. Equality and the hash ignore it.
+ * @param storageTime when this copy of an unconfirmed version was stored, by its directory's
+ *     uptime; {@link #TTL_REACHED}; or 0. Equality and the hash ignore it too.
  */
 public record Version(
     Dot dot,
@@ -40,10 +37,12 @@ public record Version(
     boolean isUnconfirmed,
     long arrivalDelayMs,
     int timelineTag,
-    long arrival,
-    long forwardedArrival) {
+    long storageTime) {
 
   public static final long NEVER_EXPIRES = Long.MAX_VALUE;
+
+  /** The {@link #storageTime} in a read, once any copy's measured age has reached the TTL. */
+  public static final long TTL_REACHED = -1;
 
   /**
    * How far a clock that stamps versions may be from the cluster's median. It exceeds any network
@@ -82,8 +81,7 @@ public record Version(
         /* isUnconfirmed= */ false,
         /* arrivalDelayMs= */ 0,
         /* timelineTag= */ 0,
-        Arrival.NONE,
-        Arrival.NONE);
+        /* storageTime= */ 0);
   }
 
   /** Returns a value with {@code timeMs} on every clock. */
@@ -111,8 +109,7 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         timelineTag,
-        newTimestampMs == timestampMs ? arrival : Arrival.NONE,
-        newTimestampMs == timestampMs ? forwardedArrival : Arrival.NONE);
+        newTimestampMs == timestampMs ? storageTime : 0);
   }
 
   public Lifetime getLifetime() {
@@ -136,8 +133,7 @@ public record Version(
         lifetime.isUnconfirmed(),
         lifetime.arrivalDelayMs(),
         timelineTag,
-        Arrival.NONE,
-        Arrival.NONE);
+        /* storageTime= */ 0);
   }
 
   public Version withUnconfirmed(boolean newIsUnconfirmed) {
@@ -179,11 +175,10 @@ public record Version(
             isUnconfirmed,
             arrivalDelayMs,
             newTag,
-            arrival,
-            forwardedArrival);
+            storageTime);
   }
 
-  public Version withArrivals(long newArrival, long newForwardedArrival) {
+  public Version withStorageTime(long newStorageTime) {
     return new Version(
         dot,
         timestampMs,
@@ -197,8 +192,7 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         timelineTag,
-        newArrival,
-        newForwardedArrival);
+        newStorageTime);
   }
 
   Version withDot(Dot newDot) {
@@ -215,11 +209,10 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         /* timelineTag= */ 0,
-        Arrival.NONE,
-        Arrival.NONE);
+        /* storageTime= */ 0);
   }
 
-  /** As {@link #withDot}, the result has no timeline tag and no arrivals. */
+  /** As {@link #withDot}, the result has no timeline tag and no storage time. */
   Version withWallTimesOf(Version other) {
     return new Version(
         dot,
@@ -256,8 +249,7 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         timelineTag,
-        arrival,
-        forwardedArrival);
+        storageTime);
   }
 
   public Version toExpired() {
@@ -274,8 +266,7 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         timelineTag,
-        arrival,
-        forwardedArrival);
+        storageTime);
   }
 
   /** Returns whether a read at {@code nowMs} shows this version. */
@@ -288,12 +279,8 @@ public record Version(
     return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : expiresAtMs - writtenAtMs;
   }
 
-  /**
-   * Returns false if the TTL began at {@code timestampMs}: a coordinator tags each value with a
-   * TTL, and every import clears the tag. A client's write under peer protocol 5 has none either.
-   */
-  boolean mayHaveImportStamp() {
-    return timelineTag == 0;
+  public boolean hasReachedTtl() {
+    return storageTime == TTL_REACHED;
   }
 
   /** Returns the expiry time on the stamp clock, or {@link #NEVER_EXPIRES}. */
@@ -319,10 +306,8 @@ public record Version(
     int order = equals(other) ? 0 : getLifetime().compareTo(other.getLifetime());
     boolean keepsPayload = kind != Kind.EXPIRED || other.kind == Kind.EXPIRED;
     Version joined = order > 0 || (order == 0 && keepsPayload) ? this : other;
-    if (order == 0 && forwardedArrival != other.forwardedArrival) {
-      joined =
-          joined.withArrivals(
-              joined.arrival, Arrival.selectByRank(forwardedArrival, other.forwardedArrival));
+    if (order == 0 && hasReachedTtl() != other.hasReachedTtl()) {
+      joined = joined.withStorageTime(TTL_REACHED);
     }
     long maxHorizonMs = Math.max(horizonMs, other.horizonMs);
     return joined.horizonMs == maxHorizonMs

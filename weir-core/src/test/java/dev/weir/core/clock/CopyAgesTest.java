@@ -25,7 +25,7 @@ class CopyAgesTest {
     CopyAges ages = createAges();
 
     CopyAges createAges() {
-      return new CopyAges(() -> realMs - stoppedMs, 0);
+      return new CopyAges(() -> realMs - stoppedMs, 0, /* uptimeId= */ 1);
     }
 
     long getAgeMs(long stampMs) {

@@ -67,13 +67,13 @@ class KeyStateTest {
   }
 
   @Test
-  void equalCopiesKeepAForwardedArrivalInEitherOrder() {
-    long arrival = Arrival.assignRank(Arrival.encodeArrival(1, 0), 0);
+  void copyThatHasReachedItsTtlHidesAnEqualCopyInEitherOrder() {
     KeyState plain = createWriterWrite("truck", 5, "a", 100);
-    KeyState forwarded = plain.mapVersions(version -> version.withArrivals(Arrival.NONE, arrival));
+    KeyState expired = plain.mapVersions(it -> it.withStorageTime(Version.TTL_REACHED));
 
-    assertThat(plain.merge(forwarded).versions().get(0).forwardedArrival()).isEqualTo(arrival);
-    assertThat(forwarded.merge(plain)).isSameAs(forwarded);
+    assertThat(ReadTime.INITIAL.hasLiveVersion(plain)).isTrue();
+    assertThat(ReadTime.INITIAL.hasLiveVersion(plain.merge(expired))).isFalse();
+    assertThat(expired.merge(plain)).isSameAs(expired);
   }
 
   @Test
@@ -445,7 +445,7 @@ class KeyStateTest {
   @Test
   void contextOfAnExpiredValueKeepsItsLongerRetry() {
     KeyState expired = createExpiringWrite(1, 100, 900);
-    var time = new ReadTime(5_000, 5_000, StampLag.NONE, Downtime.NONE);
+    var time = new ReadTime(5_000, 5_000);
     var context = new KeyState(ReadContext.createContext(expired, 0, time), List.of());
 
     KeyState retried = expired.merge(createExpiringWrite(1, 5_100, 60_000));

@@ -169,11 +169,11 @@ public final class MemoryStore implements Store {
     WriteRule.Decision decision =
         WriteRule.decideWrite(
             partition.getState(key),
-            delta,
+            expiryTime.recordStorage(delta),
             origin,
             partition.watermarkMs,
             disk.getKeyLimits(),
-            readTime.withKey(key));
+            readTime);
     KeyState loggedDelta = decision.loggedDelta();
     if (loggedDelta != null) {
       partition.setState(key, decision.state());

@@ -23,7 +23,6 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
-import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.OriginMapper;
@@ -79,10 +78,7 @@ class BackupTest {
         .setFrameFilter((from, to, id) -> id != SingleKeyScenario.GET_TIME_MESSAGE_ID);
     long nowMs = target.getNowMs();
     for (SimulatedHost host : List.of(target.second, target.third)) {
-      host.getNode()
-          .getContext()
-          .stamps()
-          .adoptState(StampState.createInitial(nowMs, nowMs, Downtime.NONE));
+      host.getNode().getContext().stamps().adoptState(StampState.createInitial(nowMs, nowMs));
     }
     var entries = List.of(new KeyEntry(Key.of("key"), createWrite("writer", 1, 1)));
     int partitionIndex = target.getPartitionIndex("key");

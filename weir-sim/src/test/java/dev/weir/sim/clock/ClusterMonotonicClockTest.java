@@ -2,19 +2,16 @@ package dev.weir.sim.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.clock.SavedClock;
 import dev.weir.core.clock.StampState;
+import dev.weir.core.codec.Codec;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.request.replica.ReplicaProtocol;
 import dev.weir.core.version.Actor;
-import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Dot;
-import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.RepairFixture;
@@ -23,6 +20,7 @@ import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.version.SingleKeyScenario;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,14 +92,14 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
     fixture.runSeconds(10);
     putSequence(first, 1, 30).getResult();
     cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
-    fixture.runSeconds(27);
+    fixture.runSeconds(29.9);
     assertThat(cluster.readValues(second, KEY)).containsExactly("writer:1");
-    fixture.runSeconds(3);
+    fixture.runSeconds(0.4);
     assertThat(cluster.readValues(second, KEY)).isEmpty();
   }
 
   @Test
-  void valueWrittenUnderFastClocksEndsAnEighthLateWhileTheWatermarkIsStalled() {
+  void valueWrittenUnderFastClocksEndsByItsAgeWhileTheWatermarkIsStalled() {
     fallbacks.get(0).crash();
     cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
     fixture.runSeconds(5);
@@ -142,79 +140,31 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 60", "false, 7"})
-  void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage(
-      boolean isPermanent, int outageSeconds) {
-    restartFallbacksInIsolation(outageSeconds);
+  @ValueSource(booleans = {false, true})
+  void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage(boolean isPermanent) {
+    restartFallbacksInIsolation(/* skewMs= */ 0);
     deleteOnFallbacks(isPermanent);
     cluster.getNetwork().heal();
 
     assertReplicasHold();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "VE-53: a delete of release 0.2.0 that lags by more than its period has ended",
-      withExceptions = AssertionError.class)
-  void expiringDeleteThatLagsBeyondItsPeriodReplacesWritesOfTheOutage() {
-    restartFallbacksInIsolation(60);
-    deleteOnFallbacks(/* isPermanent= */ false);
-    cluster.getNetwork().heal();
-
-    assertReplicasHold();
-  }
-
-  @Test
-  void valueThatLagsWithinItsPeriodReplacesWritesOfTheOutage() {
-    checkLaggingValueReplacesPredecessor(/* ttlSeconds= */ 70);
+  @ParameterizedTest
+  @CsvSource({"30, 0", "70, -60000"})
+  void valueOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage(int ttlSeconds, long skewMs) {
+    checkLaggingValueReplacesPredecessor(ttlSeconds, skewMs);
   }
 
   @Test
   @ExpectedToFail(
-      value = "VE-53: a value that lags by more than its period leaves its predecessor",
+      value = "VE-53: under slow wall clocks, a value can lag by more than its period",
       withExceptions = AssertionError.class)
   void valueThatLagsBeyondItsPeriodReplacesWritesOfTheOutage() {
-    checkLaggingValueReplacesPredecessor(/* ttlSeconds= */ 30);
+    checkLaggingValueReplacesPredecessor(/* ttlSeconds= */ 30, /* skewMs= */ -60_000);
   }
 
-  /**
-   * Sequence 9 follows sequence 8 after an outage, or precedes it by more than its period before a
-   * pause under fast clocks. The replicas receive the same times, and must keep sequence 8.
-   */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void laggingWriteHasTheTimesOfAnEarlierWriteBeforeAPause(boolean isWrittenBeforePause) {
-    long startStampMs = getStamps(first).getMillis();
-    long startWallMs = fixture.getNowMs();
-    if (isWrittenBeforePause) {
-      fallbacks.forEach(SimulatedHost::cutPower);
-      separateFallbacks();
-      fallbacks.forEach(host -> host.setClockSkewMs(60_000));
-      fallbacks.forEach(SimulatedHost::start);
-      fixture.runSeconds(3);
-      putSequence(fallbacks.get(0), 9, 30).getResult();
-      fallbacks.forEach(host -> host.getLoop().suspend());
-      fixture.runSeconds(57);
-      assertThat(putSequence(first, 8, 0).getResult()).isEqualTo(WriteOutcome.OK);
-      fixture.runSeconds(3);
-      fallbacks.forEach(host -> host.setClockSkewMs(0));
-      fallbacks.forEach(host -> host.getLoop().resume());
-    } else {
-      restartFallbacksInIsolation(60);
-      putSequence(fallbacks.get(0), 9, 30).getResult();
-    }
-    Version write = getState(fallbacks.get(0)).versions().get(0);
-    cluster.getNetwork().heal();
-    fixture.waitUntil(() -> getState(first).hasVersion(write.dot()), TIMEOUT);
-
-    assertThat(write.timestampMs() - startStampMs).isBetween(1_000L, 4_000L);
-    assertThat(write.writtenAtMs() - startWallMs).isBetween(63_000L, 64_000L);
-    assertThat(getStamps(first).getLag().getLagMs(write)).isBetween(59_000L, 62_000L);
-    assertReplicasHold("writer:8", "writer:9");
-  }
-
-  private void checkLaggingValueReplacesPredecessor(int ttlSeconds) {
-    restartFallbacksInIsolation(60);
+  private void checkLaggingValueReplacesPredecessor(int ttlSeconds, long skewMs) {
+    restartFallbacksInIsolation(skewMs);
     assertThat(putSequence(fallbacks.get(0), 9, ttlSeconds).getResult())
         .isEqualTo(WriteOutcome.HINTED);
     cluster.getNetwork().heal();
@@ -222,16 +172,17 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
     assertReplicasHold("writer:9");
   }
 
-  /** The replicas store sequence 8 at the end of the outage. */
-  private void restartFallbacksInIsolation(int outageSeconds) {
+  /** The replicas store sequence 8 at the end of an outage of 60 s. */
+  private void restartFallbacksInIsolation(long skewMs) {
     fallbacks.forEach(SimulatedHost::cutPower);
-    fixture.runSeconds(outageSeconds);
+    fixture.runSeconds(60);
     putSequence(first, 8, 0).getResult();
     separateFallbacks();
+    fallbacks.forEach(host -> host.setClockSkewMs(skewMs));
     fallbacks.forEach(SimulatedHost::start);
     fixture.runSeconds(3);
     assertThat(getStamps(first).getMillis() - getStamps(fallbacks.get(0)).getMillis())
-        .isBetween(1_000L * outageSeconds - 1_000, 1_000L * outageSeconds + 2_000);
+        .isBetween(-skewMs - 100, -skewMs + 100);
   }
 
   private void deleteOnFallbacks(boolean isPermanent) {
@@ -273,10 +224,11 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
     cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
     fixture.runSeconds(20);
     cluster.getHosts().forEach(SimulatedHost::start);
-    fixture.runSeconds(30);
+    fixture.runSeconds(39);
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
 
-    fixture.runSeconds(13);
+    // The value is unconfirmed, so neither the outage nor the unsaved uptime counts.
+    fixture.runSeconds(21 + 4);
     assertThat(cluster.readValues(first, KEY)).isEmpty();
   }
 
@@ -411,7 +363,6 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
         RAFT_MESSAGE_ID);
     first.replaceDisk(oldImage);
     first.start();
-    fixture.runSeconds(2);
     assertThat(getStamps(first).getMillis()).isLessThan(fixture.getWatermarkMs(second, KEY));
 
     assertThat(writeKey(first, hasWriter ? "writer" : null, 1, "report", null, 0).isSuccess())
@@ -474,16 +425,14 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
     long stampMs = getStamps(first).getMillis();
 
     assertThat(getStamps(first).tryAcceptWrite(stampMs, Long.MAX_VALUE)).isFalse();
-    getStamps(first).adoptState(StampState.createInitial(stampMs, Long.MAX_VALUE, Downtime.NONE));
+    getStamps(first).adoptState(StampState.createInitial(stampMs, Long.MAX_VALUE));
 
     assertThat(getStamps(first).getState().horizonMs()).isLessThan(stampMs);
   }
 
   @Test
   void stateWithStampAndHorizonFarAheadBlocksNoWrite() {
-    getStamps(first)
-        .adoptState(
-            StampState.createInitial(Long.MAX_VALUE - 1, Long.MAX_VALUE - 2, Downtime.NONE));
+    getStamps(first).adoptState(StampState.createInitial(Long.MAX_VALUE - 1, Long.MAX_VALUE - 2));
     fixture.runSeconds(15);
 
     assertThat(getStamps(second).tryAcceptWrite(Long.MAX_VALUE - 1, Long.MAX_VALUE - 2)).isFalse();
@@ -492,10 +441,9 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
 
   @Test
   void savedHorizonAboveItsStampIsReplacedByThePeersState() {
-    var state = StampState.createInitial(getStamps(first).getMillis(), 1L << 60, Downtime.NONE);
     byte[] blob =
-        SavedClock.CODEC.toBytes(
-            SavedClock.of(state, BackwardStep.NONE, null, null, 0, OffsetHistory.EMPTY, List.of()));
+        Codec.json(Object.class)
+            .toBytes(Map.of("stampMs", getStamps(first).getMillis(), "horizonMs", 1L << 60));
     cluster.callNode(first, node -> node.getContext().blobs().put("stamp-clock", blob));
     first.crash();
     first.start();

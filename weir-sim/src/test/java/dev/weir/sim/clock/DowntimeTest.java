@@ -22,10 +22,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only wall clocks can measure an outage of all nodes, so it hides values but frees none. */
+/**
+ * Only wall clocks can measure an outage of all nodes, so the estimate hides values but frees none.
+ */
 class DowntimeTest {
   private static final String KEY = "key";
   private static final int TTL_SECONDS = 80;
+
+  /** How long a horizon takes to pass a stamp and to be saved, with the default grace period. */
+  private static final int MAX_AGE_ERROR_SECONDS = 25;
 
   private SimulatedCluster cluster;
 
@@ -99,6 +104,7 @@ class DowntimeTest {
   void restartOfAllProcessesUnderSlowClocksCountsTheOutage(boolean countsDowntime) {
     startCluster(countsDowntime, 600_000);
     writeValue();
+    cluster.runFor(Duration.ofSeconds(MAX_AGE_ERROR_SECONDS));
     cluster.getHosts().forEach(SimulatedHost::crash);
     cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
     setClockSkews(-SingleKeyScenario.HOUR_MS);
@@ -113,10 +119,10 @@ class DowntimeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void backwardStepOfAllWallClocksRevivesNoExpiredValue(boolean cutsPower) {
+  void backwardStepOfAllWallClocksRevivesNoValueWhoseAgeIsMeasured(boolean cutsPower) {
     startCluster(true, 600_000);
     writeValue();
-    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS + MAX_AGE_ERROR_SECONDS));
     assertThat(readValues()).isEmpty();
 
     if (cutsPower) {
@@ -350,7 +356,7 @@ class DowntimeTest {
   }
 
   @Test
-  void rebootedNodesTagWrites() {
+  void writeIsUnconfirmedUntilEveryMemberHasAnswered() {
     cluster = SimulatedCluster.builder().nodeCount(5).buildUninitialized();
     cluster.callNode(cluster.getHost(0), node -> node.getOperations().initCluster(5, 4, false));
     cluster.runFor(Duration.ofSeconds(5));
@@ -368,8 +374,7 @@ class DowntimeTest {
                 .getState(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY))
                 .versions())
         .singleElement()
-        .matches(
-            version -> version.timelineTag() != 0 && version.getTtlMs() == TTL_SECONDS * 1_000);
+        .matches(version -> version.isUnconfirmed() && version.getTtlMs() == TTL_SECONDS * 1_000);
   }
 
   @Test

@@ -4,43 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.clock.StampState;
-import dev.weir.core.clock.Timeline;
-import dev.weir.core.request.range.RangeQuery;
-import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.request.replica.ReplicaProtocol;
-import dev.weir.core.store.ApplyResult;
-import dev.weir.core.store.KeyRange;
-import dev.weir.core.version.Actor;
-import dev.weir.core.version.Dot;
-import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyTransfer;
 import dev.weir.core.version.PartRequest;
-import dev.weir.core.version.Version;
-import dev.weir.core.version.VersionVector;
-import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
-import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.version.SingleKeyScenario;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
+/** Two nodes acknowledge a write after a stop that is longer than its TTL. */
 class LaggingStampTest extends SingleKeyScenario {
   private static final int OUTAGE_SECONDS = 100;
-  private static final List<Integer> RANGE_MESSAGE_IDS = List.of(112, 118);
-  private static final Set<Integer> READ_AND_STAMP_MESSAGE_IDS = Set.of(3, 4, 18);
+
   private static final int TTL_SECONDS = 60;
+
+  /** The uptime that a power loss discards. */
+  private static final int UNSAVED_SECONDS = 3;
 
   private final List<SimulatedHost> pair = List.of(first, second);
 
@@ -57,6 +46,8 @@ class LaggingStampTest extends SingleKeyScenario {
     healFaults();
 
     long expiryMs = fixture.getNowMs() + TTL_SECONDS * 1_000;
+    fixture.runSeconds(0.1);
+    fixture.waitUntilCaughtUp();
     while (fixture.getNowMs() < expiryMs - 2_000) {
       assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
       fixture.runSeconds(1);
@@ -91,21 +82,6 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  void readSucceedsIfItsRepliesAreTheFirstMessagesOfTheLaggingNodes() {
-    restartInIsolation(pair, -HOUR_MS);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    healFaults();
-    cluster
-        .getNetwork()
-        .setFrameFilter(
-            (from, to, id) ->
-                pair.contains(cluster.getHost(from)) == pair.contains(cluster.getHost(to))
-                    || READ_AND_STAMP_MESSAGE_IDS.contains(id));
-
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
-  }
-
-  @Test
   void backupReadsAPartOfAKeyAfterALag() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();
@@ -118,7 +94,7 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  void lagSurvivesPowerLossOfBothNodesBeforeTheyRejoin() {
+  void laggingValueOutlastsPowerLossOfBothNodesBeforeTheyRejoin() {
     restartInIsolation(pair, -HOUR_MS);
     putSequence(first, 1, TTL_SECONDS).getResult();
     pair.forEach(SimulatedHost::cutPower);
@@ -130,77 +106,15 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  void laggingWriteIsNotAcknowledgedBeforeItsRangeIsSaved() {
-    restartInIsolation(pair, 0);
-    second.getDisk().setStalledBlobPrefix("stamp-clock");
+  void unconfirmedWriteWaitsForNoSave() {
+    restartInIsolation(pair, -HOUR_MS);
+    pair.forEach(host -> host.getDisk().setStalledBlobPrefix("stamp-clock"));
 
-    assertThat(putSequence(first, 1, TTL_SECONDS).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-    assertThat(putSequence(first, 2, 0).isSuccess()).isTrue();
-  }
-
-  @Test
-  void stalledSaveHoldsBoundedBytesOfWrites() {
-    restartInIsolation(pair, 0);
-    second.getDisk().setStalledBlobPrefix("stamp-clock");
-    List<ApplyResult> results = new ArrayList<>();
-    byte[] value = new byte[1 << 20];
-    second
-        .getLoop()
-        .execute(
-            () -> {
-              long stampMs = getStamps(second).getMillis();
-              for (int sequence = 1; sequence <= 100; sequence++) {
-                var dot = new Dot(new Actor(true, new byte[1]), sequence, 0);
-                KeyState write =
-                    KeyState.ofWrite(
-                        Version.ofValue(dot, stampMs, stampMs + 60_000, value),
-                        VersionVector.EMPTY);
-                second
-                    .getNode()
-                    .getReplica()
-                    .getWriteService()
-                    .applyWrite(cluster.getPlacement(KEY), Key.of(KEY), write, false, results::add);
-              }
-            });
-    fixture.runSeconds(1);
-
-    assertThat(results).hasSizeBetween(80, 99).containsOnly(ApplyResult.FAILED);
-  }
-
-  /** Two copies of one write merge to the lower stamp. */
-  @Test
-  void laggingRetryWhoseRangeIsNeverSavedDoesNotShortenTheTtl() {
-    fallbacks.forEach(SimulatedHost::crashAndResetMonotonicClock);
-    fixture.runSeconds(OUTAGE_SECONDS);
     assertThat(putSequence(first, 1, TTL_SECONDS).getResult()).isEqualTo(WriteOutcome.OK);
-    separateHosts(fallbacks);
-    fallbacks.forEach(SimulatedHost::start);
-    fixture.runSeconds(3);
-    fallbacks.forEach(host -> host.getDisk().setStalledBlobPrefix("stamp-clock"));
-    assertThat(putSequence(fallbacks.get(0), 1, TTL_SECONDS).isSuccess()).isFalse();
-    assertThat(fallbacks).allMatch(host -> getState(host).isEmpty());
-
-    fallbacks.forEach(SimulatedHost::cutPower);
-    fallbacks.forEach(host -> host.getDisk().setStalledBlobPrefix(null));
-    healFaults();
-    fallbacks.forEach(SimulatedHost::start);
-    fixture.runSeconds(TTL_SECONDS - 15);
-
-    assertReplicasHold("writer:1");
   }
 
   @Test
-  void laterWritesWaitForNoSave() {
-    restartInIsolation(pair, 0);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    fixture.runSeconds(20);
-    second.getDisk().setStalledBlobPrefix("stamp-clock");
-
-    assertThat(putSequence(first, 2, TTL_SECONDS).getResult()).isEqualTo(WriteOutcome.OK);
-  }
-
-  @Test
-  void lagArrivesBeforeTheHintWhenClockSamplesAreLost() {
+  void laggingHintIsShownAlthoughClockSamplesAreLost() {
     restartInIsolation(fallbacks, -HOUR_MS);
     assertThat(putSequence(fallbacks.get(0), 1, TTL_SECONDS).getResult())
         .isEqualTo(WriteOutcome.HINTED);
@@ -212,30 +126,17 @@ class LaggingStampTest extends SingleKeyScenario {
     assertReplicasHold("writer:1");
   }
 
-  @Test
-  void rangeReadThatLearnsTheLagOmitsNoValue() {
+  @ParameterizedTest
+  @EnumSource(ReadPath.class)
+  void everyReadShowsALaggingValueForItsTtl(ReadPath path) {
     restartInIsolation(pair, -HOUR_MS);
-    writeKey(first, "writer", 1, "value", null, TTL_SECONDS).getResult();
+    putSequence(first, 1, TTL_SECONDS).getResult();
     healFaults();
-    cluster
-        .getNetwork()
-        .setFrameFilter(
-            (from, to, id) ->
-                pair.contains(cluster.getHost(from)) == pair.contains(cluster.getHost(to))
-                    || !pair.contains(cluster.getHost(from))
-                    || RANGE_MESSAGE_IDS.contains(id % 128));
-    getStamps(first).adoptState(getStamps(third).getState());
-    fixture.runSeconds(0.1);
 
-    assertThat(readRange().getErrorMessage()).contains("lag");
-    assertThat(readRange().getResult().entries()).hasSize(1);
-  }
-
-  private Response<RangeResult> readRange() {
-    var response = new Response<RangeResult>();
-    var query = new RangeQuery(Key.of(KEY), KeyRange.ALL, 3);
-    third.getNode().getRanges().readRange(query, third.getLoop().getNanos(), response);
-    return cluster.waitForResponse(response);
+    fixture.runSeconds(TTL_SECONDS - 1);
+    assertThat(readValues(path, List.of(third, first))).containsExactly("writer:1");
+    fixture.runSeconds(1.3);
+    assertThat(readValues(path, List.of(third, first))).isEmpty();
   }
 
   @Test
@@ -303,7 +204,7 @@ class LaggingStampTest extends SingleKeyScenario {
 
   @ParameterizedTest
   @ValueSource(longs = {0, -HOUR_MS})
-  void laggingValueEndsWithItsTtlAfterAnOutageOfAllHosts(long skewMs) {
+  void unconfirmedValueExpiresLateByALaterOutage(long skewMs) {
     restartInIsolation(pair, skewMs);
     putSequence(first, 1, TTL_SECONDS).getResult();
     healFaults();
@@ -314,7 +215,8 @@ class LaggingStampTest extends SingleKeyScenario {
 
     fixture.runSeconds(TTL_SECONDS - 42);
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
-    fixture.runSeconds(4);
+    // The value is unconfirmed, so neither the outage nor the unsaved uptime counts.
+    fixture.runSeconds(4 + 30 + UNSAVED_SECONDS);
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
@@ -429,12 +331,12 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  void valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl() {
+  void valueOfARestartedNodeAndOneWithAHiddenPauseIsStoredForItsTtl() {
     checkValueAfterHiddenPause(/* isPartnerRestarted= */ true);
   }
 
   @Test
-  void valueOfTwoNodesWithHiddenPausesLastsForItsTtl() {
+  void valueOfTwoNodesWithHiddenPausesIsStoredForItsTtl() {
     checkValueAfterHiddenPause(/* isPartnerRestarted= */ false);
   }
 
@@ -496,18 +398,9 @@ class LaggingStampTest extends SingleKeyScenario {
     checkOldDiskOfAMiddleTimeline(/* rebootCount= */ 2);
   }
 
-  /** In each reboot, each of the three nodes can add a timeline. */
   @Test
-  void oldDiskOfAnEarlyListedTimelineRevivesNoExpiredValue() {
-    checkOldDiskOfAMiddleTimeline(Timeline.Unconfirmed.MAX_OTHER_TIMELINE_COUNT / 3);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "VE-70: a node lists only the latest timelines of its unconfirmed writes",
-      withExceptions = AssertionError.class)
-  void oldDiskOfAnUnlistedTimelineRevivesNoExpiredValue() {
-    checkOldDiskOfAMiddleTimeline(Timeline.Unconfirmed.MAX_OTHER_TIMELINE_COUNT + 1);
+  void oldDiskRevivesNoExpiredValueAfterManyReboots() {
+    checkOldDiskOfAMiddleTimeline(/* rebootCount= */ 17);
   }
 
   /** The second replica jumps by the true lag, and the first by its own outage too. */
@@ -548,26 +441,6 @@ class LaggingStampTest extends SingleKeyScenario {
     assertPairsValueLastsForItsTtl(first);
   }
 
-  /** The third replica lists the second's timeline between an earlier and a later one. */
-  @Test
-  void nodeOfAMiddleTimelineAddsNoEarlierLagAgain() {
-    expireValueAfterTheJumpOfItsSecondReplica();
-    long expectedLagMs = getStamps(third).getLag().lagMs();
-    for (SimulatedHost partner : List.of(second, fallbacks.get(0), fallbacks.get(0))) {
-      cluster.getHosts().forEach(SimulatedHost::cutPower);
-      List.of(partner, third).forEach(SimulatedHost::start);
-      fixture.runSeconds(3);
-      writeKey(third, "other", fixture.getNowMs(), "other", null, 1).getResult();
-      fixture.runSeconds(1);
-    }
-    fixture.runSeconds(20);
-
-    second.start();
-    fixture.runSeconds(5);
-
-    assertThat(getStamps(third).getLag().lagMs()).isEqualTo(expectedLagMs);
-  }
-
   /** Only the first replica has run since the write. */
   private void expireValueOfTheSecondTimeline() {
     rebootAllHostsExceptOneFallback();
@@ -596,7 +469,7 @@ class LaggingStampTest extends SingleKeyScenario {
     List.of(first, second).forEach(SimulatedHost::cutPower);
     List.of(second, third).forEach(SimulatedHost::start);
     fixture.runSeconds(13);
-    assertThat(getStamps(third).getLag().lagMs()).isPositive();
+
     assertThat(readStaleValues(third)).containsExactly("writer:1");
     fixture.runSeconds(27);
   }
@@ -660,44 +533,24 @@ class LaggingStampTest extends SingleKeyScenario {
 
   @Test
   @ExpectedToFail(
-      value = "VE-72: a lag below the tolerance of a clock comparison is not recorded",
+      value = "VE-15: a write after a pause of both clocks is hidden early by that pause",
       withExceptions = AssertionError.class)
   void valueLastsForItsTtlAfterAShortHiddenPause() {
-    long writeTimeMs = writeAroundShortHiddenPause(/* isWrittenFirst= */ false);
+    long writeTimeMs = writeAfterShortHiddenPause();
     fixture.runSeconds((writeTimeMs - fixture.getNowMs()) / 1_000.0 + TTL_SECONDS - 0.4);
 
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
   }
 
-  /** The first history needs the value for 0.9 s longer than the second. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writeHasTheSameTimesBeforeAndAfterAShortHiddenPause(boolean isWrittenFirst) {
-    long startStampMs = getStamps(first).getMillis();
-    long startWallMs = fixture.getNowMs();
-    writeAroundShortHiddenPause(isWrittenFirst);
-
-    Version write = getState(third).versions().get(0);
-    assertThat(write.timestampMs() - startStampMs).isBetween(0L, 50L);
-    assertThat(write.writtenAtMs() - startWallMs).isBetween(0L, 50L);
-    assertThat(getStamps(third).getLag().getLagMs(write)).isZero();
-  }
-
   /** Returns the true time of the write. */
-  private long writeAroundShortHiddenPause(boolean isWrittenFirst) {
+  private long writeAfterShortHiddenPause() {
     separateHosts(pair);
-    long writeTimeMs = fixture.getNowMs();
-    if (isWrittenFirst) {
-      putSequence(first, 1, TTL_SECONDS).getResult();
-    }
     pair.forEach(host -> host.getLoop().suspend());
     fixture.runSeconds(0.9);
     pair.forEach(host -> host.setClockSkewMs(-900));
     pair.forEach(host -> host.getLoop().resume());
-    if (!isWrittenFirst) {
-      writeTimeMs = fixture.getNowMs();
-      putSequence(first, 1, TTL_SECONDS).getResult();
-    }
+    long writeTimeMs = fixture.getNowMs();
+    putSequence(first, 1, TTL_SECONDS).getResult();
     healFaults();
     fixture.runSeconds(10);
     return writeTimeMs;
@@ -748,16 +601,6 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(cluster.readValues(first, KEY)).isEmpty();
   }
 
-  /** A limit (VE-15): this equals a write that precedes a pause by a hypervisor. */
-  @Test
-  void valueOfTwoNodesWithHiddenPausesOutlastsTheirClockCorrection() {
-    checkValueIsHiddenButStoredForItsTtl(
-        () -> {
-          pair.forEach(host -> host.setClockSkewMs(0));
-          fixture.runSeconds(1);
-        });
-  }
-
   private void checkValueIsHiddenButStoredForItsTtl(Runnable secondFault) {
     pauseBothClocks(pair);
     long expiryMs = fixture.getNowMs() + TTL_SECONDS * 1_000;
@@ -772,22 +615,6 @@ class LaggingStampTest extends SingleKeyScenario {
       assertThat(cluster.getDurableValues(host, KEY)).containsExactly("writer:1");
     }
     waitUntilCollected(replicas);
-  }
-
-  @Test
-  void quorumReadMissesNoValueOfTwoNodesWithHiddenPausesWhileOneIsCutOff() {
-    pauseBothClocks(pair);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    cluster.getNetwork().heal();
-    cluster.isolateHost(second);
-    fixture.runSeconds(20);
-    assertThat(cluster.waitForResponse(cluster.submitRead(third, KEY, false)).isSuccess())
-        .isFalse();
-
-    cluster.getNetwork().heal();
-    fixture.runSeconds(10);
-
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
   }
 
   private void checkLagUnderClocksThatAreSlowByTheStop() {
@@ -815,7 +642,7 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(TTL_SECONDS - 10);
     assertReplicasHold("writer:1");
 
-    fixture.runSeconds(10);
+    fixture.runSeconds(10 + UNSAVED_SECONDS);
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
@@ -836,7 +663,7 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  void nodeThatKeptRunningCorrectsTheLagThatItsPartnerHasPublished() {
+  void secondStopOfOneNodeOfThePairChangesNoExpiry() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();
     second.cutPower();
@@ -845,7 +672,7 @@ class LaggingStampTest extends SingleKeyScenario {
     separateHosts(List.of(first));
     second.start();
     fixture.runSeconds(10);
-    assertThat(getStamps(third).getLag().lagMs()).isGreaterThan((OUTAGE_SECONDS + 25) * 1_000);
+
     healFaults();
     fixture.runSeconds(TTL_SECONDS - 42);
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
@@ -892,7 +719,9 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(10);
     healFaults();
     fixture.runSeconds(TTL_SECONDS - 12);
-    assertThat(cluster.readValues(third, KEY)).contains("writer:1");
+    assertThat(
+            isHiddenPause ? cluster.getDurableValues(third, KEY) : cluster.readValues(third, KEY))
+        .contains("writer:1");
 
     fixture.runSeconds(4);
     assertThat(cluster.readValues(third, KEY)).containsExactly("other:1");
@@ -932,11 +761,11 @@ class LaggingStampTest extends SingleKeyScenario {
     healFaults();
     fixture.runSeconds(10);
 
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+    assertThat(replicas).allMatch(host -> cluster.getDurableValues(host, KEY).contains("writer:1"));
   }
 
   @Test
-  void hintOfTwoNodesWithHiddenPausesLastsForItsTtl() {
+  void hintOfTwoNodesWithHiddenPausesIsStoredForItsTtl() {
     pauseBothClocks(fallbacks);
     assertThat(putSequence(fallbacks.get(0), 1, TTL_SECONDS).getResult())
         .isEqualTo(WriteOutcome.HINTED);
@@ -944,7 +773,7 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(10);
     healFaults();
     fixture.runSeconds(TTL_SECONDS - 15);
-    assertReplicasHold("writer:1");
+    assertThat(replicas).allMatch(host -> cluster.getDurableValues(host, KEY).contains("writer:1"));
 
     fixture.runSeconds(6);
     assertThat(cluster.readValues(third, KEY)).isEmpty();
@@ -961,15 +790,7 @@ class LaggingStampTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     fixture.runSeconds(5);
 
-    assertReplicasHold("writer:1");
-  }
-
-  @Test
-  void hintOfTwoNodesWithHiddenPausesIsShownWhileTheirLinkIsDown() {
-    writeHintAfterHiddenPausesAndBlockLink();
-    fixture.runSeconds(40);
-
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+    assertThat(replicas).allMatch(host -> cluster.getDurableValues(host, KEY).contains("writer:1"));
   }
 
   /** Both hosts are leaves of the horizon's tree, which therefore does not need their link. */
@@ -988,21 +809,18 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  void hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag() {
+  void hiddenPauseOfOneNodeProlongsNoValue() {
     putSequence(first, 1, TTL_SECONDS).getResult();
     fixture.runSeconds(0.1);
     pauseBothClocks(List.of(first));
     cluster.getNetwork().heal();
     fixture.runSeconds(3);
     assertThat(cluster.readValues(first, KEY)).isEmpty();
-
-    fixture.runSeconds(20);
-    assertThat(cluster.getHosts()).allMatch(host -> getStamps(host).getLag().lagMs() == 0);
   }
 
   /** A limit (VE-15): this equals a write that precedes an ordinary power loss of the two. */
   @Test
-  void valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss() {
+  void valueOfTwoNodesWithHiddenPausesIsHiddenButStoredAfterTheirPowerLoss() {
     checkValueIsHiddenButStoredForItsTtl(() -> pair.forEach(SimulatedHost::cutPower));
   }
 
@@ -1025,7 +843,8 @@ class LaggingStampTest extends SingleKeyScenario {
       fixture.runSeconds(10);
     }
 
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:2");
+    assertThat(cluster.readValues(third, KEY)).doesNotContain("other:1");
+    assertThat(cluster.getDurableValues(first, KEY)).contains("writer:2");
   }
 
   @Test
@@ -1082,7 +901,6 @@ class LaggingStampTest extends SingleKeyScenario {
     assertReplicasHold("writer:1");
   }
 
-  /** Two copies of one write merge to the lower stamp. */
   @Test
   void oneLaggingCopyAfterHiddenPausesShortensNoTtlOfTheRetry() {
     pauseBothClocks(pair);
@@ -1114,30 +932,6 @@ class LaggingStampTest extends SingleKeyScenario {
     assertReplicasHold("writer:1");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void pendingJumpCheckHidesNoLaggingValue(boolean cutsPower) {
-    pauseBothClocks(fallbacks);
-    putSequence(fallbacks.get(0), 1, TTL_SECONDS).getResult();
-    cluster.getNetwork().heal();
-    dropMessages(GET_TIME_MESSAGE_ID);
-    for (SimulatedHost host : fallbacks) {
-      getStamps(host).adoptState(getStamps(third).getState());
-    }
-    getStamps(fallbacks.get(0)).adoptState(getStamps(fallbacks.get(1)).getState());
-    fixture.runSeconds(1.9);
-    assertThat(replicas).allMatch(host -> getState(host).isEmpty());
-
-    if (cutsPower) {
-      fallbacks.forEach(SimulatedHost::cutPower);
-      fallbacks.forEach(SimulatedHost::start);
-    }
-    healFaults();
-    fixture.runSeconds(TTL_SECONDS - 15);
-
-    assertReplicasHold("writer:1");
-  }
-
   private void checkExpiryAfterHiddenPauseOfThePair() {
     fixture.runSeconds(0.1);
     pair.forEach(host -> host.getLoop().suspend());
@@ -1152,65 +946,7 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  void restoreShortensNoTtlOfALaggingValue() {
-    restartInIsolation(pair, -OUTAGE_SECONDS * 1_000);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    healFaults();
-    fixture.runSeconds(10);
-
-    getStamps(third).recordImport(/* mayHaveProtocol6Member= */ false);
-
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoreBetweenTwoOutagesShortensNoTtlOfALaggingValue(boolean restoresDuringTheStop) {
-    rebootAllHosts(OUTAGE_SECONDS);
-    if (restoresDuringTheStop) {
-      restoreWhileThePairIsDown();
-    }
-    restartInIsolation(pair, -OUTAGE_SECONDS * 1_000);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    healFaults();
-    fixture.runSeconds(10);
-    if (!restoresDuringTheStop) {
-      getStamps(third).recordImport(/* mayHaveProtocol6Member= */ false);
-    }
-    fixture.runSeconds(5);
-    rebootAllHosts(TTL_SECONDS - 29);
-
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
-  }
-
-  @Test
-  void laggingValueEndsWithItsTtlAfterARestoreDuringTheStopAndAnOutage() {
-    restoreWhileThePairIsDown();
-    restartInIsolation(pair, 0);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    healFaults();
-    fixture.runSeconds(10);
-    rebootAllHosts(TTL_SECONDS);
-
-    assertThat(cluster.readValues(third, KEY)).isEmpty();
-  }
-
-  @Test
-  void outageBetweenARestoreAndALaggingWriteShortensNoTtl() {
-    restoreWhileThePairIsDown();
-    cluster.getHosts().forEach(SimulatedHost::cutPower);
-    fixture.runSeconds(TTL_SECONDS);
-    cluster.getHosts().stream().filter(host -> !pair.contains(host)).forEach(SimulatedHost::start);
-    restartInIsolation(pair, -OUTAGE_SECONDS * 1_000);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    healFaults();
-    fixture.runSeconds(TTL_SECONDS - 10);
-
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
-  }
-
-  @Test
-  void laggingValueReturnsWhenClocksThatWereFastAtARebootAreCorrected() {
+  void unconfirmedValueOutlastsFastClocksAtAReboot() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();
     healFaults();
@@ -1221,15 +957,8 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(TTL_SECONDS - 22);
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
 
-    fixture.runSeconds(4);
+    fixture.runSeconds(4 + UNSAVED_SECONDS);
     assertThat(cluster.readValues(third, KEY)).isEmpty();
-  }
-
-  private void restoreWhileThePairIsDown() {
-    pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
-    fixture.runSeconds(10);
-    getStamps(third).recordImport(/* mayHaveProtocol6Member= */ false);
-    fixture.runSeconds(5);
   }
 
   private void rebootAllHosts(int outageSeconds) {
@@ -1237,22 +966,6 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(outageSeconds);
     cluster.getHosts().forEach(SimulatedHost::start);
     fixture.runSeconds(10);
-  }
-
-  @Test
-  void laggingValueEndsWithItsTtlAfterARestoreAndAnOutage() {
-    restartInIsolation(pair, 0);
-    putSequence(first, 1, TTL_SECONDS).getResult();
-    healFaults();
-    fixture.runSeconds(5);
-    getStamps(third).recordImport(/* mayHaveProtocol6Member= */ false);
-    fixture.runSeconds(5);
-    cluster.getHosts().forEach(SimulatedHost::cutPower);
-    fixture.runSeconds(TTL_SECONDS);
-    cluster.getHosts().forEach(SimulatedHost::start);
-    fixture.runSeconds(10);
-
-    assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
   @Test
@@ -1275,13 +988,13 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  void jumpInManySmallStepsIsALag() {
+  void jumpInManySmallStepsShortensNoTtl() {
     restartInIsolation(pair, -HOUR_MS);
     putSequence(first, 1, TTL_SECONDS).getResult();
     for (SimulatedHost host : pair) {
       ClusterMonotonicClock stamps = getStamps(host);
       while (getStamps(third).getMillis() - stamps.getMillis() > 500) {
-        stamps.adoptState(StampState.createInitial(stamps.getMillis() + 500, 0, Downtime.NONE));
+        stamps.adoptState(StampState.createInitial(stamps.getMillis() + 500, 0));
       }
     }
     healFaults();
@@ -1455,7 +1168,6 @@ class LaggingStampTest extends SingleKeyScenario {
     first.getLoop().resume();
     fixture.runSeconds(5);
 
-    assertThat(cluster.getHosts()).allMatch(host -> getStamps(host).getLag().lagMs() == 0);
     fixture.waitUntilCaughtUp();
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }

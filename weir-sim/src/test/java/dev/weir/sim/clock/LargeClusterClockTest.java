@@ -46,7 +46,7 @@ class LargeClusterClockTest extends SingleKeyScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void hintOfTwoUnconnectedNodesOutlastsAHiddenPause(boolean rebootsSecondNode) {
+  void hintOfTwoUnconnectedNodesIsStoredForItsTtlAfterAHiddenPause(boolean rebootsSecondNode) {
     List<SimulatedHost> paused = rebootsSecondNode ? pair.subList(0, 1) : pair;
     paused.forEach(host -> host.getLoop().suspend());
     if (rebootsSecondNode) {
@@ -62,7 +62,7 @@ class LargeClusterClockTest extends SingleKeyScenario {
     fixture.runSeconds(70);
     cluster.getNetwork().heal();
     fixture.runSeconds(48);
-    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+    assertThat(cluster.getDurableValues(third, KEY)).containsExactly("writer:1");
 
     fixture.runSeconds(4);
     assertThat(cluster.readValues(third, KEY)).isEmpty();

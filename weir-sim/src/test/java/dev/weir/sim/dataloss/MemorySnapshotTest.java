@@ -3,7 +3,7 @@ package dev.weir.sim.dataloss;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.cluster.time.StampTrailer;
+import dev.weir.core.cluster.time.FrameStamps;
 import dev.weir.core.net.StampRule;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.WriteRequest;
@@ -138,11 +138,11 @@ class MemorySnapshotTest extends SingleKeyScenario {
             .orElseThrow()
             .safety()
             .stamps();
-    ByteBuf trailer = Unpooled.buffer();
-    new StampTrailer(first.getNode().getContext()).writeTrailer(second.getId(), rule, trailer);
+    ByteBuf header = Unpooled.buffer();
+    new FrameStamps(first.getNode().getContext()).writeTime(header);
 
     boolean isAccepted =
-        new StampTrailer(second.getNode().getContext()).handleTrailer(first.getId(), rule, trailer);
+        new FrameStamps(second.getNode().getContext()).handleTime(first.getId(), rule, header);
 
     assertThat(isAccepted).isEqualTo(ageSeconds == 1);
   }

@@ -4,17 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.clock.SavedClock;
-import dev.weir.core.clock.StampState;
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
-import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.sim.SimulatedHost;
@@ -196,18 +193,7 @@ class UpgradeTest extends SingleKeyScenario {
     cluster.callNode(host, node -> blobs.put("repair-times", new byte[0]));
     cluster.callNode(
         host,
-        node ->
-            blobs.put(
-                "stamp-clock",
-                SavedClock.CODEC.toBytes(
-                    SavedClock.of(
-                        StampState.NOT_STARTED,
-                        BackwardStep.NONE,
-                        null,
-                        null,
-                        0,
-                        OffsetHistory.EMPTY,
-                        List.of()))));
+        node -> blobs.put(SavedClock.BLOB_NAME, SavedClock.CODEC.toBytes(SavedClock.NOT_STARTED)));
     host.cutPower();
   }
 }

@@ -37,8 +37,7 @@ public final class KeyErrors {
       PartitionKey key, KeyState current, KeyState delta, Origin origin, long watermarkMs) {
     try {
       WriteRule.Decision decision =
-          WriteRule.decideWrite(
-              current, delta, origin, watermarkMs, KeyLimits.DEFAULT, readTime.withKey(key.key()));
+          WriteRule.decideWrite(current, delta, origin, watermarkMs, KeyLimits.DEFAULT, readTime);
       decision.state().checkInvariant();
       return decision;
     } catch (RuntimeException e) {

@@ -3,8 +3,6 @@ package dev.weir.core.cluster.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.weir.core.clock.ClusterMonotonicClock;
-import dev.weir.core.clock.StampNonce;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.MessageSafety;
@@ -284,11 +282,7 @@ public final class PeerHealth {
   }
 
   private void handleHeartbeat(NodeId sender, Heartbeat heartbeat) {
-    StampNonce nonce = heartbeat.nonce();
-    if (nonce != null) {
-      ClusterMonotonicClock stamps = context.stamps();
-      stamps.getHiddenPauses().recordPeerNonce(sender, nonce, stamps.getMillis());
-    }
+
     Peer peer = peers.get(sender);
     if (peer != null) {
       peer.lastHeartbeat = heartbeat;
@@ -346,21 +340,13 @@ public final class PeerHealth {
 
   private void sendHeartbeats() {
     StoreStatus store = context.store().getStatus();
-    var heartbeat =
-        new Heartbeat(store.oldestPendingSyncMs(), store.error() != null, /* nonce= */ null);
+    var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null);
     Peer self = getPeer(context.selfId());
     if (!isHealthy(heartbeat)
         || !isHealthy(self.lastHeartbeat)
         || ++skippedHeartbeatCount >= HEALTHY_HEARTBEAT_INTERVAL_COUNT) {
       skippedHeartbeatCount = 0;
-      ClusterMonotonicClock stamps = context.stamps();
-      StampNonce nonce =
-          stamps
-              .getHiddenPauses()
-              .createNonce(replicationPeers, stamps.getMillis(), context.loop().getNanos());
-      if (stamps.isStarted()) {
-        heartbeat = new Heartbeat(heartbeat.oldestPendingSyncMs(), heartbeat.hasDiskError(), nonce);
-      }
+
       for (NodeId node : replicationPeers) {
         context.messenger().send(node, Heartbeat.TYPE, heartbeat);
       }

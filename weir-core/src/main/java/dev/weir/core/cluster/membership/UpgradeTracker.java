@@ -44,7 +44,7 @@ final class UpgradeTracker {
           "get protocol versions",
           TrafficClass.CONTROL,
           MessageSafety.CONTROL,
-          new MessageSafety(AddressRule.RECORDED_SENDER, StampRule.CHECKED),
+          new MessageSafety(AddressRule.RECORDED_SENDER, StampRule.EXEMPT),
           Boolean.class,
           Report.class);
 

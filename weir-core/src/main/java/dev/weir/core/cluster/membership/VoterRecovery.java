@@ -60,8 +60,8 @@ final class VoterRecovery {
           26,
           "get metadata log",
           TrafficClass.CONTROL,
-          new MessageSafety(AddressRule.ANNOUNCED_SENDER, StampRule.CHECKED),
-          new MessageSafety(AddressRule.ANNOUNCED_SENDER, StampRule.CHECKED),
+          new MessageSafety(AddressRule.ANNOUNCED_SENDER, StampRule.EXEMPT),
+          new MessageSafety(AddressRule.ANNOUNCED_SENDER, StampRule.EXEMPT),
           Codec.json(Request.class),
           RaftJson.createCodec(Report.class));
 

@@ -4,7 +4,6 @@ import static dev.weir.core.clock.ClusterWallClock.MAX_ROUND_TRIP_MS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.clock.AgeSnapshot;
-import dev.weir.core.clock.ClockPeriods;
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.clock.ClusterWallClock;
 import dev.weir.core.clock.StampState;
@@ -25,8 +24,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Bounds;
-import dev.weir.core.version.Downtime;
-import dev.weir.core.version.OffsetHistory;
+import dev.weir.core.version.LegacyExpiry;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -49,15 +47,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class ClockSampler {
-  /** Every running node records the same, so only one that has stopped needs a peer's. */
-  public record History(AgeSnapshot ages, OffsetHistory offsets) {}
-
-  /** {@code history} is null in most samples. Release 0.3.0 omits {@code readings}. */
+  /**
+   * @param ages null in most samples, because only a node that has stopped needs a peer's
+   * @param legacyExpiry null if it is empty
+   */
   record Sample(
       long wallClockMs,
       StampState stamps,
-      ClockPeriods.@Nullable Readings readings,
-      @Nullable History history,
+      @Nullable AgeSnapshot ages,
+      @Nullable LegacyExpiry legacyExpiry,
       long format1WatermarkMs,
       long format1TimeMs,
       Format1Guard.@Nullable PartitionWatermarks format1Partitions) {}
@@ -76,7 +74,7 @@ public final class ClockSampler {
   private static final long TICK_MS = 100;
   private static final int VERIFIED_INTERVAL_TICKS = 20;
 
-  private static final int HISTORY_INTERVAL_TICKS = 300;
+  private static final int AGES_INTERVAL_TICKS = 300;
 
   /** A node with few or no partitions still needs enough samples for a median. */
   private static final int MIN_SOURCE_COUNT = 8;
@@ -88,11 +86,11 @@ public final class ClockSampler {
   private final EventLoop loop;
   private final Topology topology;
   private final Format1Guard format1Guard;
-  private final ReceiptExchange receipts;
+
   private final Set<NodeId> pendingSources = new HashSet<>();
 
-  /** The sources that the current round has no sample of. */
-  private final Set<NodeId> unsampledSources = new HashSet<>();
+  /** The stopped peers that have answered while this clock is stopped too. */
+  private final Set<NodeId> stoppedPeers = new LinkedHashSet<>();
 
   /** The sources until there is a view, so that its download and the first samples overlap. */
   private final Set<NodeId> initialSources = new LinkedHashSet<>();
@@ -103,13 +101,8 @@ public final class ClockSampler {
   /** The latest timestamp known to be in a directory without a stamp clock, or 0. */
   private long format1TimeMs;
 
-  private final Map<NodeId, NodeDescriptor> descriptorsByPeer = new HashMap<>();
-
-  /** The peers that were sent the history in this interval, on their present connections. */
-  private final Set<NodeId> peersWithHistory = new HashSet<>();
-
-  /** The peers that have connected from two addresses, as a copied directory does. */
-  private final Set<NodeId> movedPeers = new HashSet<>();
+  /** The peers that were sent the ages in this interval, on their present connections. */
+  private final Set<NodeId> peersWithAges = new HashSet<>();
 
   /** Whether a sample, even an overdue one, has shown that the cluster has a stamp clock. */
   private boolean hasSeenPeerClock;
@@ -122,16 +115,10 @@ public final class ClockSampler {
     this.loop = context.loop();
     this.topology = topology;
     this.format1Guard = new Format1Guard(context, topology.getView());
-    this.receipts = new ReceiptExchange(context);
   }
 
   public static CompletableFuture<StampState> fetchStampState(NodeContext context, NodeId peer) {
-    return fetchStampState(context, peer, MAX_ROUND_TRIP_MS);
-  }
-
-  public static CompletableFuture<StampState> fetchStampState(
-      NodeContext context, NodeId peer, long timeoutMs) {
-    return context.rpc().call(peer, GET_TIME, false, timeoutMs).thenApply(Sample::stamps);
+    return context.rpc().call(peer, GET_TIME, false, MAX_ROUND_TRIP_MS).thenApply(Sample::stamps);
   }
 
   /** Completes when this node's directory is known not to predate an upgrade from format 1. */
@@ -140,7 +127,7 @@ public final class ClockSampler {
   }
 
   public void start() {
-    receipts.start();
+
     readFormat1Time();
     context
         .rpc()
@@ -158,10 +145,10 @@ public final class ClockSampler {
           } else {
             sampleIfUnverified();
           }
-          if (tickCount % HISTORY_INTERVAL_TICKS == 0) {
-            peersWithHistory.clear();
+          if (tickCount % AGES_INTERVAL_TICKS == 0) {
+            peersWithAges.clear();
           }
-          advanceJumpCheck();
+          sampleStoppedPeers();
         });
     sampleSources();
   }
@@ -182,13 +169,12 @@ public final class ClockSampler {
   private Sample createSample(NodeId requester, boolean needsPartitions) {
     ClusterView view = topology.getView();
     boolean isMember = view != null && view.getMember(requester) != null;
+    LegacyExpiry legacyExpiry = context.stamps().getLegacyExpiry();
     return new Sample(
         loop.getWallClockMillis(),
-        isMember ? context.stamps().getStateForSample() : StampState.NOT_STARTED,
-        context.stamps().getVerifiedReadings(),
-        isMember && peersWithHistory.add(requester)
-            ? new History(context.stamps().getAges().takeSnapshot(), context.stamps().getOffsets())
-            : null,
+        isMember ? context.stamps().getState() : StampState.NOT_STARTED,
+        isMember && peersWithAges.add(requester) ? context.stamps().getAges().takeSnapshot() : null,
+        legacyExpiry.equals(LegacyExpiry.NONE) ? null : legacyExpiry,
         format1Guard.getClusterWatermarkMs(),
         format1TimeMs,
         needsPartitions ? format1Guard.getOwnWatermarks() : null);
@@ -196,11 +182,7 @@ public final class ClockSampler {
 
   private void handlePeerIdentified(NodeDescriptor descriptor) {
     NodeId peer = descriptor.id();
-    peersWithHistory.remove(peer);
-    NodeDescriptor previous = descriptorsByPeer.put(peer, descriptor);
-    if (previous != null && !previous.hasSameNameAndAddress(descriptor)) {
-      movedPeers.add(peer);
-    }
+    peersWithAges.remove(peer);
 
     if (topology.getView() == null && initialSources.size() < MIN_SOURCE_COUNT) {
       initialSources.add(peer);
@@ -229,7 +211,7 @@ public final class ClockSampler {
 
   private void sampleIfUnverified() {
     if (!context.clock().isVerified()
-        || context.stamps().isTimelineNew()
+        || (context.stamps().isStarted() && context.stamps().needsSamples())
         || (topology.getView() != null && !context.stamps().isStarted())) {
       sampleSources();
     }
@@ -245,33 +227,18 @@ public final class ClockSampler {
     }
     context.clock().setPeerHosts(hostsBySource);
     answersBySource.keySet().retainAll(hostsBySource.keySet());
-    unsampledSources.retainAll(hostsBySource.keySet());
-    if (unsampledSources.isEmpty()) {
-      unsampledSources.addAll(hostsBySource.keySet());
-      context.stamps().finishSampleRound();
-    }
+
     hostsBySource.keySet().stream()
         .filter(pendingSources::add)
         .toList()
         .forEach(this::sampleSource);
   }
 
-  /** Any member can stamp a write, also one that otherwise exchanges no frames with this one. */
-  private void advanceJumpCheck() {
-    ClusterView view = topology.getView();
-    ClusterMonotonicClock stamps = context.stamps();
-    if (!stamps.getHiddenPauses().hasReport()) {
-      return;
-    }
-    List<NodeId> members = view == null ? List.of() : view.getFences().requiredNodes();
-    if (stamps.isJumpCheckPending() || tickCount % VERIFIED_INTERVAL_TICKS == 0) {
-      stamps.listUnsampledAfterJump(members).stream()
-          .filter(pendingSources::add)
-          .toList()
-          .forEach(this::sampleSource);
-      receipts.fetchReceipts(members);
-    }
-    stamps.advanceJumpCheck(members, /* needsReceipts= */ true);
+  /** An estimate of the downtime needs a second answer, also from a peer that is no source. */
+  private void sampleStoppedPeers() {
+    List<NodeId> peers = stoppedPeers.stream().filter(pendingSources::add).toList();
+    peers.forEach(stoppedPeers::remove);
+    peers.forEach(this::sampleSource);
   }
 
   /** Selects the replication peers, and this node's successors on the ring if those are few. */
@@ -306,7 +273,7 @@ public final class ClockSampler {
   private void sampleSource(NodeId source) {
     long sentNanos = loop.getNanos();
     long sentWallClockMs = loop.getWallClockMillis();
-    long sentStampMs = context.stamps().getMillis();
+
     boolean hadView = topology.getView() != null;
     Futures.detachFuture(
         loop,
@@ -327,7 +294,7 @@ public final class ClockSampler {
                     return;
                   }
                   sample.ifPresentOrElse(
-                      it -> recordSample(source, it, sentNanos, sentWallClockMs, sentStampMs),
+                      it -> recordSample(source, it, sentNanos, sentWallClockMs),
                       () -> context.clock().recordMissedSample(source));
                   hasSeenPeerClock |= sample.filter(it -> it.stamps().stampMs() != 0).isPresent();
                   if (hadView && !context.stamps().isStarted() && !hasSeenPeerClock) {
@@ -340,8 +307,7 @@ public final class ClockSampler {
                 }));
   }
 
-  private void recordSample(
-      NodeId source, Sample sample, long sentNanos, long sentWallClockMs, long sentStampMs) {
+  private void recordSample(NodeId source, Sample sample, long sentNanos, long sentWallClockMs) {
     format1TimeMs = Math.max(format1TimeMs, sample.format1TimeMs());
     // After a pause, a response can run before its overdue timeout. Only wall time shows a
     // suspension.
@@ -352,31 +318,19 @@ public final class ClockSampler {
     if (isTimely || context.stamps().isStarted()) {
       context.stamps().adoptState(sample.stamps());
     }
-    History history = sample.history();
-    if (history != null) {
-      context.stamps().getAges().adoptSnapshot(history.ages(), /* elapsedMs= */ 0);
-      context.stamps().adoptOffsets(history.offsets());
+    if (sample.ages() != null) {
+      context.stamps().getAges().adoptSnapshot(sample.ages(), /* elapsedMs= */ 0);
+    }
+    if (sample.legacyExpiry() != null) {
+      context.stamps().adoptLegacyExpiry(sample.legacyExpiry());
     }
     if (isTimely) {
       context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);
-      context
-          .stamps()
-          .recordSample(
-              source,
-              sample.stamps(),
-              sentStampMs,
-              movedPeers.contains(source),
-              hasRecordedAddress() ? sample.readings() : null,
-              this::includesOtherMembers);
-      unsampledSources.remove(source);
+      context.stamps().recordSample(source, sample.stamps(), this::includesOtherMembers);
+      if (context.stamps().isStopped() && sample.stamps().isStopped()) {
+        stoppedPeers.add(source);
+      }
     }
-  }
-
-  /** A process on a copied directory would take the original's current period for an ended one. */
-  private boolean hasRecordedAddress() {
-    ClusterView view = topology.getView();
-    Member member = view == null ? null : view.getMember(context.selfId());
-    return member != null && member.descriptor().hasSameNameAndAddress(context.self());
   }
 
   private boolean includesOtherMembers(Set<NodeId> nodes) {
@@ -407,11 +361,20 @@ public final class ClockSampler {
     long stampMs = dataTimeMs == 0 ? wallMs : Math.max(medianMs, watermarkMs);
     // The horizon passes the markers that any replica had forgotten; see Format1Conversion.
     long horizonMs = watermarkMs == 0 ? 0 : Math.min(stampMs, watermarkMs + graceMs);
-    long importEndMs = stampMs + MAX_FORMAT_1_LEAD_MS;
-    Downtime downtime =
-        dataTimeMs == 0 ? Downtime.NONE : new Downtime(importEndMs, stampMs - wallMs, importEndMs);
-    context.stamps().getAges().trustStamps(horizonMs, stampMs);
-    context.stamps().adoptState(StampState.createInitial(stampMs, horizonMs, downtime));
+    if (dataTimeMs != 0) {
+      long importEndMs = stampMs + MAX_FORMAT_1_LEAD_MS;
+      var downtime = new LegacyExpiry.Downtime(importEndMs, stampMs - wallMs);
+      context
+          .stamps()
+          .adoptLegacyExpiry(
+              new LegacyExpiry(
+                  List.of(), List.of(downtime), importEndMs, LegacyExpiry.Restores.NONE));
+    }
+    context
+        .stamps()
+        .getAges()
+        .adoptSnapshot(AgeSnapshot.ofStamps(horizonMs, stampMs), /* elapsedMs= */ 0);
+    context.stamps().adoptState(StampState.createInitial(stampMs, horizonMs));
   }
 
   private boolean isReplica(NodeId node) {

@@ -7,7 +7,7 @@ import dev.weir.core.version.Version;
 
 /**
  * Tells the store which values it may free. That cannot be undone, so {@link CopyAges} must prove
- * it. A wrong wall clock can only delay it.
+ * it.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -25,9 +25,8 @@ public final class ExpiryClock {
 
   public void start() {
     context.loop().scheduleRepeating(INTERVAL_MS, this::updateExpiryTime);
-    context.stamps().setLagListener(this::updateExpiryTime);
     context.stamps().startPeriodicSaves();
-    context.store().setReadTime(context.stamps().getReadTime());
+    updateExpiryTime();
   }
 
   private void updateExpiryTime() {
@@ -35,11 +34,10 @@ public final class ExpiryClock {
       wallMs = context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS;
     }
     ClusterMonotonicClock stamps = context.stamps();
+    stamps.compareWithWallTime();
     CopyAges ages = stamps.getAges();
     ages.recordHorizon(stamps.getState().horizonMs());
     context.store().setReadTime(stamps.getReadTime());
-    context
-        .store()
-        .setExpiryTime(ages.createExpiryTime(wallMs, stamps.getMillis() - stamps.getLag().lagMs()));
+    context.store().setExpiryTime(ages.createExpiryTime(wallMs, stamps.getMillis()));
   }
 }

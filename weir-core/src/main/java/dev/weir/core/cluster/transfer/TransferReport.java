@@ -28,7 +28,7 @@ public record TransferReport(
           29,
           "get transfer report",
           TrafficClass.CONTROL,
-          new MessageSafety(AddressRule.RECORDED_RECEIVER, StampRule.CHECKED),
+          new MessageSafety(AddressRule.RECORDED_RECEIVER, StampRule.EXEMPT),
           MessageSafety.CONTROL,
           Integer.class,
           TransferReport.class);

@@ -172,7 +172,7 @@ final class PullProtocol {
 
   /** A copy must not count with a lower horizon floor than the sources that have filled it. */
   private static final MessageSafety RESPONSE_SAFETY =
-      new MessageSafety(MessageSafety.REPAIR.address(), StampRule.REQUIRED);
+      new MessageSafety(MessageSafety.REPAIR.address(), StampRule.EXEMPT);
 
   static final RpcMethod<DescribeRequest, Description> DESCRIBE =
       createMethod(
@@ -266,7 +266,7 @@ final class PullProtocol {
    */
   /** The source must learn of a hidden pause before it sends a value that it stamped after it. */
   private static final MessageSafety FETCH_SAFETY =
-      new MessageSafety(AddressRule.RECORDED_BOTH, StampRule.REQUIRED);
+      new MessageSafety(AddressRule.RECORDED_BOTH, StampRule.EXEMPT);
 
   static final RpcMethod<KeysRequest, List<KeyState>> FETCH =
       createMethod(54, "repair.fetch", FETCH_SAFETY, KEYS_REQUEST, VALUES);

@@ -102,20 +102,16 @@ final class HorizonAggregator {
     return clusterFloors;
   }
 
-  /** A lag holds the horizon back, so that it passes no bound of a lagging write early. */
   void reportFloors() {
     ClusterView view = context.topology().getDurableView();
     if (view == null || savedState == null || isReporting) {
       return;
     }
-    // The horizon would end the report of a hidden pause before it is compared with a second one.
-    if (!stamps.listUnsampledAfterJump(view.getFences().requiredNodes()).isEmpty()) {
-      return;
-    }
+
     isReporting = true;
     var local =
         new MemberTimeBounds(
-            savedState.stampMs() - ClusterMonotonicClock.FLOOR_LAG_MS - stamps.getLag().lagMs(),
+            savedState.stampMs() - ClusterMonotonicClock.FLOOR_LAG_MS,
             savedState.horizonMs(),
             delivery.timeMs(),
             delivery.minViewEpoch(),
@@ -145,7 +141,7 @@ final class HorizonAggregator {
                 saved -> {
                   savedState = saved;
 
-                  // A purge raises the floor above the bounds of an absent pair's lagging writes.
+                  // A purge raises the floor above the stamps of an absent pair's writes.
                   awaitDelivery(Math.min(saved.horizonFloorMs(), saved.horizonMs()));
                 })
             .whenComplete((result, failure) -> isSaving = false));

@@ -99,7 +99,6 @@ public final class Watermarks {
             aggregator::reportFloors);
     context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
     raiseFirstWriteHorizon();
-    context.node().stamps().enableTrailingHorizon();
   }
 
   /**
@@ -167,8 +166,7 @@ public final class Watermarks {
   /** Returns the age of {@code watermarkMs} on the stamp clock; for 0, that of its ownership. */
   public long getLagMs(long watermarkMs) {
     if (watermarkMs != 0) {
-      ClusterMonotonicClock stamps = context.node().stamps();
-      return Math.max(0, stamps.getMillis() - stamps.getLag().lagMs() - watermarkMs);
+      return Math.max(0, context.node().stamps().getMillis() - watermarkMs);
     }
     long nowNanos = context.loop().getNanos();
     return ownerships.values().stream()

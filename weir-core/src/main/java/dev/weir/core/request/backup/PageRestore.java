@@ -53,8 +53,7 @@ final class PageRestore {
 
   CompletableFuture<Integer> restorePage() {
     RestoreRequest request = createRequest();
-    // A restored value keeps its expiry time, which its new stamp does not show.
-    context.stamps().recordImport(/* mayHaveProtocol6Member= */ false);
+
     return callQuorum(node -> sendPage(node, request).thenAccept(reply -> acceptReply(node, reply)))
         .thenApply(durable -> presumedReplacedCount);
   }

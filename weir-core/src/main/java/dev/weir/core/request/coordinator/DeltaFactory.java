@@ -2,7 +2,6 @@ package dev.weir.core.request.coordinator;
 
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.WriteRule;
@@ -34,17 +33,11 @@ final class DeltaFactory {
   private final NodeContext context;
   private final Topology topology;
   private final long graceMs;
-  private final long selfHash;
 
   DeltaFactory(NodeContext context, Topology topology) {
     this.context = context;
     this.topology = topology;
     this.graceMs = context.settings().get(ClusterMonotonicClock.GRACE);
-    this.selfHash = hashNode(context.selfId());
-  }
-
-  private static long hashNode(NodeId node) {
-    return Key.HASHER.hashCharsToLong(node.name());
   }
 
   /**
@@ -61,19 +54,6 @@ final class DeltaFactory {
   /** For a request with a writer. */
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time) {
     return createDelta(request, replaced, time, createWriterDot(request));
-  }
-
-  /**
-   * Every recipient builds the same delta, so the lag that one of them reports covers all copies.
-   */
-  KeyState createDirectDelta(
-      WriteRequest request, WriteTime time, List<NodeId> replicas, long fallbackHash) {
-    long issuerHash = fallbackHash;
-    for (int i = 0; i < replicas.size(); i++) {
-      issuerHash += hashNode(replicas.get(i));
-    }
-    return createTaggedDelta(
-        request, VersionVector.EMPTY, time, createWriterDot(request), issuerHash);
   }
 
   private static Dot createWriterDot(WriteRequest request) {
@@ -148,11 +128,7 @@ final class DeltaFactory {
    * @throws RefusedException if {@code replaced} covers a generated {@code dot}
    */
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time, Dot dot) {
-    return createTaggedDelta(request, replaced, time, dot, selfHash);
-  }
 
-  private KeyState createTaggedDelta(
-      WriteRequest request, VersionVector replaced, WriteTime time, Dot dot, long issuerHash) {
     byte[] value = request.value();
     long ttlMs = getTtlMs(request);
     boolean hasTtl = ttlMs != Version.NEVER_EXPIRES;
@@ -162,7 +138,7 @@ final class DeltaFactory {
                 ? Version.ofTombstone(dot, time.wallMs())
                 : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
             .withStamp(time.stampMs(), time.horizonMs())
-            .withTimelineTag(hasTtl ? context.stamps().getTimelineTag(issuerHash) : 0);
+            .withUnconfirmed(hasTtl && value != null && context.stamps().isUnconfirmed(time));
     if (findRefusal(replaced, version) != null) {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;

@@ -2,6 +2,7 @@ package dev.weir.core.request.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.request.replica.Replica;
 import dev.weir.core.request.replica.ReplicaAckIssuer;
@@ -9,6 +10,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
@@ -18,6 +20,7 @@ import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.NodeClock;
 import dev.weir.protocol.direct.Recipients;
 
 /**
@@ -32,6 +35,10 @@ import dev.weir.protocol.direct.Recipients;
 public final class DirectService {
   /** How far a write's times may be from this node's. It includes the wait in queues. */
   public static final long MAX_TIME_ERROR_MS = 500;
+
+  /** What a slewed stamp clock loses while a client advances a sample at the full rate. */
+  private static final long MAX_SLEW_MS =
+      NodeClock.MAX_SAMPLE_AGE_NANOS / 1_000_000 / ClusterMonotonicClock.SLEW_DIVISOR + 1;
 
   final Coordinator coordinator;
   final Replica replica;
@@ -78,7 +85,8 @@ public final class DirectService {
       return;
     }
     WriteTime now = context.stamps().getWriteTime();
-    var time = new DirectTime(now.stampMs(), now.horizonMs(), now.wallMs());
+    long stampMs = Math.max(now.stampMs() - MAX_SLEW_MS, now.horizonMs());
+    var time = new DirectTime(stampMs, now.horizonMs(), now.wallMs());
     callback.onSuccess(new ClockSample(selfHash, time, isCooledDown()));
   }
 
@@ -138,11 +146,7 @@ public final class DirectService {
         throw createRefusal("its disk is slow");
       }
       DeltaFactory.validateRequest(request);
-      ClusterView view = start.view();
-      Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
-      delta =
-          coordinator.deltaFactory.createDirectDelta(
-              request, acceptTime(time), placement.replicas(), recipients.fallbackHash());
+      delta = coordinator.deltaFactory.createDelta(request, VersionVector.EMPTY, acceptTime(time));
     } catch (RefusedException e) {
       callback.onFailure(e.code, e.reason);
       return;
@@ -199,7 +203,7 @@ public final class DirectService {
 
   /** An old disk that has heard from no peer would both give and accept a stamp that is too low. */
   private void checkClocks() {
-    if (!context.stamps().hasHeardFromPeer() || !context.clock().isConfirmed()) {
+    if (!context.stamps().canDetectExpiry()) {
       throw createRefusal("no peer has confirmed its clocks");
     }
   }

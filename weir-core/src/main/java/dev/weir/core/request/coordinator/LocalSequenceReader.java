@@ -153,9 +153,7 @@ final class LocalSequenceReader {
             keyIndexes.stream().map(keys::get).toList(),
             (state, i) ->
                 sequences[keyIndexes.get(i)] =
-                    findHighestSequence(
-                        state,
-                        context.stamps().getReadTime().withKey(keys.get(keyIndexes.get(i)))));
+                    findHighestSequence(state, context.stamps().getReadTime()));
   }
 
   private static long findHighestSequence(KeyState state, ReadTime time) {

@@ -50,12 +50,12 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
       ReadTime time,
       ReadSource source,
       Supplier<List<KeyState>> copies) {
-    List<Version> siblings = new ArrayList<>(state.selectVisibleVersions(watermarkMs).versions());
-    ReadTime keyTime = time.withKey(key);
-    siblings.removeIf(version -> !keyTime.isLive(version));
+    long passedMs = state.limitWatermark(watermarkMs);
+    List<Version> siblings = new ArrayList<>(state.selectVisibleVersions(passedMs).versions());
+    siblings.removeIf(version -> !time.isLive(version));
     siblings.sort(NEWEST_FIRST);
     return new ReadResult(
-        issuer.createToken(key, state, watermarkMs, keyTime, copies), siblings, source, keyTime);
+        issuer.createToken(key, state, passedMs, time, copies), siblings, source, time);
   }
 
   public long getValueBytes() {

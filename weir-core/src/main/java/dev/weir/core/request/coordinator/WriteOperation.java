@@ -37,7 +37,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     /** {@link SequenceChecker} holds the write. */
     HELD,
     /** It waits for the first clock samples, for at most half of its timeout. */
-    AWAITING_WALL_CLOCK,
+    AWAITING_CLOCKS,
     REPLICATING
   }
 
@@ -182,13 +182,15 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     sentNanos = nowNanos;
-    phase =
-        dispatcher.context.clock().isAwaitingSamples()
-            ? Phase.AWAITING_WALL_CLOCK
-            : Phase.REPLICATING;
+    phase = isAwaitingClocks() ? Phase.AWAITING_CLOCKS : Phase.REPLICATING;
     if (phase == Phase.REPLICATING) {
       sender.sendToOwners(nowNanos);
     }
+  }
+
+  private boolean isAwaitingClocks() {
+    return dispatcher.context.clock().isAwaitingSamples()
+        || dispatcher.context.stamps().isStopped();
   }
 
   /** Starts again with the current times. No reply to an earlier stamp counts. */
@@ -361,9 +363,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
     switch (phase) {
       case HELD -> {}
-      case AWAITING_WALL_CLOCK -> {
-        if (!dispatcher.context.clock().isAwaitingSamples()
-            || isOverdue(nowNanos + (nowNanos - startNanos))) {
+      case AWAITING_CLOCKS -> {
+        if (!isAwaitingClocks() || isOverdue(nowNanos + (nowNanos - startNanos))) {
           phase = Phase.REPLICATING;
           restampWrite(/* isDotReused= */ false, nowNanos);
         }

@@ -261,7 +261,8 @@ final class PageReads {
             replies -> {
               for (UnstoredRead unstored : unstoredReads) {
                 Merged merged = unstored.merged;
-                KeyState required = merged.state().collect(merged.watermarkMs());
+                KeyState required =
+                    merged.state().collect(merged.state().limitWatermark(merged.watermarkMs()));
                 if (merged.countedCopies().stream()
                     .filter(copy -> copy.state().lacksWritesOf(required))
                     .allMatch(copy -> HistoryCheck.refusesWrites(replies.get(copy.node())))) {
@@ -324,7 +325,8 @@ final class PageReads {
     }
     KeyRead later = attachValues(read, laterState, values);
     if (later.isLoaded()
-        && !laterState.lacksWritesOf(merged.state().collect(merged.watermarkMs()))) {
+        && !laterState.lacksWritesOf(
+            merged.state().collect(merged.state().limitWatermark(merged.watermarkMs())))) {
       return addIfDurable(later, laterState);
     }
     recordFailure(read.key(), "the read of its values has missed its latest write");
@@ -352,7 +354,11 @@ final class PageReads {
               }
               recordFailure(key, "only one replica has its latest write so far");
               if (later != null
-                  && !later.state().lacksWritesOf(requiredState.collect(later.watermarkMs()))) {
+                  && !later
+                      .state()
+                      .lacksWritesOf(
+                          requiredState.collect(
+                              requiredState.limitWatermark(later.watermarkMs())))) {
                 unstoredReads.add(new UnstoredRead(read, later.withState(requiredState)));
               }
             });

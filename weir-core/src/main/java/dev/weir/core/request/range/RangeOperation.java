@@ -99,10 +99,7 @@ final class RangeOperation {
       throw new RangeException(
           ErrorCode.UNAVAILABLE, "node " + context.selfId() + " was suspended; retry the request");
     }
-    if (!time.lag().merge(context.stamps().getLag()).equals(time.lag())) {
-      throw new RangeException(
-          ErrorCode.UNAVAILABLE, "a replica reported a lag of its stamp clock; retry the request");
-    }
+
     for (KeyEntry entry : scan.page().entries()) {
       if (counter.isFull()) {
         return finishAt(entries.get(entries.size() - 1).key());
@@ -137,7 +134,7 @@ final class RangeOperation {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
 
-    if (time.withKey(key).hasLiveVersion(state.selectVisibleVersions(watermarkMs))) {
+    if (time.hasLiveVersion(state.selectVisibleVersions(state.limitWatermark(watermarkMs)))) {
       ReadResult result =
           ReadResult.of(
               coordinator.getContextIssuer(),

@@ -97,7 +97,8 @@ public final class ReplicaAckIssuer {
   public long getReadVote(Placement placement) {
     long vote = getVote(placement.partitionIndex());
     return ReplicaAck.bindToPeriod(
-        vote, HASHER.hashLongToLong(stamps.getMillis() / ClusterMonotonicClock.FLOOR_LAG_MS));
+        vote,
+        HASHER.hashLongToLong(stamps.getMeasuredMillis() / ClusterMonotonicClock.FLOOR_LAG_MS));
   }
 
   public long getVote(int partitionIndex) {

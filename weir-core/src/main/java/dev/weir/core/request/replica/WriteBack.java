@@ -49,7 +49,7 @@ public record WriteBack(NodeContext context, long timeoutMs) {
   public static List<NodeId> listSoleHolders(List<ReplicaCopy> copies, long watermarkMs) {
     List<NodeId> holders = new ArrayList<>();
     for (ReplicaCopy copy : copies) {
-      KeyState state = copy.state().collect(watermarkMs);
+      KeyState state = copy.state().collect(copy.state().limitWatermark(watermarkMs));
       if (copies.stream()
           .allMatch(it -> it.node().equals(copy.node()) || it.state().lacksWritesOf(state))) {
         holders.add(copy.node());
@@ -60,7 +60,7 @@ public record WriteBack(NodeContext context, long timeoutMs) {
 
   /** A copy may have collected what the watermark has passed. */
   private static int getHolderMask(Placement placement, KeyState merged, List<ReplicaCopy> copies) {
-    KeyState required = merged.collect(ReplicaCopy.getWatermarkMs(copies));
+    KeyState required = merged.collect(merged.limitWatermark(ReplicaCopy.getWatermarkMs(copies)));
     int holderMask = 0;
     for (ReplicaCopy copy : copies) {
       if (!copy.state().lacksWritesOf(required)) {

@@ -1,6 +1,5 @@
 package dev.weir.core.request.replica;
 
-import dev.weir.core.cluster.time.ClockSampler;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.hint.Handoff;
@@ -11,7 +10,6 @@ import dev.weir.core.request.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
@@ -35,20 +33,11 @@ public final class WriteService {
   /** What the reply to a write needs. A stalled disk must not retain its value. */
   private record WriteHeader(long requestId, int partitionIndex, long holderEpoch) {}
 
-  private static final long MAX_WAITING_BYTES = 16 << 20;
-  private static final long HEAP_BYTES_PER_ENTRY = 256;
-
-  /** Leaves a write time to succeed. Without a response, its value may then expire late. */
-  private static final long AGE_CHECK_TIMEOUT_MS = 250;
-
   private final NodeContext context;
   private final Topology topology;
   private final Replica replica;
   private final Scheduler scheduler;
   private final Handoff handoff;
-
-  /** The heap of the writes that wait for a save of the clock. */
-  private long waitingBytes;
 
   private long writeCount;
   private long hintWriteCount;
@@ -100,8 +89,7 @@ public final class WriteService {
       sendWriteReply(coordinator, header, ApplyResult.NOT_ADMITTED, PriorAttemptOutcome.NONE);
       return;
     }
-    if (!tryCheckWriteAge(coordinator, version)
-        || !context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
+    if (!context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
       var reply =
           new WriteReply(
               requestId,
@@ -116,8 +104,7 @@ public final class WriteService {
     }
     Key key = write.key();
     Dot dot = version.dot();
-    trackAndStoreWrite(
-        coordinator,
+    storeWrite(
         placement,
         key,
         write.delta(),
@@ -132,19 +119,6 @@ public final class WriteService {
         });
   }
 
-  /** A connection keeps its order, so the response precedes the restamped write. */
-  private boolean tryCheckWriteAge(NodeId coordinator, Version version) {
-    if (!context.stamps().mayPrecedeResumption(coordinator, version)) {
-      return true;
-    }
-    Futures.handleOutcome(
-        context.loop(),
-        ClockSampler.fetchStampState(context, coordinator, AGE_CHECK_TIMEOUT_MS),
-        state -> context.stamps().recordRoundTrip(coordinator),
-        failure -> context.stamps().recordRoundTrip(coordinator));
-    return false;
-  }
-
   /** Stores a direct write whose times the stamp clock has accepted. */
   public void applyWrite(
       Placement placement,
@@ -152,39 +126,7 @@ public final class WriteService {
       KeyState delta,
       boolean isSpare,
       Consumer<ApplyResult> callback) {
-    trackAndStoreWrite(/* coordinator= */ null, placement, key, delta, isSpare, callback);
-  }
-
-  private void trackAndStoreWrite(
-      @Nullable NodeId coordinator,
-      Placement placement,
-      Key key,
-      KeyState write,
-      boolean isSpare,
-      Consumer<ApplyResult> callback) {
-    KeyState delta = context.stamps().addArrival(write);
-    // Even an unacknowledged copy would pass its lagging stamp on to the write's other copies.
-    CompletableFuture<?> clockSave =
-        context.stamps().trackWrite(coordinator, key, delta.versions().get(0));
-    if (clockSave == null) {
-      storeWrite(placement, key, delta, isSpare, callback);
-    } else if (waitingBytes >= MAX_WAITING_BYTES) {
-      context.loop().execute(() -> callback.accept(ApplyResult.FAILED));
-    } else {
-      long heapBytes = estimateHeapBytes(key, delta);
-      waitingBytes += heapBytes;
-      Futures.handleOutcome(
-          context.loop(),
-          clockSave.whenComplete((saved, failure) -> waitingBytes -= heapBytes),
-          saved -> storeWrite(placement, key, delta, isSpare, callback),
-          failure -> callback.accept(ApplyResult.FAILED));
-    }
-  }
-
-  private static long estimateHeapBytes(Key key, KeyState delta) {
-    return key.getBytes().length
-        + delta.getValueBytes()
-        + HEAP_BYTES_PER_ENTRY * delta.countMetadataEntries();
+    storeWrite(placement, key, delta, isSpare, callback);
   }
 
   private void storeWrite(

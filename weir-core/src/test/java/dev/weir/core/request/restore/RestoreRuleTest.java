@@ -13,24 +13,19 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
-import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
-import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.LossPeriod;
-import dev.weir.core.version.OffsetHistory;
 import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.ReadContext;
 import dev.weir.core.version.ReadTime;
-import dev.weir.core.version.RestorePeriod;
-import dev.weir.core.version.StampLag;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -285,50 +280,6 @@ class RestoreRuleTest {
     KeyState state = restoreBackup(PRIMARY, NOW_MS, createWrite(replaced), target, current);
 
     assertThat(listLiveDots(state)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("BK-51: a client's value from release 0.3.0 has no tag, as an import has none")
-  void untaggedValueBetweenTwoRestoresSurvivesForwardStepOfWallClocks() {
-    Version value = createValue(WRITER, 1, START_MS + 1_000, START_MS + HOUR_MS);
-    var restores =
-        new RestorePeriod(START_MS, START_MS, 0)
-            .merge(new RestorePeriod(START_MS + 2_000, START_MS + 2_000, -2 * HOUR_MS));
-    long stampMs = START_MS + 3_000;
-
-    var time =
-        new ReadTime(
-            stampMs + 2 * HOUR_MS,
-            stampMs,
-            StampLag.NONE,
-            Downtime.NONE,
-            restores,
-            OffsetHistory.EMPTY,
-            BackwardStep.NONE);
-
-    assertThat(time.isLive(value)).isTrue();
-  }
-
-  /** Its stamp equals its write time, as that of a client's value from before the step does. */
-  @Test
-  void importThatIsAsOldAsTheForwardStepKeepsItsExpiryTime() {
-    long stampMs = START_MS + 2_000;
-    Version imported = createValue(WRITER, 1, stampMs, stampMs + HOUR_MS);
-    var restores =
-        new RestorePeriod(START_MS, START_MS, 0)
-            .merge(new RestorePeriod(stampMs, stampMs, -2 * HOUR_MS));
-
-    var time =
-        new ReadTime(
-            stampMs + 2 * HOUR_MS,
-            stampMs,
-            StampLag.NONE,
-            Downtime.NONE,
-            restores,
-            OffsetHistory.EMPTY,
-            BackwardStep.NONE);
-
-    assertThat(time.isLive(imported)).isFalse();
   }
 
   private void assertUndatedMarkerSparesRestart(long leadMs) {
