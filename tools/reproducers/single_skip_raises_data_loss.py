@@ -56,7 +56,6 @@ def run_scenario():
         if "--remove" in sys.argv:
             cluster.stop_node("n4", signal.SIGKILL)
             time.sleep(3)
-            cluster.launcher = LAUNCHER
             log_message(cluster.require_cli("n0", "node", "remove", "n4", "--force"))
             time.sleep(8)
             check_health("the removal")
