@@ -199,8 +199,8 @@ public final class Node {
             context,
             createEligibilityCheck(),
             repair.getCatchUp().getLossRecords()::listLossPeriods,
-            repair.getCatchUp()::checkPosition,
-            repair.getCatchUp()::listPeerPositions)
+            repair.getLossDetection()::checkPosition,
+            repair.getLossDetection()::listPeerPositions)
         .start(repair.getCatchUp()::isCaughtUp);
     new ExpiryClock(context).start();
   }

@@ -9,6 +9,7 @@ import dev.weir.core.cluster.membership.QuorumStatus;
 import dev.weir.core.cluster.transfer.TransferStatus;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.catchup.DataLoss;
 import dev.weir.core.replication.hint.HandoffStatus;
 import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
@@ -132,6 +133,7 @@ final class HealthRules {
     if (!dataLoss.losses().isEmpty()) {
       checks.add(new HealthCheck(HealthCode.DATA_LOSS, dataLoss.describeLosses()));
     }
+    checkPossibleLosses();
     if (!unknownNodes.isEmpty()) {
       addCheck(
           HealthCode.NODE_UNKNOWN,
@@ -400,6 +402,17 @@ final class HealthRules {
                 + " Next: start any voter that is down",
             node);
       }
+    }
+  }
+
+  private void checkPossibleLosses() {
+    List<DataLoss> losses =
+        reports.values().stream().flatMap(it -> it.possibleLosses().stream()).toList();
+    if (!losses.isEmpty()) {
+      addCheck(
+          HealthCode.POSSIBLE_DATA_LOSS,
+          "%s served from a rolled-back directory or beside a clone, and found out only afterwards. Writes are lost if a second node lost its data in that time. Next: if one did, restore or rewrite their keys; then `weir repair acknowledge-loss`",
+          DataLossSummary.formatList(DataLoss.listNodes(losses)));
     }
   }
 

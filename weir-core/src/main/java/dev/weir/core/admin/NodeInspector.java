@@ -85,7 +85,8 @@ final class NodeInspector {
         health.isLocalDiskSlow(),
         cooledPeers,
         cooledPeers.stream().map(NodeId::new).filter(peer -> !health.isReachable(peer)).toList(),
-        repair.getCatchUp().getLossRecords().listLosses(),
+        repair.getLossDetection().getRecords().listLosses(),
+        repair.getLossDetection().getRecords().listPossibleLosses(),
         context.clock().isSkewed()
             ? context.loop().getWallClockMillis() - context.clock().getMillis()
             : 0,

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param hintKeyCount keys held for partitions that the node neither owns nor is receiving
  * @param cooledPeers the peers that the node's writes currently avoid
  * @param unreachablePeers those of {@code cooledPeers} from which it hears nothing
+ * @param possibleLosses one for each partition and node whose rollback or clone was revealed late
  * @param clockOffsetMs the host's wall clock minus the cluster's time, or 0 if they are close
  * @param version the release that the node runs
  * @param protocolVersion the highest peer protocol that it speaks
@@ -31,6 +32,7 @@ public record NodeReport(
     List<String> cooledPeers,
     List<NodeId> unreachablePeers,
     List<DataLoss> dataLosses,
+    List<DataLoss> possibleLosses,
     long clockOffsetMs,
     boolean stampClockStarted,
     StoreStatus store,

@@ -5,6 +5,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.catchup.CatchUp;
 import dev.weir.core.replication.catchup.InSyncReporter;
+import dev.weir.core.replication.catchup.LossDetection;
 import dev.weir.core.replication.exchange.Exchange;
 import dev.weir.core.replication.hint.Handoff;
 import dev.weir.core.replication.pull.OldWritePush;
@@ -44,6 +45,7 @@ public final class Repair {
 
   private final RepairContext context;
   private final PartitionPuller sync;
+  private final LossDetection lossDetection;
   private final CatchUp catchUp;
   private final InSyncReporter inSyncReporter;
   private final Watermarks watermarks;
@@ -68,7 +70,8 @@ public final class Repair {
             new PartitionStates(node, topology),
             new RepairCounters());
     sync = new PartitionPuller(context);
-    catchUp = new CatchUp(context, sync);
+    lossDetection = new LossDetection(context);
+    catchUp = new CatchUp(context, sync, lossDetection);
     inSyncReporter = new InSyncReporter(context, sync, catchUp);
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
@@ -82,6 +85,7 @@ public final class Repair {
     context.partitions().start();
     new PullSource(context, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced).start();
     sync.start();
+    lossDetection.start();
     catchUp.start();
     context.store().setCatchUpCheck(this::needsMissingWrites);
 
@@ -169,6 +173,10 @@ public final class Repair {
 
   public InSyncReporter getInSyncReporter() {
     return inSyncReporter;
+  }
+
+  public LossDetection getLossDetection() {
+    return lossDetection;
   }
 
   public CatchUp getCatchUp() {

@@ -79,6 +79,7 @@ class HealthRulesTest {
             cooled,
             unreachablePeers,
             List.of(),
+            List.of(),
             0,
             !name.equals("b") || isStampClockOfBStarted,
             store,

@@ -121,8 +121,12 @@ final class FeedConsumer {
   private void handleResponse(Request request, long startNanos, Response<ChangeResult> response) {
     if (response.isSuccess()) {
       applyPage(request, startNanos, response.getResult());
-    } else if (response.getErrorCode() == ErrorCode.CURSOREXPIRED && hasLostSoleCopy()) {
-      counters.increment("feed restart after the loss of a sole copy");
+    } else if (response.getErrorCode() == ErrorCode.CURSOREXPIRED
+        && (hasLostSoleCopy() || hasLateRollback())) {
+      counters.increment(
+          hasLostSoleCopy()
+              ? "feed restart after the loss of a sole copy"
+              : "feed restart after a late rollback");
       cursor = null;
       siblingsByKey.clear();
       soleCopyNanos.clear();
@@ -143,6 +147,29 @@ final class FeedConsumer {
                     || (isClone(entry.getKey()) && !entry.getKey().isRunning())
                     || (!entry.getKey().hasOriginalDisk()
                         && dataLosses.getLastLossNanos(entry.getKey()) >= entry.getValue()));
+  }
+
+  /** Returns whether a node warns of a member that has really lost its disk or been cloned. */
+  private boolean hasLateRollback() {
+    return cluster.getHostsAndClones().stream()
+        .filter(SimulatedHost::isRunning)
+        .flatMap(
+            host ->
+                host
+                    .getNode()
+                    .getRepair()
+                    .getLossDetection()
+                    .getRecords()
+                    .listPossibleLosses()
+                    .stream())
+        .flatMap(loss -> loss.nodes().stream())
+        .anyMatch(
+            node ->
+                cluster.getHostsAndClones().stream()
+                    .anyMatch(
+                        host ->
+                            host.getId().equals(node)
+                                && (isClone(host) || !host.hasOriginalDisk())));
   }
 
   /** A sole copy excuses an expiry only if another disk had refused writes before its delivery. */

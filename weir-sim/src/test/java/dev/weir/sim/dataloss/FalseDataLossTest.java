@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FalseDataLossTest {
   private static final int RING_ANNOUNCEMENT_MESSAGE_ID = 20;
@@ -65,13 +64,11 @@ class FalseDataLossTest {
   }
 
   @Test
-  @ExpectedToFail("ME-71")
   void laterCloneDoesNotTurnARebootIntoARollback() {
     checkCloneAfterReboot(() -> {});
   }
 
   @Test
-  @ExpectedToFail("ME-71")
   void laterCloneDoesNotTurnARebootIntoARollbackIfThePeersRestart() {
     List<SimulatedHost> peers = List.of(cluster.getHost(1), cluster.getHost(2));
     checkCloneAfterReboot(

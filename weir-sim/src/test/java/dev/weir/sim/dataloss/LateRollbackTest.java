@@ -2,6 +2,8 @@ package dev.weir.sim.dataloss;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.admin.HealthCode;
 import dev.weir.sim.RepairFixture;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -39,6 +41,10 @@ class LateRollbackTest extends SingleKeyScenario {
     holder.cutPower(); // Otherwise it detects its rollback itself.
   }
 
+  HealthCode getExpectedCode() {
+    return HealthCode.POSSIBLE_DATA_LOSS;
+  }
+
   @ParameterizedTest
   @CsvSource({
     "false, false, false",
@@ -46,7 +52,7 @@ class LateRollbackTest extends SingleKeyScenario {
     "false, true, false",
     "false, false, true"
   })
-  void lossOfTwoCopiesIsReported(
+  void lossOfTwoCopiesFailsOneCheck(
       boolean isFirstEmpty, boolean restartsBeforeSync, boolean restartsAfterSync) {
     first.replaceDisk(isFirstEmpty ? new DiskImage() : firstImage);
     second.replaceDisk(secondImage);
@@ -62,9 +68,40 @@ class LateRollbackTest extends SingleKeyScenario {
 
     startFallbacks();
 
-    assertThat(listLostPartitions(third)).contains(fixture.getPartitionIndex(KEY));
-    assertThat(third.getNode().getAdmin().getNodeReport().dataLosses())
-        .anyMatch(loss -> loss.partitionIndex() == fixture.getPartitionIndex(KEY));
+    assertThat(listFailedChecks())
+        .singleElement()
+        .satisfies(
+            check -> {
+              assertThat(check.code()).isEqualTo(getExpectedCode());
+              assertThat(check.message()).contains(second.getId().name());
+            });
+  }
+
+  @Test
+  void onlyADataLossStopsTheWatermarkUntilItsAcknowledgement() {
+    first.replaceDisk(firstImage);
+    second.replaceDisk(secondImage);
+    holders.forEach(SimulatedHost::start);
+    syncReplicas();
+    startFallbacks();
+
+    long nowMs = fixture.getNowMs();
+    fixture.runSeconds(30);
+    boolean isWarning = getExpectedCode() == HealthCode.POSSIBLE_DATA_LOSS;
+    assertThat(cluster.getView().getControl().lossEpoch() > 0).isEqualTo(isWarning);
+    assertThat(fixture.getWatermarkMs(third, KEY) > nowMs).isEqualTo(isWarning);
+    assertThat(listFailedChecks()).extracting(HealthCheck::code).containsExactly(getExpectedCode());
+
+    cluster.callNode(third, node -> node.getAdmin().acknowledgeDataLoss());
+    restartHolders();
+    fixture.runSeconds(20);
+
+    assertThat(listFailedChecks()).isEmpty();
+    assertThat(fixture.getWatermarkMs(third, KEY)).isGreaterThan(nowMs);
+  }
+
+  private List<HealthCheck> listFailedChecks() {
+    return cluster.callNode(third, node -> node.getAdmin().getClusterStatus()).health();
   }
 
   @Test

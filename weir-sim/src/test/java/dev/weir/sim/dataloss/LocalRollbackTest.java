@@ -1,5 +1,6 @@
 package dev.weir.sim.dataloss;
 
+import dev.weir.core.admin.HealthCode;
 import dev.weir.sim.SimulatedHost;
 import org.junit.jupiter.api.Test;
 
@@ -8,6 +9,11 @@ class LocalRollbackTest extends LateRollbackTest {
   @Override
   void stopHolder(SimulatedHost holder) {
     holder.crash();
+  }
+
+  @Override
+  HealthCode getExpectedCode() {
+    return HealthCode.DATA_LOSS;
   }
 
   /** ME-36 does not show in this set-up. */

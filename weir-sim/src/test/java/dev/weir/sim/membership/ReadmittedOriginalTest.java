@@ -8,7 +8,6 @@ import dev.weir.sim.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node is readmitted into a partition whose replicas have never been its peers. */
 class ReadmittedOriginalTest {
@@ -31,7 +30,6 @@ class ReadmittedOriginalTest {
   }
 
   @Test
-  @ExpectedToFail("ME-87")
   void lateReportOfAStoppedCloneDoesNotTurnAForcedRemovalIntoALoss() {
     cluster.runFor(Duration.ofSeconds(3));
     original.crash();

@@ -15,6 +15,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.Repair;
 import dev.weir.core.replication.catchup.CatchUp;
 import dev.weir.core.replication.catchup.DataLoss;
+import dev.weir.core.replication.catchup.LossDetection;
 import dev.weir.core.replication.catchup.LossRecords;
 import dev.weir.core.replication.catchup.RecoveredPositions;
 import dev.weir.core.replication.hint.Handoff;
@@ -226,7 +227,7 @@ public final class LastCopyTracker implements DataLossCheck {
         node ->
             DiskProbe.probeDisk(context.loop(), context.store())
                 .thenApply(isWorking -> getPositions(node, isWorking)));
-    repair.getCatchUp().addRollbackListener(() -> recordLoss(/* isDiskLost= */ true));
+    repair.getLossDetection().addLostPositionListener(() -> recordLoss(/* isDiskLost= */ true));
     repair.setUnconfirmedPartnerCheck(() -> !listLastCopyHolders().isEmpty());
     context.store().addCorruptionListener(this::recordCorruption);
     membership.addListener(this::followView);
@@ -417,11 +418,11 @@ public final class LastCopyTracker implements DataLossCheck {
   }
 
   private Positions getPositions(NodeId node, boolean isDiskWorking) {
-    CatchUp catchUp = repair.getCatchUp();
+    LossDetection detection = repair.getLossDetection();
     return new Positions(
         context.self(),
-        catchUp.getRecoveredPositions(),
-        catchUp.findPeerPosition(node),
+        detection.getRecoveredPositions(),
+        detection.findPeerPosition(node),
         !isDiskWorking || hasLostDisk(),
         node.equals(context.selfId()) ? membership.listLastKnownPeers() : List.of());
   }

@@ -2,9 +2,10 @@ package dev.weir.core.replication.catchup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.clock.ClusterMonotonicClock;
+import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.catchup.PositionRegistry.NameHistory;
-import dev.weir.core.replication.catchup.SourceCheck.Link;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
 import dev.weir.core.replication.pull.BlobWriter;
 import dev.weir.core.replication.pull.PartitionPuller;
 import dev.weir.core.replication.pull.PullOptions;
@@ -19,14 +20,12 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.DirectoryEpoch;
-import dev.weir.core.store.LogPosition;
-import dev.weir.core.store.PositionStatus;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,10 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this node's copy of a partition counts for quorums: when it holds every write that
@@ -64,8 +60,6 @@ public final class CatchUp {
       Map<Integer, Long> incarnationsByPartition,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long checkedClaimEpoch) {}
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
-
   /**
    * Another process with this node's name counts until its lease ends, and a write that it has
    * acknowledged can reach its second replica until the deadline, which is under 2 s. Only a sync
@@ -85,6 +79,19 @@ public final class CatchUp {
   /** By then, a running replica has answered and an inherited flag is confirmed. */
   private static final long CLAIM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long CONFIRM_TIMEOUT_MS = 10_000;
+
+  /** Follows a sync that restores a copy of the partition. Returns {@link #isCopyLost}. */
+  private static final RpcMethod<Integer, Boolean> CONFIRM_SOURCE =
+      RpcMethod.ofJson(
+          68,
+          "repair.confirm_source",
+          TrafficClass.CONTROL,
+          MessageSafety.REPAIR,
+          MessageSafety.REPAIR,
+          Integer.class,
+          Boolean.class);
+
   /** The syncs of one partition at one placement epoch. */
   private static final class Attempt {
     final long placementEpoch;
@@ -95,13 +102,6 @@ public final class CatchUp {
     /** Sources with a sync that is queued, running or waiting for its retry. */
     final Set<NodeId> busySources = new HashSet<>();
 
-    /** The links that were silent at each source's last sync, until a {@link SourceCheck}. */
-    final Set<Link> uncheckedLinks = new LinkedHashSet<>();
-
-    /** What each witness had recorded at its last sync, in case it stops before the check. */
-    final Map<Link, NameHistory> savedHistories = new HashMap<>();
-
-    boolean isCheckRunning;
     int failureCount;
 
     Attempt(long placementEpoch) {
@@ -113,11 +113,10 @@ public final class CatchUp {
   private final EventLoop loop;
   private final PartitionPuller sync;
   private final DiskCheck diskCheck;
-  private final PositionRegistry registry;
+
   private final LossRecords lossRecords;
   private final DataLossDetector lossDetector;
-  private final LateRollbackDetector lateRollbacks;
-  private final SourceCheck sourceCheck;
+
   private final BlobWriter<Saved> blob;
   private final CatchUpClaims claims;
 
@@ -135,23 +134,14 @@ public final class CatchUp {
   private final Map<Integer, Attempt> attempts = new TreeMap<>();
   private final Map<Integer, Long> dataLossTimesNanos = new HashMap<>();
 
-  public CatchUp(RepairContext context, PartitionPuller sync) {
+  public CatchUp(RepairContext context, PartitionPuller sync, LossDetection detection) {
     this.context = context;
     this.loop = context.loop();
     this.sync = sync;
-    this.diskCheck =
-        new DiskCheck(
-            context, this::handleNameConflict, this::handleSuspension, this::handleRollback);
-    this.lossRecords = new LossRecords(context);
-    this.lossDetector = new DataLossDetector(context.node(), diskCheck, lossRecords);
-    this.lateRollbacks = new LateRollbackDetector(context.node(), diskCheck, lossDetector);
-    this.registry =
-        new PositionRegistry(
-            context.node(),
-            context.topology(),
-            lateRollbacks::getStatus,
-            diskCheck::listSilentPeers);
-    this.sourceCheck = new SourceCheck(context.node(), diskCheck, registry, this::isCopyLost);
+
+    this.diskCheck = detection.getDiskCheck();
+    this.lossRecords = detection.getRecords();
+    this.lossDetector = detection.getDetector();
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
@@ -164,13 +154,11 @@ public final class CatchUp {
   }
 
   public void start() {
-    lossRecords.start();
-    lateRollbacks.start();
-    registry.start();
-    sourceCheck.start();
-    diskCheck.start();
+    diskCheck.addConflictListener(this::resetAllPartitions);
+    diskCheck.addRollbackListener(rollback -> handleRollback());
+    context.node().rpc().register(CONFIRM_SOURCE, this::confirmSource);
     context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
-    context.store().addDataLossListener(lossDetector::recordCorruption);
+
     context.topology().addListener(this::followView);
     loop.scheduleRepeating(TICK_MS, this::updatePartitions);
     followView();
@@ -238,37 +226,6 @@ public final class CatchUp {
     return isCaughtUp(partitionIndex) || inheritedIncarnations.containsKey(partitionIndex);
   }
 
-  /** {@code listener} runs when a peer shows that this directory lacks durable data of its name. */
-  public void addRollbackListener(Runnable listener) {
-    diskCheck.addRollbackListener(listener);
-  }
-
-  public RecoveredPositions getRecoveredPositions() {
-    return diskCheck.getPositions();
-  }
-
-  /**
-   * Returns what this node knows of an earlier durable {@code position} in its name. A copy counts
-   * only after its sources have told what they remember.
-   *
-   * @param hasDiverged whether this process has resumed a memory snapshot, and so repeats offsets
-   */
-  public PositionStatus checkPosition(LogPosition position, boolean hasDiverged) {
-    return diskCheck.checkPosition(position, hasDiverged);
-  }
-
-  /** Returns the position that {@code peer} last reported to this node, if any. */
-  public @Nullable LogPosition findPeerPosition(NodeId peer) {
-    return registry.findLatestPosition(peer);
-  }
-
-  /** Returns, by peer, the highest reported position of each of its processes. */
-  public Map<NodeId, List<LogPosition>> listPeerPositions() {
-    Map<NodeId, List<LogPosition>> positions = new TreeMap<>();
-    context.getPeers().forEach(peer -> positions.put(peer, registry.listPositions(peer)));
-    return positions;
-  }
-
   public LossRecords getLossRecords() {
     return lossRecords;
   }
@@ -286,6 +243,9 @@ public final class CatchUp {
     if (!isPlacementDurable(partitionIndex) || hasAddressConflict()) {
       return;
     }
+    if (!isRestored(partitionIndex) && !isFirstCopy(partitionIndex)) {
+      lossDetector.recordCatchUp();
+    }
     synced.set(partitionIndex);
     lossDetector.recordRestoredCopy(partitionIndex);
     attempts.remove(partitionIndex);
@@ -300,7 +260,7 @@ public final class CatchUp {
         && context.getOwnedPartitions().stream().allMatch(synced::get)
         && !mayOwnUnknownLostCopies()) {
       lossDetector.recordRecovery();
-      lateRollbacks.recordRecovery();
+
       if (context.node().pendingBlobs().isEmpty()) {
         context.store().confirmRepair();
       }
@@ -331,6 +291,7 @@ public final class CatchUp {
 
   private void setCaughtUp(int partitionIndex) {
     caughtUp.set(partitionIndex);
+
     inheritedIncarnations.remove(partitionIndex);
     blob.requestWrite();
   }
@@ -373,28 +334,11 @@ public final class CatchUp {
     attempts.remove(partitionIndex);
   }
 
-  private void handleNameConflict(NodeId peer) {
-    LOGGER.error(
-        "node {} has heard from another process named {}, so this one must catch up again; if that"
-            + " process still runs, stop one of the two",
-        peer,
-        context.node().selfId());
-    resetAllPartitions();
-  }
-
-  private void handleRollback(boolean isSeparateLoss) {
-    lossDetector.recordRollback(synced, isSeparateLoss);
-    // Under a slow clock, a clone that has run since the syncs looks like an earlier process.
+  private void handleRollback() {
+    // The lost process may have run since the syncs.
     if (!caughtUp.isEmpty()) {
       resetAllPartitions();
     }
-  }
-
-  private void handleSuspension(NodeId peer) {
-    LOGGER.warn(
-        "the clock of node {} shows that this host was suspended or restored from a snapshot; catching up",
-        peer);
-    resetAllPartitions();
   }
 
   /** The writes that another process acknowledged under this node's name are not on this disk. */
@@ -446,16 +390,7 @@ public final class CatchUp {
           Long startNanos = attempt.syncStartTimesNanos.get(source);
           return startNanos != null && followsEarlierWrites(partitionIndex, omitted, startNanos);
         });
-    Optional<Link> uncheckedLink =
-        attempt.uncheckedLinks.stream()
-            .filter(link -> !sources.contains(link.source()))
-            .filter(
-                link ->
-                    sourceCheck.canCheck(
-                        link, sources.isEmpty() && attempt.savedHistories.containsKey(link)))
-            .findFirst();
-    uncheckedLink.ifPresent(link -> startCheck(partitionIndex, link, attempt));
-    if (sources.isEmpty() && uncheckedLink.isEmpty()) {
+    if (sources.isEmpty()) {
       markCaughtUp(partitionIndex);
       return;
     }
@@ -565,8 +500,7 @@ public final class CatchUp {
             .withMinPlacementEpoch(attempt.placementEpoch)
             .withBlocksQuorum(blocksQuorum(partitionIndex))
             .withCancellation(() -> !isCurrent(partitionIndex, attempt));
-    LateRollbackDetector.Status sourceStatus = diskCheck.findRollbacks(source);
-    List<NodeId> silentPeers = diskCheck.listSilentPeersOf(source);
+
     return sync.syncFrom(partitionIndex, source, options)
         .thenCompose(
             result -> {
@@ -574,88 +508,52 @@ public final class CatchUp {
                 context.topology().onEpochMismatch(source);
                 return CompletableFuture.completedFuture(MAX_RETRY_DELAY_MS);
               }
-              if (!result.wasSourceCaughtUp()) {
-                recordOverlap(partitionIndex, source, sourceStatus, result.wasSourceCopyLost());
-              }
-              attempt.uncheckedLinks.removeIf(link -> link.source().equals(source));
-              if (!result.wasSourceCopyLost() && isRestoringFrom(partitionIndex, source)) {
-                // The earlier answer may be from another process than the sync.
-                Stream.concat(silentPeers.stream(), diskCheck.listSilentPeersOf(source).stream())
-                    .forEach(witness -> attempt.uncheckedLinks.add(new Link(source, witness)));
-              }
-              return lossRecords
-                  .exchangeRecords(partitionIndex, source)
-                  .thenCompose(exchanged -> saveHistory(partitionIndex, source, attempt))
+              return checkSource(partitionIndex, source, result)
+                  .thenCompose(checked -> lossRecords.exchangeRecords(partitionIndex, source))
                   .thenApply(
-                      saved -> {
+                      exchanged -> {
                         attempt.syncStartTimesNanos.put(source, result.startNanos());
                         return 0L;
                       });
             });
   }
 
-  /** Saves what {@code witness} has recorded of the third replica, if that may lack its answer. */
-  private CompletableFuture<Void> saveHistory(int partitionIndex, NodeId witness, Attempt attempt) {
-    return CompletableFuture.allOf(
-        context.getOtherReplicas(partitionIndex).stream()
-            .filter(replica -> !replica.equals(witness) && isRestoringFrom(partitionIndex, replica))
-            .map(replica -> new Link(replica, witness))
-            .filter(sourceCheck::mayNeedCheck)
-            .map(
-                link ->
-                    sourceCheck
-                        .fetchHistory(link)
-                        .thenAccept(history -> attempt.savedHistories.put(link, history)))
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
-  private boolean isRestoringFrom(int partitionIndex, NodeId source) {
-    return !isRestored(partitionIndex) && context.getPlacement(partitionIndex).isReplica(source);
-  }
-
-  /** Reports a sync from a copy that may lack acknowledged writes. */
-  private void recordOverlap(
-      int partitionIndex,
-      NodeId source,
-      LateRollbackDetector.@Nullable Status sourceStatus,
-      boolean isSourceCopyLost) {
-    if (!isRestoringFrom(partitionIndex, source)) {
-      return;
+  /**
+   * Either records that {@code source} has lost its copy, or tells it that it counted as intact.
+   */
+  private CompletableFuture<Void> checkSource(
+      int partitionIndex, NodeId source, PullResult result) {
+    if (isRestored(partitionIndex) || !context.getPlacement(partitionIndex).isReplica(source)) {
+      return CompletableFuture.completedFuture(null);
     }
-    if (isSourceCopyLost) {
-      lossDetector.recordLostReplica(partitionIndex, source);
-    }
-    if (sourceStatus != null) {
-      lateRollbacks.recordOverlap(partitionIndex, source, sourceStatus, isSourceCopyLost);
-    }
-  }
-
-  /** A later tick repeats a failed check. */
-  private void startCheck(int partitionIndex, Link link, Attempt attempt) {
-    if (attempt.isCheckRunning) {
-      return;
-    }
-    attempt.isCheckRunning = true;
-    Futures.handleOutcome(
-        loop,
-        sourceCheck
-            .checkLink(partitionIndex, link, attempt.savedHistories.get(link))
-            .whenComplete((isLost, failure) -> attempt.isCheckRunning = false),
-        isLost -> {
-          attempt.uncheckedLinks.remove(link);
-          if (isLost) {
-            NodeId source = link.source();
-            recordOverlap(
-                partitionIndex,
-                source,
-                diskCheck.findRollbacks(source),
-                /* isSourceCopyLost= */ true);
+    CompletableFuture<Boolean> isLost =
+        result.wasSourceCopyLost() || isFirstCopy(partitionIndex)
+            ? CompletableFuture.completedFuture(result.wasSourceCopyLost())
+            : context.node().rpc().call(source, CONFIRM_SOURCE, partitionIndex, CONFIRM_TIMEOUT_MS);
+    return isLost.thenAccept(
+        isSourceCopyLost -> {
+          if (isSourceCopyLost && !result.wasSourceCaughtUp() && !isRestored(partitionIndex)) {
+            lossDetector.recordLostReplica(partitionIndex, source);
           }
-          if (isCurrent(partitionIndex, attempt)) {
-            updatePartition(partitionIndex);
-          }
-        },
-        failure -> {});
+        });
+  }
+
+  private CompletableFuture<Boolean> confirmSource(NodeId sender, int partitionIndex) {
+    boolean isLost = isCopyLost(partitionIndex);
+    if (!isLost) {
+      if (!diskCheck.hasClaimAt(sender)) {
+        // Its answer is about to show whether this directory is rolled back.
+        throw new OperationException(
+            "node %s has not answered the disk check yet".formatted(sender));
+      }
+      lossDetector.recordCatchUp();
+    }
+    return CompletableFuture.completedFuture(isLost);
+  }
+
+  /** Returns whether no earlier process can have had a copy in this name. */
+  private boolean isFirstCopy(int partitionIndex) {
+    return diskCheck.isFirstStart(context.getOtherReplicas(partitionIndex));
   }
 
   private boolean blocksQuorum(int partitionIndex) {
@@ -680,7 +578,7 @@ public final class CatchUp {
       return false;
     }
     return isCaughtUp(partitionIndex)
-        || diskCheck.isFirstStart(replicas)
+        || isFirstCopy(partitionIndex)
         || replicas.stream()
             .filter(replica -> !replica.equals(omitted))
             .allMatch(

@@ -1,5 +1,6 @@
 package dev.weir.core.replication.catchup;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.weir.core.net.NodeId;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +9,17 @@ import java.util.stream.Stream;
 
 /**
  * Two or more copies of a partition were lost before either was restored, so an acknowledged write
- * may have no copy left.
+ * may have no copy left. With only one node, it is unknown whether a second copy was lost.
  *
  * @param nodes the holders that lost their copies, sorted
  */
 public record DataLoss(int partitionIndex, List<NodeId> nodes, long detectedAtMillis) {
+  /** Returns whether this is the warning for a rollback or clone that was revealed late. */
+  @JsonIgnore
+  public boolean isOnlyPossible() {
+    return nodes.size() == 1;
+  }
+
   /** Returns one loss for each partition, ordered by its index. */
   public static List<DataLoss> mergeByPartition(Stream<DataLoss> losses) {
     Map<Integer, DataLoss> merged = new TreeMap<>();

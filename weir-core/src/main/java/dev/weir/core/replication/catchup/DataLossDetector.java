@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.pull.BlobWriter;
+import dev.weir.core.replication.pull.RepairContext;
 import dev.weir.core.store.LogPosition;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Records a {@link DataLoss} when this node restores a lost copy and finds another replica's copy
  * lost too. Of two such replicas, the first to catch up always sees the other in that state,
- * because it must sync from it.
+ * because it must sync from it. A rollback that is revealed only after such a catch-up goes to
+ * {@link LateLossDetector}.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -36,6 +38,8 @@ final class DataLossDetector {
   private final NodeContext context;
   private final BlobWriter<Saved> blob;
   private final LossRecords records;
+  private final DiskCheck diskCheck;
+  private final LateLossDetector lateLosses;
   private final List<DataLoss> legacyLosses = new ArrayList<>();
   private final BitSet corruptPartitions = new BitSet();
 
@@ -57,11 +61,11 @@ final class DataLossDetector {
   /** While {@link #isDiskLost}, the partitions that have been synced since the rollback. */
   private final Set<Integer> restoredPartitions = new TreeSet<>();
 
-  private boolean hasRecordedRollback;
-
-  DataLossDetector(NodeContext context, DiskCheck diskCheck, LossRecords records) {
+  DataLossDetector(RepairContext repairContext, DiskCheck diskCheck, LossRecords records) {
+    this.diskCheck = diskCheck;
+    this.lateLosses = new LateLossDetector(repairContext, records);
     this.records = records;
-    this.context = context;
+    this.context = repairContext.node();
     this.isDiskUnverified = diskCheck.hasStartedEmpty();
     this.isFirstProcess = diskCheck.getPositions().getLatest().equals(LogPosition.EMPTY);
     this.blob =
@@ -79,6 +83,13 @@ final class DataLossDetector {
     }
   }
 
+  void start() {
+    lateLosses.start();
+    diskCheck.addRollbackListener(this::handleRollback);
+    diskCheck.setAnswerListener(lateLosses::recordAnswer);
+    context.store().addDataLossListener(corruptPartitions::set);
+  }
+
   /** Returns whether a rollback is not repaired yet. */
   boolean isDiskLost() {
     return isDiskLost;
@@ -89,7 +100,7 @@ final class DataLossDetector {
     return hasLostCopy(partitionIndex) || (isDiskUnverified && isFirstProcess);
   }
 
-  boolean hasLostCopy(int partitionIndex) {
+  private boolean hasLostCopy(int partitionIndex) {
     return (isDiskLost && !restoredPartitions.contains(partitionIndex))
         || corruptPartitions.get(partitionIndex);
   }
@@ -101,19 +112,25 @@ final class DataLossDetector {
     }
   }
 
-  void recordCorruption(int partitionIndex) {
-    corruptPartitions.set(partitionIndex);
+  /** See {@link LateLossDetector#recordCatchUp}. */
+  void recordCatchUp() {
+    lateLosses.recordCatchUp();
   }
 
-  /** Unless {@code isSeparateLoss}, a second call is more evidence of the first rollback. */
-  void recordRollback(BitSet syncedPartitions, boolean isSeparateLoss) {
-    if (hasRecordedRollback && !isSeparateLoss) {
-      return;
+  private void handleRollback(DiskCheck.Rollback rollback) {
+    boolean isLate = lateLosses.isLate(rollback);
+    if (isLate) {
+      lateLosses.raiseWarning();
     }
-    hasRecordedRollback = true;
+    // A late report may be of a loss that was repaired long ago, so it marks no copy as lost.
+    if (!isLate || isDiskUnverified) {
+      recordLostDisk();
+    }
+  }
+
+  private void recordLostDisk() {
     isDiskLost = true;
     restoredPartitions.clear();
-    syncedPartitions.stream().forEach(restoredPartitions::add);
     isDiskUnverified = false;
     blob.requestWrite();
     unconfirmedLosses.forEach((index, nodes) -> nodes.forEach(node -> addLoss(index, node)));
@@ -144,7 +161,7 @@ final class DataLossDetector {
   }
 
   /** Records that this node and {@code replica} had lost their copies at the same time. */
-  void addLoss(int partitionIndex, NodeId replica) {
+  private void addLoss(int partitionIndex, NodeId replica) {
     List<NodeId> nodes = Stream.of(context.selfId(), replica).sorted().toList();
     LOGGER.error(
         "nodes {} have lost their copies of partitionIndex={}; writes may be lost",

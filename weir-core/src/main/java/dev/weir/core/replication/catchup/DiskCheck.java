@@ -1,8 +1,6 @@
 package dev.weir.core.replication.catchup;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.catchup.PositionRegistry.Reply;
 import dev.weir.core.replication.catchup.PositionRegistry.Report;
@@ -21,7 +19,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reports this node's lineage and log position to its peers, and collects what they know of other
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 final class DiskCheck {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskCheck.class);
+
   private static final long REPORT_INTERVAL_MS = 1_000;
   private static final long REPORT_TIMEOUT_MS = 1_000;
 
@@ -42,31 +46,29 @@ final class DiskCheck {
 
   /**
    * @param checked holds once all peers have answered a process on this directory
-   * @param laterPredecessors those that a process knew of, although their incarnation was later
-   *     than its own. A start that skips one has not lost it.
    */
   record Saved(
-      @JsonAlias("uncheckedPositions") @Nullable RecoveredPositions positions,
-      boolean checked,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> laterPredecessors) {}
+      @JsonAlias("uncheckedPositions") @Nullable RecoveredPositions positions, boolean checked) {}
 
-  /** Does not run for more evidence of a rollback from before a known start. */
-  interface RollbackListener {
-    /** See {@link ConflictLosses} for {@code isSeparateLoss}. */
-    void handleRollback(boolean isSeparateLoss);
-  }
+  /**
+   * Evidence that the directory lacks writes of its name, other than more of a known loss.
+   *
+   * @param peer null if the evidence is on this host
+   * @param isUndated whether the process may have run before the earlier answers of {@code peer}.
+   *     That peer knows it only from a later process, or has returned with another directory.
+   */
+  record Rollback(@Nullable NodeId peer, boolean isUndated) {}
 
   private final RepairContext context;
-  private final Consumer<NodeId> conflictListener;
-  private final Consumer<NodeId> suspensionListener;
-  private final RollbackListener newRollbackListener;
-  private final ConflictLosses conflictLosses = new ConflictLosses();
+
   private final SuspensionDetector suspensions = new SuspensionDetector();
   private final DirectoryEpoch lineage;
   private final long processStartNanos;
   private final boolean wasChecked;
   private final BlobWriter<Saved> blob;
-  private final List<Runnable> rollbackListeners = new ArrayList<>();
+  private final List<Runnable> conflictListeners = new ArrayList<>();
+  private final List<Consumer<Rollback>> rollbackListeners = new ArrayList<>();
+  private final List<Runnable> lostPositionListeners = new ArrayList<>();
   private final Map<NodeId, Reply> replies = new HashMap<>();
   private final Map<NodeId, Long> firstReplyTimesNanos = new HashMap<>();
   private final Map<NodeId, Long> exclusiveSinceTimesNanos = new HashMap<>();
@@ -74,24 +76,13 @@ final class DiskCheck {
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private RecoveredPositions positions;
   private PositionSet predecessors;
-  private PositionSet laterPredecessors;
+  private ObjLongConsumer<NodeId> answerListener = (peer, sentNanos) -> {};
   private long maxFirstReplyViewEpoch;
   private boolean isRolledBack;
   private boolean isChecked;
 
-  /**
-   * {@code conflictListener} gets a peer that has heard from a later process with this node's name.
-   * {@code suspensionListener} gets one whose clock has run while this host's stood still.
-   */
-  DiskCheck(
-      RepairContext context,
-      Consumer<NodeId> conflictListener,
-      Consumer<NodeId> suspensionListener,
-      RollbackListener newRollbackListener) {
-    this.newRollbackListener = newRollbackListener;
-    this.suspensionListener = suspensionListener;
+  DiskCheck(RepairContext context) {
     this.context = context;
-    this.conflictListener = conflictListener;
     this.lineage = context.node().lineage();
     long uptimeNanos = context.loop().readUptimeNanos();
     this.processStartNanos = context.loop().getNanos() - uptimeNanos;
@@ -102,7 +93,7 @@ final class DiskCheck {
     Saved saved = recovered.equals(LogPosition.EMPTY) ? null : blob.readBlob();
     RecoveredPositions earlier = saved == null ? null : saved.positions();
     this.wasChecked = saved != null && saved.checked();
-    this.laterPredecessors = new PositionSet(saved == null ? List.of() : saved.laterPredecessors());
+
     this.positions =
         Objects.requireNonNullElse(earlier, RecoveredPositions.NONE)
             .withStart(
@@ -132,14 +123,18 @@ final class DiskCheck {
   private void checkLocalEvidence() {
     LogPosition lostPosition = lineage.lostPosition();
     if (lostPosition != null && !positions.hasRecordedLoss(lostPosition)) {
-      newRollbackListener.handleRollback(/* isSeparateLoss= */ false);
+      reportRollback(new Rollback(/* peer= */ null, /* isUndated= */ false));
       recordLostPositions(List.of(lostPosition));
     }
   }
 
+  private void reportRollback(Rollback rollback) {
+    rollbackListeners.forEach(listener -> listener.accept(rollback));
+  }
+
   private void recordLostPositions(List<LogPosition> lostPositions) {
     isRolledBack = true;
-    rollbackListeners.forEach(Runnable::run);
+    lostPositionListeners.forEach(Runnable::run);
     positions = positions.withLostPositions(lostPositions);
     blob.requestWrite();
   }
@@ -184,16 +179,6 @@ final class DiskCheck {
     return hasAnswerWithin(peer, LEASE_NANOS);
   }
 
-  List<NodeId> listSilentPeers() {
-    return context.getPeers().stream().filter(peer -> !hasLeaseFrom(peer)).toList();
-  }
-
-  /** Returns the {@link #listSilentPeers} of the last answer of {@code peer}. */
-  List<NodeId> listSilentPeersOf(NodeId peer) {
-    Reply reply = replies.get(peer);
-    return reply == null ? List.of() : reply.silentPeers();
-  }
-
   private boolean hasAnswerWithin(NodeId peer, long maxAgeNanos) {
     Long startNanos = leaseStartTimesNanos.get(peer);
     return startNanos != null && context.loop().getNanos() - startNanos < maxAgeNanos;
@@ -210,12 +195,6 @@ final class DiskCheck {
     return !wasChecked && positions.hasStartedEmpty();
   }
 
-  /** Returns what the last answer of {@code peer} told of its own directory. */
-  LateRollbackDetector.@Nullable Status findRollbacks(NodeId peer) {
-    Reply reply = replies.get(peer);
-    return reply == null ? null : reply.rollbacks();
-  }
-
   /**
    * Returns whether no peer has answered this process, or one had a newer view in its first answer.
    */
@@ -228,31 +207,7 @@ final class DiskCheck {
     return positions;
   }
 
-  /**
-   * Returns the starts that lack a position of an earlier process, even if only a later process on
-   * another directory has reported it.
-   */
-  List<Long> listStartsWithoutPredecessor() {
-    return positions.listStartsWithout(
-        predecessors.positions().stream()
-            .filter(it -> !laterPredecessors.hasProcessOf(it))
-            .toList());
-  }
-
-  private void recordLaterPredecessors() {
-    long incarnation = context.store().getDurablePosition().incarnation();
-    PositionSet updated =
-        laterPredecessors.withPositions(
-            predecessors.positions().stream()
-                .filter(it -> it.incarnation() > incarnation && !laterPredecessors.hasProcessOf(it))
-                .toList());
-    if (!updated.equals(laterPredecessors)) {
-      laterPredecessors = updated;
-      blob.requestWrite();
-    }
-  }
-
-  /** See {@link CatchUp#checkPosition}. */
+  /** See {@link LossDetection#checkPosition}. */
   PositionStatus checkPosition(LogPosition position, boolean hasDiverged) {
     if (hasPosition(position, hasDiverged)) {
       return PositionStatus.PRESENT;
@@ -274,12 +229,27 @@ final class DiskCheck {
         : positions.includesPosition(position);
   }
 
-  void addRollbackListener(Runnable listener) {
+  /** {@code listener} runs when another process may have counted in this name since the syncs. */
+  void addConflictListener(Runnable listener) {
+    conflictListeners.add(listener);
+  }
+
+  void addRollbackListener(Consumer<Rollback> listener) {
     rollbackListeners.add(listener);
   }
 
+  /** {@code listener} also runs for more evidence of a known rollback. */
+  void addLostPositionListener(Runnable listener) {
+    lostPositionListeners.add(listener);
+  }
+
+  /** {@code listener} gets a peer and the send time of the report, after any rollback listener. */
+  void setAnswerListener(ObjLongConsumer<NodeId> listener) {
+    answerListener = listener;
+  }
+
   private Saved createSaved() {
-    return new Saved(positions, wasChecked || isChecked, laterPredecessors.positions());
+    return new Saved(positions, wasChecked || isChecked);
   }
 
   /** Returns whether the disk was empty, and no other process has claimed at {@code peers}. */
@@ -320,7 +290,10 @@ final class DiskCheck {
 
   private void handleReply(NodeId peer, Reply reply, long sentNanos) {
     if (suspensions.recordSample(peer, reply.time(), sentNanos, context.loop().getNanos())) {
-      suspensionListener.accept(peer);
+      LOGGER.warn(
+          "the clock of node {} shows that this host was suspended or restored from a snapshot; catching up",
+          peer);
+      conflictListeners.forEach(Runnable::run);
     }
     Reply previous = replies.put(peer, reply);
     if (previous == null) {
@@ -331,6 +304,12 @@ final class DiskCheck {
     exclusiveSinceTimesNanos.putIfAbsent(
         peer, nowNanos - Math.min(reply.exclusiveNanos(), nowNanos - processStartNanos));
     leaseStartTimesNanos.put(peer, sentNanos);
+    checkHistory(peer, previous, reply);
+    answerListener.accept(peer, sentNanos);
+    finishCheckIfAnswered();
+  }
+
+  private void checkHistory(NodeId peer, @Nullable Reply previous, Reply reply) {
     // Any reply can have new ones, since the peer may have returned with another directory.
     List<LogPosition> history = reply.listOtherPositions();
     List<LogPosition> lostPositions = history.stream().filter(positions::lacksPosition).toList();
@@ -343,7 +322,7 @@ final class DiskCheck {
             .withPositions(reply.predecessors())
             .withPositions(history)
             .withPositions(isProcessRolledBack ? List.of(reply.lineagePosition()) : List.of());
-    recordLaterPredecessors();
+
     // A snapshot of a running machine restores the evidence, and the process, with the disk.
     boolean isEvidenceWrong =
         isProcessRolledBack
@@ -352,53 +331,43 @@ final class DiskCheck {
                 && lostPositions.contains(reply.position()));
     boolean hasClaimConflict =
         previous != null && reply.claim().mayFollowOtherLineageSince(previous.claim());
-    boolean hasPositionConflict = showsConcurrentProcess(previous, lostPositions);
+    // Claims do not show a clone if the peer's disk had no earlier claim of this lineage.
+    boolean hasPositionConflict =
+        previous != null && !previous.listOtherPositions().containsAll(lostPositions);
     if (isEvidenceWrong || hasClaimConflict || hasPositionConflict) {
-      conflictListener.accept(peer);
+      LOGGER.error(
+          "node {} has heard from another process named {}, so this one must catch up again; if that process still runs, stop one of the two",
+          peer,
+          context.node().selfId());
+      conflictListeners.forEach(Runnable::run);
     }
-    boolean hasLostPosition = isProcessRolledBack || !lostPositions.isEmpty();
-    boolean hasNewRollback = isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history);
-    // A peer that returns with another disk can also cause a conflict, without any other process.
-    boolean isConflictProven =
-        isProcessRolledBack
-            || (hasClaimConflict && reply.claim().predecessorIds().contains(lineage.id()))
-            || (hasPositionConflict && hasNewRollback);
-    boolean isSeparateLoss = false;
-    conflictLosses.recordUnknownProcesses(
-        lostPositions.stream().filter(positions::lacksProcess).toList());
-    if (isConflictProven) {
-      isSeparateLoss = conflictLosses.recordConflict(peer, reply.position(), hasLostPosition);
-    } else {
-      conflictLosses.recordAnswer(peer);
+    if (!isProcessRolledBack && lostPositions.isEmpty()) {
+      return;
     }
-    // After conflictListener, since a sync from before the conflict has not restored the copy.
-    if (isSeparateLoss || hasLostPosition) {
-      if (isSeparateLoss || hasNewRollback) {
-        newRollbackListener.handleRollback(isSeparateLoss);
-      }
-      recordLostPositions(lostPositions);
+    List<LogPosition> lostPredecessors =
+        reply.predecessors().stream().filter(positions::lacksProcess).toList();
+    // In a first answer, a higher offset of a lost process is more evidence of the same loss.
+    if (isProcessRolledBack
+        || hasPositionConflict
+        || lostPositions.stream().anyMatch(positions::lacksProcess)) {
+      boolean hasFollowedThisProcess =
+          isProcessRolledBack
+              || (hasClaimConflict && reply.claim().predecessorIds().contains(lineage.id()));
+      boolean hasSameDirectory =
+          previous == null ? knowsThisDirectory(reply) : hasFollowedThisProcess;
+      PositionSet datedProcesses =
+          new PositionSet(lostPositions).withPositions(List.of(positions.getLatest()));
+      reportRollback(
+          new Rollback(
+              peer,
+              !hasSameDirectory
+                  || !lostPredecessors.stream().allMatch(datedProcesses::hasProcessOf)));
     }
-    RecoveredPositions ordered = positions.withReportOrder(history);
-    if (!ordered.equals(positions)) {
-      positions = ordered;
-      blob.requestWrite();
-    }
-    finishCheckIfAnswered();
+    recordLostPositions(Stream.concat(lostPositions.stream(), lostPredecessors.stream()).toList());
   }
 
-  /**
-   * Returns whether one of {@code lostPositions} may be from a process that ran beside this one.
-   * Claims do not show that if the peer's disk had no earlier claim of this lineage.
-   */
-  private boolean showsConcurrentProcess(
-      @Nullable Reply previous, List<LogPosition> lostPositions) {
-    if (previous != null) {
-      return !previous.listOtherPositions().containsAll(lostPositions);
-    }
-    long incarnation = context.store().getDurablePosition().incarnation();
-    boolean hasEarlierAnswer = replies.size() > 1;
-    return hasEarlierAnswer
-        && lostPositions.stream()
-            .anyMatch(it -> it.incarnation() > incarnation && positions.lacksProcess(it));
+  /** Returns whether the peer had heard from this directory before this process reported. */
+  private boolean knowsThisDirectory(Reply reply) {
+    return reply.listOtherPositions().stream().anyMatch(positions::hasEarlierProcess);
   }
 }

@@ -70,11 +70,6 @@ final class LineageClaims {
     }
   }
 
-  List<Long> listPredecessorIds(NodeId node) {
-    Claim claim = claims.get(node.name());
-    return claim == null ? List.of() : claim.predecessorIds();
-  }
-
   /** Completes when the claim is durable. */
   CompletableFuture<Claim> recordClaim(NodeId node, long lineageId, long incarnation) {
     Claim old = claims.get(node.name());

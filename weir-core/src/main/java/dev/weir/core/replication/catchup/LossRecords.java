@@ -42,6 +42,11 @@ public final class LossRecords {
       period = Objects.requireNonNullElse(period, new LossPeriod(0, 0));
     }
 
+    /** A possible loss is found after the watermark may have passed it, so it never stops that. */
+    boolean stopsWatermark() {
+      return !acknowledged && !loss.isOnlyPossible();
+    }
+
     Entry mergeEntry(Entry other) {
       return new Entry(loss, period, acknowledged || other.acknowledged).raisePeriod(other.period);
     }
@@ -113,14 +118,20 @@ public final class LossRecords {
     context.loop().scheduleRepeating(SEND_INTERVAL_MS, this::sendChanges);
   }
 
-  /** Returns one unacknowledged loss for each partition that has any, ordered by its index. */
+  /** Returns one unacknowledged loss of two copies for each partition that has any, by index. */
   public List<DataLoss> listLosses() {
-    return DataLoss.mergeByPartition(listUnacknowledged().stream().map(Entry::loss));
+    return DataLoss.mergeByPartition(
+        listUnacknowledged().stream().filter(Entry::stopsWatermark).map(Entry::loss));
   }
 
-  /** Returns whether the partition has an unacknowledged loss. */
+  /** As {@link #listLosses}, for those that are {@link DataLoss#isOnlyPossible}. */
+  public List<DataLoss> listPossibleLosses() {
+    return listUnacknowledged().stream().map(Entry::loss).filter(DataLoss::isOnlyPossible).toList();
+  }
+
+  /** Returns whether {@link #listLosses} has the partition. */
   public boolean hasLoss(int partitionIndex) {
-    return !getEntries(partitionIndex).stream().allMatch(Entry::acknowledged);
+    return getEntries(partitionIndex).stream().anyMatch(Entry::stopsWatermark);
   }
 
   /** Includes the periods of acknowledged losses. */
@@ -130,18 +141,18 @@ public final class LossRecords {
 
   /** Returns the losses that were unacknowledged, once the acknowledgement is durable. */
   public CompletableFuture<List<DataLoss>> acknowledgeLosses() {
-    List<DataLoss> losses = listLosses();
+    List<DataLoss> losses = listUnacknowledged().stream().map(Entry::loss).toList();
     listUnacknowledged().forEach(it -> mergeEntry(new Entry(it.loss(), it.period(), true)));
     return losses.isEmpty()
         ? completedFuture(losses)
         : blob.awaitDurability().thenApply(durable -> losses);
   }
 
-  /** Returns the least loss epoch whose floors may pass all acknowledged losses. */
+  /** Returns the least loss epoch whose floors may pass all acknowledged and possible losses. */
   public long getRequiredLossEpoch() {
     return entriesByPartition.values().stream()
         .flatMap(List::stream)
-        .filter(it -> it.acknowledged() && !it.period().pinned())
+        .filter(it -> !it.stopsWatermark() && !it.period().pinned())
         .mapToLong(it -> it.period().untilMs() + 1)
         .reduce(0, Math::max);
   }
@@ -149,6 +160,18 @@ public final class LossRecords {
   /** Records a loss that this node has just found. */
   public void addLoss(DataLoss loss) {
     mergeEntry(new Entry(loss, new LossPeriod(0, 0), false));
+  }
+
+  /** Records that this node has served without writes of its name. An open record is extended. */
+  void addPossibleLoss(int partitionIndex) {
+    List<NodeId> nodes = List.of(context.node().selfId());
+    getEntries(partitionIndex).stream()
+        .filter(it -> !it.acknowledged() && it.loss().nodes().equals(nodes))
+        .findFirst()
+        .ifPresentOrElse(
+            it ->
+                mergeEntry(it.raisePeriod(new LossPeriod(0, context.node().stamps().getMillis()))),
+            () -> addLoss(new DataLoss(partitionIndex, nodes, context.node().clock().getMillis())));
   }
 
   /** Completes when the present records are durable on this node. */

@@ -13,10 +13,8 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.store.LogPosition;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +28,15 @@ final class PositionRegistry {
   /**
    * @param predecessors positions of earlier processes that the last {@link Reply} lacked
    */
-  record Report(
-      long lineageId,
-      LogPosition durablePosition,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> predecessors) {}
+  record Report(long lineageId, LogPosition durablePosition, List<LogPosition> predecessors) {}
 
   /**
    * @param position the last one reported by another process, or null if none did
    * @param earlierPositions those of the processes before that one
    * @param lineagePosition the highest one that this process has received from the lineage
    * @param viewEpoch 0 without a view
-   * @param rollbacks those of the responder's own directory
-   * @param exclusiveNanos for how long no other process has reported in the sender's name; 0 from
-   *     release 0.3.0
-   * @param predecessors the union of the name's {@link Report#predecessors}; empty from release
-   *     0.4.0
-   * @param silentPeers those from which the responder has no lease; empty from release 0.4.0
+   * @param exclusiveNanos for how long no other process has reported in the sender's name
+   * @param predecessors the union of the name's {@link Report#predecessors}
    */
   record Reply(
       @Nullable LogPosition position,
@@ -54,23 +45,13 @@ final class PositionRegistry {
       LogPosition lineagePosition,
       SuspensionDetector.PeerTime time,
       long viewEpoch,
-      LateRollbackDetector.Status rollbacks,
       long exclusiveNanos,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> predecessors,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> silentPeers) {
+      List<LogPosition> predecessors) {
     /** Returns the positions of the other processes, most recent report first. */
     List<LogPosition> listOtherPositions() {
       return Stream.concat(Stream.ofNullable(position), earlierPositions.stream()).toList();
     }
   }
-
-  /**
-   * What a node has recorded of a peer's name.
-   *
-   * @param succeededLineageIds the lineages after which another one has claimed the name
-   * @param positions see {@link #listReportedPositions}
-   */
-  record NameHistory(List<Long> succeededLineageIds, List<LogPosition> positions) {}
 
   /** The process that last reported in a name. No other has since {@code exclusiveSinceNanos}. */
   private record Reporter(
@@ -116,8 +97,7 @@ final class PositionRegistry {
 
   private final NodeContext context;
   private final Topology topology;
-  private final Supplier<LateRollbackDetector.Status> rollbacks;
-  private final Supplier<List<NodeId>> silentPeers;
+
   private final Map<String, History> histories = new TreeMap<>();
   private final Map<String, PositionSet> predecessors = new TreeMap<>();
   private final BlobWriter<Saved> blob;
@@ -127,13 +107,7 @@ final class PositionRegistry {
   private final long startNanos;
   private boolean hasUnsavedOffsets;
 
-  PositionRegistry(
-      NodeContext context,
-      Topology topology,
-      Supplier<LateRollbackDetector.Status> rollbacks,
-      Supplier<List<NodeId>> silentPeers) {
-    this.rollbacks = rollbacks;
-    this.silentPeers = silentPeers;
+  PositionRegistry(NodeContext context, Topology topology) {
     this.topology = topology;
     this.context = context;
     this.startNanos = context.loop().getNanos();
@@ -176,20 +150,6 @@ final class PositionRegistry {
     return known.withPositions(Stream.ofNullable(findLatestPosition(peer)).toList()).positions();
   }
 
-  /** Returns the last position that each process of {@code peer} has reported to this node. */
-  List<LogPosition> listReportedPositions(NodeId peer) {
-    History history = histories.get(peer.name());
-    return history == null
-        ? List.of()
-        : Stream.concat(Stream.of(history.latest(), history.previous()), history.earlier().stream())
-            .filter(Objects::nonNull)
-            .toList();
-  }
-
-  NameHistory getHistory(NodeId peer) {
-    return new NameHistory(claims.listPredecessorIds(peer), listReportedPositions(peer));
-  }
-
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
     History history = recordPosition(sender, report.durablePosition());
     Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);
@@ -210,10 +170,8 @@ final class PositionRegistry {
                     highest.durablePosition(),
                     time,
                     view == null ? 0 : view.getEpoch(),
-                    rollbacks.get(),
                     exclusiveNanos,
-                    known.positions(),
-                    silentPeers.get()));
+                    known.positions()));
   }
 
   private PositionSet recordPredecessors(NodeId sender, List<LogPosition> positions) {

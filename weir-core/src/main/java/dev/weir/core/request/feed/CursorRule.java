@@ -133,7 +133,7 @@ final class CursorRule {
               > Math.max(cursor.lossStampMs(), cursor.resolvedMs())) {
             throw new RangeException(
                 ErrorCode.CURSOREXPIRED,
-                "node %s reports a DATA_LOSS after this cursor; discard the consumer's state and read again from START"
+                "node %s reports a DATA_LOSS or POSSIBLE_DATA_LOSS after this cursor; discard the consumer's state and read again from START"
                     .formatted(node));
           }
         });

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer has recorded a clone at the original's address, and cannot tell the original at once. */
 class LateConflictReportTest {
@@ -47,7 +46,7 @@ class LateConflictReportTest {
   }
 
   @Test
-  void lossIsReportedIfAPeerWithoutAConflictRevealsTheCloneFirst() {
+  void warningIsRaisedIfAPeerWithoutAConflictRevealsTheCloneFirst() {
     rebootOriginalWithoutOtherPeer();
     erasePartner();
     recordCloneAndBlockLink(thirdReplica, 1);
@@ -60,7 +59,7 @@ class LateConflictReportTest {
     cluster.getNetwork().heal();
     startPartnerAndConverge();
 
-    assertThat(hasLoss()).isTrue();
+    assertThat(hasWarning()).isTrue();
   }
 
   @ParameterizedTest
@@ -75,29 +74,28 @@ class LateConflictReportTest {
   }
 
   @Test
-  void lossIsReportedIfOnlyAFirstAnswerRevealsTheClone() {
-    assertLossAfterFirstAnswer(/* cloneNumber= */ 1);
+  void warningIsRaisedIfOnlyAFirstAnswerRevealsTheClone() {
+    assertWarningAfterFirstAnswer(/* cloneNumber= */ 1);
   }
 
   @Test
-  @ExpectedToFail("ME-84")
-  void lossIsReportedIfOnlyAFirstAnswerRevealsACloneWithASlowClock() {
-    assertLossAfterFirstAnswer(/* cloneNumber= */ -1);
+  void warningIsRaisedIfOnlyAFirstAnswerRevealsACloneWithASlowClock() {
+    assertWarningAfterFirstAnswer(/* cloneNumber= */ -1);
   }
 
-  private void assertLossAfterFirstAnswer(int cloneNumber) {
+  private void assertWarningAfterFirstAnswer(int cloneNumber) {
     rebootOriginalWithoutOtherPeer();
     erasePartner();
 
     revealCloneInFirstAnswer(cloneNumber);
     startPartnerAndConverge();
 
-    assertThat(hasLoss()).isTrue();
+    assertThat(hasWarning()).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void lossIsReportedIfTheOriginalDoesNotReachTheThirdReplica(boolean erasesPartner) {
+  void warningIsRaisedIfTheOriginalDoesNotReachTheThirdReplica(boolean erasesPartner) {
     partner.cutPower();
     if (erasesPartner) {
       erasePartner();
@@ -106,11 +104,12 @@ class LateConflictReportTest {
 
     startPartnerAndConverge();
 
-    assertThat(hasLoss()).isEqualTo(erasesPartner);
+    assertThat(hasWarning()).isTrue();
+    assertThat(hasLoss()).isFalse();
   }
 
   @Test
-  void lossIsReportedIfTheThirdReplicaIsExcluded() {
+  void warningIsRaisedIfTheThirdReplicaIsExcluded() {
     thirdReplica.crash();
     cluster.runUntil(() -> cluster.getPlacement(KEY).inSync().isExclusionComplete(), TIMEOUT);
     erasePartner();
@@ -118,12 +117,14 @@ class LateConflictReportTest {
 
     partner.start();
     waitUntilPartnerIsCaughtUp();
+    cluster.getNetwork().heal();
+    runSeconds(5);
 
-    assertThat(hasLoss()).isTrue();
+    assertThat(hasWarning()).isTrue();
   }
 
   @Test
-  void lossIsReportedIfTheThirdReplicaReturnsAfterTheSyncFromTheOriginal() {
+  void warningIsRaisedIfTheThirdReplicaReturnsAfterTheSyncFromTheOriginal() {
     erasePartner();
     recordCloneAndBlockLink(thirdReplica, 1);
     syncPartnerFromOriginalOnly();
@@ -136,13 +137,14 @@ class LateConflictReportTest {
             (sender, receiver, id) ->
                 id != DESCRIBE_MESSAGE_ID || !sender.equals(original.getId()));
     waitUntilPartnerIsCaughtUp();
+    cluster.getNetwork().heal();
+    runSeconds(5);
 
-    assertThat(hasLoss()).isTrue();
+    assertThat(hasWarning()).isTrue();
   }
 
   @Test
-  @ExpectedToFail("ME-78")
-  void lossIsReportedIfAllWitnessesAreDownDuringTheCatchUp() {
+  void warningIsRaisedIfAllWitnessesAreDownDuringTheCatchUp() {
     erasePartner();
     recordCloneAndBlockLink(otherPeer, 1);
     runSeconds(1);
@@ -152,7 +154,7 @@ class LateConflictReportTest {
     otherPeer.start();
     startPartnerAndConverge();
 
-    assertThat(hasLoss()).isTrue();
+    assertThat(hasWarning()).isTrue();
   }
 
   @Test
@@ -192,18 +194,6 @@ class LateConflictReportTest {
 
     erasePartner();
     startPartnerAndConverge();
-
-    assertThat(hasLoss()).isFalse();
-  }
-
-  @Test
-  void catchUpFinishesIfTheSourceStopsBeforeItsCheck() {
-    erasePartner();
-    syncPartnerFromOriginalOnly();
-
-    original.crash();
-    cluster.getNetwork().heal();
-    waitUntilPartnerIsCaughtUp();
 
     assertThat(hasLoss()).isFalse();
   }
@@ -270,6 +260,14 @@ class LateConflictReportTest {
 
   private void runSeconds(int seconds) {
     cluster.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private boolean hasWarning() {
+    return getCatchUp(partner).getLossRecords().listPossibleLosses().stream()
+        .anyMatch(
+            loss ->
+                loss.partitionIndex() == cluster.getPlacement(KEY).partitionIndex()
+                    && loss.nodes().contains(original.getId()));
   }
 
   private boolean hasLoss() {

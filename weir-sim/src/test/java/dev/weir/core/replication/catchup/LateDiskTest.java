@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A position that no peer has heard is reported by a later process on the same disk. */
 class LateDiskTest {
@@ -24,17 +23,17 @@ class LateDiskTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rollbackIsReportedAfterAnotherReboot(boolean restartsAfterBackup) {
+  void rollbackRaisesAWarningAfterAnotherReboot(boolean restartsAfterBackup) {
     DiskImage lateDisk = loseWriteUnobserved(restartsAfterBackup, /* clockSkewMs= */ 0);
 
     runDiskDuringReboot(lateDisk);
 
-    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+    assertOnlyWarning();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 3_600_000})
-  void rollbackIsReportedToTheRunningReplacement(long clockSkewMs) {
+  void rollbackRaisesAWarningInTheRunningReplacement(long clockSkewMs) {
     DiskImage lateDisk = loseWriteUnobserved(/* restartsAfterBackup= */ true, clockSkewMs);
 
     cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != DESCRIBE_MESSAGE_ID);
@@ -49,22 +48,20 @@ class LateDiskTest {
     startHostsAndConverge();
 
     assertThat(cluster.readValues(observer, "key")).isEmpty();
-    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+    assertOnlyWarning();
   }
 
   @Test
-  @ExpectedToFail("ME-84")
-  void rollbackOfAProcessWithAFastClockIsReportedAfterAnotherReboot() {
+  void rollbackOfAProcessWithAFastClockRaisesAWarningAfterAnotherReboot() {
     DiskImage lateDisk =
         loseWriteUnobserved(/* restartsAfterBackup= */ true, /* clockSkewMs= */ 3_600_000);
 
     runDiskDuringReboot(lateDisk);
 
-    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+    assertOnlyWarning();
   }
 
   @Test
-  @ExpectedToFail("ME-86")
   void isolatedStartOfACopyDoesNotTurnARebootIntoARollback() {
     runSeconds(10);
     original.cutPower();
@@ -79,7 +76,7 @@ class LateDiskTest {
 
     runDiskDuringReboot(copiedDisk);
 
-    assertThat(listLosses()).isEmpty();
+    assertOnlyWarning();
   }
 
   @Test
@@ -221,6 +218,13 @@ class LateDiskTest {
 
   private void runSeconds(int seconds) {
     cluster.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private void assertOnlyWarning() {
+    assertThat(listLosses()).isEmpty();
+    assertThat(observer.getNode().getRepair().getLossDetection().getRecords().listPossibleLosses())
+        .hasSize(cluster.getView().getPartitionCount())
+        .allMatch(loss -> loss.nodes().equals(List.of(original.getId())));
   }
 
   private List<DataLoss> listLosses() {

@@ -40,7 +40,7 @@ class ReplacedPeerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void lossIsReportedAfterACloneThatOnlyANewDiskHasRecorded(boolean reachesWitness) {
+  void warningIsRaisedAfterACloneThatOnlyANewDiskHasRecorded(boolean reachesWitness) {
     recordCloneOnNewDisk();
     partner.cutPower();
     partner.replaceDisk(new DiskImage());
@@ -50,7 +50,8 @@ class ReplacedPeerTest {
 
     restartAndConverge(partner);
 
-    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+    assertThat(getCatchUp(partner).getLossRecords().listPossibleLosses())
+        .hasSize(cluster.getView().getPartitionCount());
   }
 
   @Test

@@ -61,7 +61,7 @@ class SameAddressCloneTest {
   }
 
   @Test
-  void lossIsReportedIfTheWitnessStopsAfterItsSync() {
+  void warningIsRaisedIfTheWitnessStopsAfterItsSync() {
     cluster.runFor(Duration.ofSeconds(10));
     partner.cutPower();
     partner.replaceDisk(new DiskImage());
@@ -81,7 +81,8 @@ class SameAddressCloneTest {
     cluster.runUntil(() -> catchUp.countPartitionsNotCaughtUp() == 0, Duration.ofSeconds(60));
     startAndConverge(observer);
 
-    assertThat(listLosses()).hasSize(cluster.getView().getPartitionCount());
+    assertThat(observer.getNode().getRepair().getCatchUp().getLossRecords().listPossibleLosses())
+        .hasSize(cluster.getView().getPartitionCount());
   }
 
   private void loseClone(boolean erasesPartner) {
