@@ -57,7 +57,7 @@ public final class ContextToken {
   private static ByteBuf encodeBody(VersionVector context) {
     ByteBuf output = Wire.createBuffer(64);
     output.writeByte(FORMAT_VERSION);
-    KeyStateCodec.encodeVector(context.removeLifetimes(), output);
+    KeyStateCodec.encodeVector(context, output);
     return output;
   }
 

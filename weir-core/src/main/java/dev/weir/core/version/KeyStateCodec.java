@@ -233,6 +233,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     Version version;
     if (coverage instanceof WriterCoverage writer) {
       WriterEntry marker = writer.markers.get(Wire.readVarInt(input));
+      requireValid(!marker.isPartlyRemoved(), "version of a superseded entry");
       version = decodeTimesAndPayload(marker.dot(), marker.timestampMs(), input);
     } else {
       version =

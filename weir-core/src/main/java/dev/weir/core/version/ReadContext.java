@@ -80,7 +80,7 @@ public final class ReadContext {
       context = WriterBranches.omitEndedMarkers(collected, context);
     }
     return context.countEntries() <= Limits.MAX_CONTEXT_ENTRY_COUNT
-        ? context
+        ? context.removeLifetimes()
         : createMinimalContext(floored.retainVersions(isHidden.negate()));
   }
 

@@ -26,7 +26,7 @@ record StateJoin(KeyState left, KeyState right) {
     List<Version> versions = new ArrayList<>(left.versions().size() + right.versions().size());
     boolean changesCopy = false;
     for (Version version : left.versions()) {
-      Version joined = joinVersion(version, right);
+      Version joined = joinVersion(version, left, right);
       if (joined != null) {
         versions.add(joined);
         changesCopy |=
@@ -34,7 +34,7 @@ record StateJoin(KeyState left, KeyState right) {
       }
     }
     for (Version version : right.versions()) {
-      Version joined = left.hasVersion(version.dot()) ? null : joinVersion(version, left);
+      Version joined = left.hasVersion(version.dot()) ? null : joinVersion(version, right, left);
       if (joined != null) {
         versions.add(joined);
       }
@@ -52,16 +52,23 @@ record StateJoin(KeyState left, KeyState right) {
    * Returns null if {@code other} has superseded {@code version}. A write that is current in both
    * states stays current, because its later copy is above the removal times of both.
    */
-  private static @Nullable Version joinVersion(Version version, KeyState other) {
+  private static @Nullable Version joinVersion(Version version, KeyState holder, KeyState other) {
     Version copy = other.findVersion(version.dot());
     if (copy != null) {
-      return version.merge(copy);
+      // This order of attempts differs from that of their lifetimes only for a limited cover bound.
+      if (!holder.vector().covers(copy)) {
+        return copy;
+      }
+      return other.vector().covers(version) ? version.merge(copy) : version;
     }
     if (other.vector().covers(version)) {
       return null;
     }
     WriterEntry superseded = other.vector().findEntry(version.dot());
-    Lifetime lifetime = superseded == null ? null : superseded.lifetime();
+    Lifetime lifetime =
+        superseded == null || superseded.coverBoundMs() < version.horizonMs()
+            ? null
+            : superseded.lifetime();
     return lifetime != null && lifetime.compareTo(version.getLifetime()) > 0
         ? version.withLifetime(lifetime)
         : version;
@@ -93,7 +100,7 @@ record StateJoin(KeyState left, KeyState right) {
       return entry;
     }
     KeyState other = leftCopy != null ? right : left;
-    if (joinVersion(version, other) != null) {
+    if (other.hasVersion(entry.dot()) || !other.vector().covers(version)) {
       return entry.withRemoval(entry.coverBoundMs(), /* newLifetime= */ null);
     }
     WriterEntry removed = entry.withRemoval(writer.getHigherBoundMs(index), version.getLifetime());

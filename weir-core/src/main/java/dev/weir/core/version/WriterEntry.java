@@ -80,7 +80,7 @@ public record WriterEntry(
 
   /** Drops a lifetime that ends by the removal time, since every later attempt has a higher one. */
   WriterEntry withRemoval(long newRemovedUntilMs, @Nullable Lifetime newLifetime) {
-    long untilMs = Math.min(newRemovedUntilMs, coverBoundMs);
+    long untilMs = Math.min(Math.max(0, newRemovedUntilMs), coverBoundMs);
     Lifetime retained =
         newLifetime != null && untilMs < Math.min(coverBoundMs, newLifetime.getExpiryStampMs())
             ? newLifetime
@@ -184,16 +184,14 @@ public record WriterEntry(
     if (boundMs != other.boundMs || coverBoundMs != other.coverBoundMs) {
       return other.outlasts(this) ? other : this;
     }
-    if (timestampMs != other.timestampMs) {
-      return other.timestampMs > timestampMs ? other : this;
-    }
-    return localBoundMs == other.localBoundMs
+    return timestampMs <= other.timestampMs
+            && localBoundMs == other.localBoundMs
             && expiresAtMs == other.expiresAtMs
             && copiedAtMs == other.copiedAtMs
         ? this
         : new WriterEntry(
             dot,
-            timestampMs,
+            Math.min(timestampMs, other.timestampMs),
             boundMs,
             Math.max(localBoundMs, other.localBoundMs),
             Math.max(expiresAtMs, other.expiresAtMs),

@@ -222,6 +222,12 @@ class FloorModelTest {
       if (write.versions().isEmpty()) {
         return ApplyResult.Status.SUPERSEDED; // By its own context.
       }
+      // Release 0.2.0, whose contexts these are, accepted a restart only below the watermark.
+      if (hasLegacyContexts
+          && !replica.hasVersion(request.dot())
+          && replica.vector().findCoveringDot(request.dot(), watermarkMs) != null) {
+        return ApplyResult.Status.SUPERSEDED;
+      }
       WriteRule.Decision decision =
           WriteRule.decideWrite(replica, write, Origin.CLIENT, watermarkMs, LIMITS);
       switch (decision.result().status()) {

@@ -94,10 +94,12 @@ class KeyStateTest {
   }
 
   @Test
-  void retryWithLaterTimestampChangesNothing() {
+  void latestAttemptWinsInEitherOrder() {
     KeyState original = createWriterWrite("truck", 5, "a", 100);
+    KeyState retry = createWriterWrite("truck", 5, "a", 900);
 
-    assertThat(original.merge(createWriterWrite("truck", 5, "a", 900))).isSameAs(original);
+    assertThat(original.merge(retry).versions()).isEqualTo(retry.versions());
+    assertThat(retry.merge(original)).isEqualTo(original.merge(retry));
   }
 
   @Test
@@ -178,7 +180,8 @@ class KeyStateTest {
   @Test
   void floorThatDropsAMarkerReplacesItsLaterRetry() {
     KeyState state =
-        createExpiringWrite(1, 100, 50_000).merge(createExpiringWrite(1, 2_000, 52_000));
+        Format4.mergeStates(
+            createExpiringWrite(1, 100, 50_000), createExpiringWrite(1, 2_000, 52_000));
     for (int index = 0; index < KeyLimits.DEFAULT.retainedWriterCount(); index++) {
       state = state.merge(createWriterWrite("writer" + index, 1, "v", 200));
     }
@@ -355,16 +358,17 @@ class KeyStateTest {
   }
 
   @Test
-  void replacedValueWithoutTtlNeverReturns() {
+  void replacedValueWithoutTtlReturnsOnlyAsAnAttemptAfterThePeriodOfItsSuccessor() {
     KeyState value = createWriterWrite("truck", 1, "old", 100);
-    KeyState collected = value.merge(createExpiringWrite(2, 200, 900)).collect(FAR_FUTURE_MS);
+    KeyState successor = createExpiringWrite(2, 200, 900);
+    long boundMs = successor.getCollectionTimeMs();
+    KeyState collected = value.merge(successor).collect(FAR_FUTURE_MS);
 
-    assertThat(collected.merge(value).countLiveVersions(1_000)).isZero();
-    assertThat(
-            collected
-                .merge(createWriterWrite("truck", 1, "old", FAR_FUTURE_MS))
-                .countLiveVersions(1_000))
-        .isZero();
+    assertThat(getValues(collected.merge(value))).doesNotContain("old");
+    assertThat(getValues(collected.merge(createWriterWrite("truck", 1, "old", boundMs))))
+        .doesNotContain("old");
+    assertThat(getValues(collected.merge(createWriterWrite("truck", 1, "old", boundMs + 1))))
+        .contains("old");
   }
 
   @Test
@@ -434,12 +438,15 @@ class KeyStateTest {
   }
 
   @Test
-  void repeatedWriteExtendsTheExpiryOnlyWithALongerTtl() {
+  void repeatedWriteExpiresWithTheLastOfItsAttempts() {
     KeyState original = createExpiringWrite(1, 100, 900);
 
-    assertThat(original.merge(createExpiringWrite(1, 200, 1_000)).countLiveVersions(900)).isZero();
-    assertThat(original.merge(createExpiringWrite(1, 200, 300)).countLiveVersions(899)).isOne();
-    assertThat(original.merge(createExpiringWrite(1, 200, 1_001)).countLiveVersions(1_000)).isOne();
+    assertThat(original.merge(createExpiringWrite(1, 200, 1_000)).versions())
+        .extracting(Version::expiresAtMs)
+        .containsExactly(1_000L);
+    assertThat(original.merge(createExpiringWrite(1, 200, 300)).versions())
+        .extracting(Version::expiresAtMs)
+        .containsExactly(900L);
   }
 
   @Test

@@ -31,7 +31,7 @@ class LateSequenceTest extends SingleKeyScenario {
     deliverHigherSequence();
     assertReadsReturn("writer:2", replicas);
 
-    assertThat(putSequence(first, 5, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(putSequence(first, 5, 0).getResult()).isEqualTo(WriteOutcome.OK);
     assertReadsReturn("writer:5", replicas);
   }
 
@@ -155,7 +155,10 @@ class LateSequenceTest extends SingleKeyScenario {
     deliverHigherSequence();
 
     assertThat(replicas).allMatch(host -> fixture.getValues(host, KEY).isEmpty());
-    assertThat(putSequence(first, 3, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(putSequence(first, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    fixture.runSeconds(15);
+    assertThat(putSequence(first, 3, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    assertReadsReturn("writer:3", replicas);
   }
 
   /** Only {@code second} shows the restart. Returns the higher sequence. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.replication.VerifyResult;
 import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Format4;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -12,7 +13,7 @@ import dev.weir.sim.RepairFixture;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A replica misses a write that changes a marker, but leaves no version with its stamp. */
+/** A replica misses a write that changes an entry of the key but not its value. */
 class MissedRetryTest extends SingleKeyScenario {
   private static final long TTL_SECONDS = 40;
 
@@ -31,6 +32,8 @@ class MissedRetryTest extends SingleKeyScenario {
     assertThat(getState(third)).isEqualTo(getState(first));
     assertThat(verifyThirdReplica()).isEmpty();
     assertThat(putSequence(third, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(getState(third).getCollectionTimeMs()).isGreaterThan(firstBoundMs + 20_000);
+    fixture.runSeconds(25);
     assertReplicasHold();
   }
 
@@ -60,7 +63,8 @@ class MissedRetryTest extends SingleKeyScenario {
         firstAttempt.versions().get(0).withStamp(fixture.getNowMs(), fixture.getNowMs());
     long boundMs = Bounds.computeNewWriteBoundMs(retry, RepairFixture.GRACE_MS);
     KeyState merged =
-        firstAttempt.merge(KeyState.ofDatedWrite(retry, boundMs, VersionVector.EMPTY));
+        Format4.mergeStates(
+            firstAttempt, KeyState.ofDatedWrite(retry, boundMs, VersionVector.EMPTY));
     fixture.storeState(KEY, merged, first, second);
     waitUntilWatermarkPassesNow();
     assertThat(getState(third)).isEqualTo(firstAttempt);

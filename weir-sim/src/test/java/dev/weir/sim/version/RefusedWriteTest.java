@@ -20,6 +20,7 @@ import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.Recipients;
+import dev.weir.protocol.direct.ReplicaAck;
 import dev.weir.sim.DirectClient;
 import dev.weir.sim.RepairFixture;
 import dev.weir.sim.Response;
@@ -215,9 +216,8 @@ class RefusedWriteTest extends SingleKeyScenario {
         .hasSizeGreaterThan(1);
   }
 
-  /** After a missing vote, the Java client would count the copy as possibly stored. */
   @Test
-  void directWriteThatWaitsForTheWatermarkIsRefused() {
+  void directRestartDoesNotWaitForTheWatermark() {
     fixture.runSeconds(1);
     putSequence(first, 100, 1).getResult();
     dropMessages(TOKEN_REQUEST_ID);
@@ -235,9 +235,8 @@ class RefusedWriteTest extends SingleKeyScenario {
         first.getLoop().getNanos(),
         vote);
 
-    assertThat(cluster.waitForResponse(vote).getErrorCode()).isEqualTo(ErrorCode.ERR);
-    assertThat(vote.getErrorMessage()).endsWith(SupersededTerm.ENDING.getMessageSuffix());
-    assertThat(getState(first).versions()).noneMatch(version -> version.dot().sequence() == 50);
+    assertThat(cluster.waitForResponse(vote).getResult()).matches(ReplicaAck::isFull);
+    assertThat(getState(first).versions()).anyMatch(version -> version.dot().sequence() == 50);
   }
 
   @Test
@@ -436,7 +435,7 @@ class RefusedWriteTest extends SingleKeyScenario {
 
     fallbacks.forEach(cluster::isolateHost);
 
-    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
     assertReplicasHold("writer:1");
