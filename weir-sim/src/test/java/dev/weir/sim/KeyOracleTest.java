@@ -3,23 +3,35 @@ package dev.weir.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.check.ClockBounds;
 import dev.weir.sim.check.KeyOracle;
+import dev.weir.sim.check.KeyOracle.DiskContent;
+import dev.weir.sim.check.Relaxation;
 import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.check.WriteAttempt;
 import dev.weir.sim.check.WriteRecord;
+import dev.weir.sim.check.WriteRecord.ContextRead;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** Each test plants a wrong answer beside the nearest right one. The grace period is 60 s. */
 class KeyOracleTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
+  private final Set<Relaxation> relaxations = EnumSet.noneOf(Relaxation.class);
   private final KeyOracle oracle =
-      new KeyOracle(
-          Duration.ofSeconds(60), Duration.ofSeconds(30), /* hasPermanentDeletes= */ true);
+      new KeyOracle(Duration.ofSeconds(60), Duration.ofSeconds(30), relaxations::add);
+
+  /** The faults that the following requests meet. */
+  private ClockBounds clocks = ClockBounds.EXACT;
+
+  private long healthySinceNanos;
   private long nowNanos = 10 * SECOND_NANOS;
 
   @Test
@@ -53,24 +65,15 @@ class KeyOracleTest {
   void requiresHintedWriteOnlyAfterConvergence() {
     acknowledgeWrite(sendPut("a", null, 0, Set.of(), 0), WriteOutcome.HINTED);
     assertThat(checkRead()).isEmpty();
-    assertThat(oracle.checkConverged(Set.of(), RequestInterval.ofInstant(nowNanos))).isPresent();
-  }
-
-  @Test
-  void requiresValueBeforeExpiryAndRejectsItAfter() {
-    acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
-    assertThat(checkRead()).isPresent();
-    nowNanos += 30 * SECOND_NANOS;
-    assertThat(checkRead()).isEmpty();
-    assertThat(checkRead("a")).get().asString().contains("expired");
+    assertThat(oracle.checkConverged(Set.of(), createInstant())).isPresent();
   }
 
   @Test
   void rejectsDeletedValueAfterLateRetry() {
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
     acknowledgeWrite(sendDelete(2), WriteOutcome.OK);
-    nowNanos += 1_000 * SECOND_NANOS;
-    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    advanceSeconds(1_000);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
     assertThat(checkRead()).isEmpty();
     assertThat(checkRead("a")).get().asString().contains("visible although replaced");
   }
@@ -78,11 +81,11 @@ class KeyOracleTest {
   @Test
   void rejectsLowerSequenceWithinGracePeriodAndRequiresItAfter() {
     acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 50 * SECOND_NANOS;
+    advanceSeconds(50);
     assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
     assertThat(checkRead("a")).get().asString().contains("visible although replaced");
 
-    nowNanos += 50 * SECOND_NANOS;
+    advanceSeconds(50);
     WriteAttempt restarted = sendPut("b", "first", 2, Set.of(), 0);
     assertThat(oracle.checkSuperseded(restarted)).get().asString().contains("nothing replaces");
     acknowledgeWrite(restarted, WriteOutcome.OK);
@@ -91,44 +94,28 @@ class KeyOracleTest {
   }
 
   @Test
-  void allowsOnlyASingleReplicaToRefuseTheSuccessorOfAShownRestart() {
-    assertThat(oracle.checkSingleRefusal(sendPut("other", "second", 1, Set.of(), 0))).isPresent();
+  void requiresLowerSequenceThatGotOkAtTheEndOfAPeriod() {
     acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 65 * SECOND_NANOS;
+    advanceSeconds(65);
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
-    assertThat(checkRead("a")).isEmpty();
-
-    WriteAttempt successor = sendPut("b", "first", 2, Set.of(), 0);
-    assertThat(oracle.checkSuperseded(successor)).isPresent();
-    assertThat(oracle.checkSingleRefusal(successor)).isEmpty();
-    nowNanos += 16 * SECOND_NANOS;
-    assertThat(oracle.checkSingleRefusal(sendPut("c", "first", 3, Set.of(), 0))).isPresent();
-  }
-
-  /** The limit is 9/8 of the TTL and the grace period, plus 12 s for the watermark. */
-  @Test
-  void rejectsSupersededOnceTheWatermarkAllowanceHasPassed() {
-    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 80 * SECOND_NANOS;
-    assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
-    nowNanos += SECOND_NANOS;
-    assertThat(oracle.checkSuperseded(sendPut("b", "first", 2, Set.of(), 0))).isPresent();
-  }
-
-  @Test
-  void requiresLowerSequenceOnceAQuorumReadHasShownIt() {
-    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 65 * SECOND_NANOS;
-    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
-    assertThat(checkRead()).isEmpty();
-    assertThat(checkRead("a")).isEmpty();
     assertThat(checkRead()).get().asString().contains("missing: put a");
+    assertThat(checkRead("a")).isEmpty();
+  }
+
+  @Test
+  void requiresHintedLowerSequenceOnceAQuorumReadHasShownIt() {
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
+    advanceSeconds(65);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
+    assertThat(oracle.checkConverged(Set.of(), createInstant())).isEmpty();
+    assertThat(checkRead("a")).isEmpty();
+    assertThat(oracle.checkConverged(Set.of(), createInstant())).isPresent();
   }
 
   @Test
   void rejectsLowerSequenceAtAnyTimeAfterADelete() {
     acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
-    nowNanos += 1000 * SECOND_NANOS;
+    advanceSeconds(1000);
     assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
     assertThat(checkRead("a")).get().asString().contains("visible although replaced");
   }
@@ -136,7 +123,7 @@ class KeyOracleTest {
   @Test
   void rejectsValueThatGotSuperseded() {
     acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 65 * SECOND_NANOS;
+    advanceSeconds(65);
     sendPut("a", "first", 1, Set.of(), 0).recordSuperseded();
     assertThat(checkRead("a")).get().asString().contains("superseded value is visible");
   }
@@ -170,7 +157,7 @@ class KeyOracleTest {
   void rejectsUnacknowledgedWriteAfterItsDeleteIsForgotten() {
     sendPut("a", "first", 1, Set.of(), 0);
     acknowledgeWrite(sendDelete(2), WriteOutcome.OK);
-    nowNanos += 100 * SECOND_NANOS;
+    advanceSeconds(100);
     assertThat(checkRead("a")).get().asString().contains("visible although replaced");
   }
 
@@ -184,53 +171,25 @@ class KeyOracleTest {
   }
 
   @Test
-  void requiresLaterSequencesOnceAQuorumReadHasShownARestart() {
-    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 65 * SECOND_NANOS;
-    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
-    assertThat(checkRead("a")).isEmpty();
-
-    WriteAttempt next = sendPut("b", "first", 2, Set.of(), 0);
-    assertThat(oracle.checkSuperseded(next)).isPresent();
-    acknowledgeWrite(next, WriteOutcome.OK);
-    assertThat(checkRead()).get().asString().contains("missing: put b");
-  }
-
-  @Test
   void ordersWritesByEpochBeforeSequence() {
     acknowledgeWrite(sendPut("a", "first", 9, Set.of(), 0), WriteOutcome.OK);
     acknowledgeWrite(
-        sendWrite(new WriteRecord("b", false, "first", 1, 1, false, Set.of(), 0)), WriteOutcome.OK);
+        sendWrite(new WriteRecord("b", false, "first", 1, 1, null, 0)), WriteOutcome.OK);
     assertThat(checkRead("b")).isEmpty();
     assertThat(checkRead("a")).get().asString().contains("missing: put b");
-  }
-
-  @Test
-  void excusesMissingValueOnlyIfWrongClocksMeasuredAnOutage() {
-    acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
-    RequestInterval skewedRead = RequestInterval.ofInstant(++nowNanos);
-    skewedRead.recordWallError(Duration.ofSeconds(20).toNanos());
-    RequestInterval slightlySkewedRead = RequestInterval.ofInstant(nowNanos);
-    slightlySkewedRead.recordWallError(Duration.ofSeconds(10).toNanos());
-    slightlySkewedRead.recordDowntime(nowNanos);
-
-    assertThat(oracle.checkQuorumRead(Set.of(), slightlySkewedRead)).isPresent();
-    assertThat(oracle.checkQuorumRead(Set.of(), skewedRead)).isPresent();
-    skewedRead.recordDowntime(nowNanos);
-    assertThat(oracle.checkQuorumRead(Set.of(), skewedRead)).isEmpty();
-    assertThat(checkRead()).get().asString().contains("missing: put a");
   }
 
   @Test
   void excusesReplacedValueOnlyIfAnOldDiskHadItAndItsSuccessorIsForgotten() {
     sendPut("a", "first", 1, Set.of(), 0);
     acknowledgeWrite(sendPut("b", "first", 2, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 30 * SECOND_NANOS;
+    advanceSeconds(30);
     oracle.recordOldDisk(Set.of("a"));
     assertThat(checkRead("a")).isPresent();
 
-    nowNanos += 35 * SECOND_NANOS;
+    advanceSeconds(35);
     assertThat(checkRead("a")).isEmpty();
+    assertThat(relaxations).containsExactly(Relaxation.OLD_DIRECTORY);
     acknowledgeWrite(sendDelete(3), WriteOutcome.OK);
     assertThat(checkRead("a")).isPresent();
   }
@@ -240,7 +199,7 @@ class KeyOracleTest {
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
     sendPut("b", "first", 2, Set.of(), 0);
     acknowledgeWrite(sendPut("c", "first", 3, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 65 * SECOND_NANOS;
+    advanceSeconds(65);
     oracle.recordOldDisk(Set.of("a"));
 
     assertThat(checkRead("a")).isPresent();
@@ -248,62 +207,16 @@ class KeyOracleTest {
   }
 
   @Test
-  void acceptsPreservedValueOnlyBelowAnEarlierWriteOfAnOldDisk() {
-    acknowledgeWrite(sendPut("earlier", "first", 1, Set.of(), 0), WriteOutcome.OK);
-    sendPut("orphan", "first", 9, Set.of(), 0);
-    acknowledgeWrite(sendPut("later", "first", 2, Set.of(), 0), WriteOutcome.OK);
-    assertThat(oracle.checkPreservedValue("later")).isPresent();
-
-    oracle.recordOldDisk(Set.of("orphan"));
-
-    assertThat(oracle.checkPreservedValue("earlier")).isPresent();
-    assertThat(checkRead("orphan", "later")).isPresent();
-    assertThat(oracle.checkPreservedValue("later")).isEmpty();
-    assertThat(checkRead("orphan", "later")).isEmpty();
-    assertThat(oracle.checkValueWithoutWriter("later")).isPresent();
-
-    acknowledgeWrite(sendPut("merged", "second", 1, Set.of("orphan", "later"), 0), WriteOutcome.OK);
-    assertThat(checkRead("merged")).isEmpty();
-    assertThat(checkRead("merged", "later")).isPresent();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"11, true, true", "9, true, false", "11, false, false"})
-  void acceptsValueThatIsPreservedFromALaterOrphanOnlyIfItsStampMayBeEarlier(
-      long downtimeSeconds, boolean isOrphan, boolean isAccepted) {
-    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
-    nowNanos += 10 * SECOND_NANOS;
-    RequestInterval interval = RequestInterval.ofInstant(++nowNanos);
-    interval.recordPairDowntime(downtimeSeconds * SECOND_NANOS);
-    oracle.addAttempt(new WriteRecord("b", false, "first", 0, 2, false, Set.of(), 0), interval);
-    if (isOrphan) {
-      oracle.recordOldDisk(Set.of("b"));
-    }
-
-    assertThat(oracle.checkPreservedValue("a").isEmpty()).isEqualTo(isAccepted);
-  }
-
-  @Test
   void rejectsEarlierReadThatLackedAValueWhichRemains() {
     acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.HINTED);
-    nowNanos += 65 * SECOND_NANOS;
+    advanceSeconds(65);
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
     assertThat(checkRead()).isEmpty();
 
-    assertThat(oracle.checkConverged(Set.of("a"), RequestInterval.ofInstant(++nowNanos)))
+    assertThat(oracle.checkConverged(Set.of("a"), createInstant()))
         .get()
         .asString()
         .contains("hid (put a");
-  }
-
-  @Test
-  void explainsNoMissingValueByAWriteThatGotSuperseded() {
-    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
-    sendPut("refused", "first", 5, Set.of(), 0).recordSuperseded();
-    nowNanos += 100 * SECOND_NANOS;
-    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
-
-    assertThat(checkRead()).get().asString().contains("missing: put a");
   }
 
   @Test
@@ -312,7 +225,7 @@ class KeyOracleTest {
     oracle.recordOldDisk(Set.of("a"));
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
     acknowledgeWrite(sendPut("b", "first", 2, Set.of(), 1), WriteOutcome.OK);
-    nowNanos += 65 * SECOND_NANOS;
+    advanceSeconds(65);
 
     assertThat(checkRead("a")).get().asString().contains("visible although replaced");
   }
@@ -325,54 +238,285 @@ class KeyOracleTest {
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
     acknowledgeWrite(sendPut("b", "first", 2, Set.of(), 10), WriteOutcome.OK);
     oracle.recordOverdueMember(nowNanos + overdueSeconds * SECOND_NANOS);
-    nowNanos += readSeconds * SECOND_NANOS;
+    advanceSeconds(readSeconds);
 
     assertThat(checkRead("a").isEmpty()).isEqualTo(isAccepted);
+    assertThat(relaxations.contains(Relaxation.PURGE)).isEqualTo(isAccepted);
   }
 
-  /** A TTL of 10 s and the grace period add up to 70 s. */
+  @Test
+  void rejectsValueWithoutItsWriter() {
+    sendPut("a", "first", 1, Set.of(), 0);
+    sendPut("b", null, 0, Set.of(), 0);
+    assertThat(oracle.checkValueWithoutWriter("a")).isPresent();
+    assertThat(oracle.checkValueWithoutWriter("b")).isEmpty();
+  }
+
+  /** A period of 61 s is rounded up by a sixteenth and 5 s, and the tolerance is 1 s. */
+  @Test
+  void rejectsSupersededOnceThePeriodHasEndedEvenDuringAnOutage() {
+    healthySinceNanos = Long.MAX_VALUE;
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
+    advanceSeconds(70);
+    assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
+    advanceSeconds(1);
+    assertThat(oracle.checkSuperseded(sendPut("b", "first", 2, Set.of(), 0))).isPresent();
+    assertThat(oracle.checkSuperseded(sendPut("c", "second", 1, Set.of(), 0))).isPresent();
+  }
+
+  @Test
+  void requiresLaterSequencesOnceAQuorumReadHasShownARestart() {
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
+    advanceSeconds(63);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    assertThat(checkRead("a")).isEmpty();
+
+    advanceSeconds(6);
+    WriteAttempt next = sendPut("b", "first", 2, Set.of(), 0);
+    assertThat(oracle.checkSuperseded(next)).isPresent();
+    acknowledgeWrite(next, WriteOutcome.OK);
+    assertThat(checkRead()).get().asString().contains("missing: put b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "100, true", "10, false"})
+  void acceptsRemovalByAnUnacknowledgedHigherSequenceOnlyWithinItsPeriod(
+      long ttlSeconds, boolean isAccepted) {
+    sendPut("high", "first", 9, Set.of(), ttlSeconds);
+    advanceSeconds(110);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    assertThat(checkRead("a")).isEmpty();
+    assertThat(relaxations).isEmpty();
+
+    assertThat((ttlSeconds == 0 ? checkRead("high") : checkRead()).isEmpty()).isEqualTo(isAccepted);
+    assertThat(relaxations.contains(Relaxation.UNACKNOWLEDGED_HIGHER_SEQUENCE))
+        .isEqualTo(isAccepted);
+  }
+
+  @Test
+  void explainsNoMissingValueByAWriteWithAContextThatGotSuperseded() {
+    sendPut("seen", "second", 1, Set.of(), 0);
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
+    sendPut("refused", "first", 5, Set.of("seen"), 90).recordSuperseded();
+    advanceSeconds(100);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+
+    assertThat(checkRead()).get().asString().contains("missing: put a");
+  }
+
+  @Test
+  void explainsNoMissingValueByAnUnexpiredWriteThatNoReadShows() {
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
+    sendPut("unknown", "first", 10, Set.of(), 0);
+    advanceSeconds(100);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+
+    assertThat(checkRead()).get().asString().contains("missing: put a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"18, true, false", "19, true, true", "20, true, true", "21, false, true"})
+  void requiresValueForItsTtlWithAToleranceOfOneSecond(
+      long ageSeconds, boolean mayBeShown, boolean mayBeHidden) {
+    acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
+    advanceSeconds(ageSeconds);
+    assertThat(checkRead("a").isEmpty()).isEqualTo(mayBeShown);
+    assertThat(checkRead().isEmpty()).isEqualTo(mayBeHidden);
+    assertThat(relaxations).isEmpty();
+  }
+
+  @Test
+  void requiresTheWholeTtlOfAnAcknowledgedRetry() {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 20), WriteOutcome.OK);
+    advanceSeconds(15);
+    WriteAttempt retry = sendPut("a", "first", 1, Set.of(), 20);
+    assertThat(oracle.checkSuperseded(retry)).isPresent();
+    acknowledgeWrite(retry, WriteOutcome.OK);
+    advanceSeconds(10);
+
+    assertThat(checkRead()).get().asString().contains("missing: put a");
+    assertThat(checkDisks(Set.of("a"), Set.of())).isPresent();
+    assertThat(checkRead("a")).isEmpty();
+    assertThat(relaxations).containsExactly(Relaxation.RETRY_EXTENDS_TTL);
+    advanceSeconds(11);
+    assertThat(checkRead("a")).get().asString().contains("expired");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void rejectsLateRetryOfAReplacedValueOnceReplicasHaveSynced(
+      boolean isHealthy, boolean mayBeShown) {
+    healthySinceNanos = isHealthy ? 0 : Long.MAX_VALUE;
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("b", "first", 2, Set.of(), 1), WriteOutcome.OK);
+    advanceSeconds(100);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+
+    assertThat(checkRead()).isEmpty();
+    assertThat(checkRead("a").isEmpty()).isEqualTo(mayBeShown);
+    assertThat(oracle.checkConverged(Set.of("a"), createInstant())).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, false, true", "100, true, false"})
+  void letsAContextCoverRetriesOnlyForThePeriodOfTheValueThatItSaw(
+      long delaySeconds, boolean mayBeShown, boolean mayBeHidden) {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 10), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("b", null, 0, Set.of("a"), 0), WriteOutcome.OK);
+    advanceSeconds(delaySeconds);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 10), WriteOutcome.OK);
+
+    assertThat(checkRead("b").isEmpty()).isEqualTo(mayBeHidden);
+    assertThat(checkRead("a", "b").isEmpty()).isEqualTo(mayBeShown);
+  }
+
+  /** A TTL of 10 s and the grace period add up to 70 s, and the tolerance is 1 s. */
   @ParameterizedTest
   @CsvSource({
-    "71, 10, HINTED, 0, true",
-    "70, 10, HINTED, 0, false",
-    "0, 10, HINTED, 0, false",
-    "71, 0, HINTED, 0, false",
-    "71, 10, OK, 0, true",
-    "70, 10, OK, 0, false",
-    "71, 10, HINTED, 1, false"
+    "70, 70, 10, 0, true",
+    "69, 69, 10, 0, false",
+    "70, 0, 10, 0, false",
+    "70, 70, 0, 0, false",
+    "70, 70, 10, 1, false"
   })
-  void acceptsSiblingOfLaggingSuccessorOnlyWithinTheDocumentedLimit(
-      long downtimeSeconds,
-      long ttlSeconds,
-      WriteOutcome outcome,
-      long gapSeconds,
-      boolean isAccepted) {
+  void acceptsSiblingOfASuccessorOnlyIfTwoNodesLaggedBeyondItsPeriod(
+      long lagSeconds, long pairLagSeconds, long ttlSeconds, long gapSeconds, boolean isAccepted) {
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
-    nowNanos += gapSeconds * SECOND_NANOS;
-    RequestInterval interval = RequestInterval.ofInstant(++nowNanos);
-    interval.recordLag(1_000 * SECOND_NANOS, Long.MAX_VALUE);
-    interval.recordPairDowntime(downtimeSeconds * SECOND_NANOS);
-    WriteAttempt successor =
-        oracle.addAttempt(
-            new WriteRecord("b", false, "first", 0, 2, false, Set.of(), ttlSeconds), interval);
-    acknowledgeWrite(successor, outcome);
+    advanceSeconds(gapSeconds);
+    clocks =
+        new ClockBounds(
+            lagSeconds * SECOND_NANOS, pairLagSeconds * SECOND_NANOS, 0, 0, 0, 0, 0, 0, 0, true);
+    acknowledgeWrite(sendPut("b", "first", 2, Set.of(), ttlSeconds), WriteOutcome.OK);
 
     assertThat(checkRead("a", "b").isEmpty()).isEqualTo(isAccepted);
+    assertThat(relaxations.contains(Relaxation.CLOCK_LAG)).isEqualTo(isAccepted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, false, true", "40, false, false", "50, true, false"})
+  void acceptsAShortPeriodOnlyIfTheClockJumpedWithinIt(
+      long jumpSeconds, boolean precedesWrite, boolean isAccepted) {
+    long jumpNanos = jumpSeconds * SECOND_NANOS;
+    var afterJump = new ClockBounds(0, 0, 0, 0, jumpNanos, jumpNanos, 0, 0, 0, true);
+    clocks = precedesWrite ? afterJump : ClockBounds.EXACT;
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 10), WriteOutcome.OK);
+    advanceSeconds(25);
+    clocks = afterJump;
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+
+    assertThat(checkRead("a").isEmpty()).isEqualTo(isAccepted);
+    assertThat(relaxations.contains(Relaxation.CLOCK_JUMP)).isEqualTo(isAccepted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 20, true", "20, 10, false", "10, 20, false", "0, 1000, false"})
+  void acceptsEarlyHidingOnlyIfBothClocksAreFastAtTheRead(
+      long jumpSeconds, long fastWallSeconds, boolean isAccepted) {
+    acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
+    clocks =
+        new ClockBounds(
+            0, 0, 0, 0, jumpSeconds * SECOND_NANOS, 0, 0, 0, fastWallSeconds * SECOND_NANOS, true);
+
+    assertThat(checkRead().isEmpty()).isEqualTo(isAccepted);
+    assertThat(relaxations.contains(Relaxation.FAST_CLOCKS_AT_READ)).isEqualTo(isAccepted);
+    assertThat(checkDisks(Set.of("a"), Set.of())).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 20, true", "0, 20, false", "20, 10, false"})
+  void acceptsEarlyHidingOnlyIfBothClocksWereSlowUndetectedAtTheWrite(
+      long undetectedSeconds, long slowWallSeconds, boolean isAccepted) {
+    long lagNanos = 20 * SECOND_NANOS;
+    long undetectedNanos = undetectedSeconds * SECOND_NANOS;
+    clocks =
+        new ClockBounds(
+            lagNanos,
+            lagNanos,
+            undetectedNanos,
+            0,
+            0,
+            0,
+            0,
+            slowWallSeconds * SECOND_NANOS,
+            0,
+            true);
+    acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
+    clocks = ClockBounds.EXACT;
+
+    assertThat(checkRead().isEmpty()).isEqualTo(isAccepted);
+    assertThat(relaxations.contains(Relaxation.SLOW_CLOCKS_AT_WRITE)).isEqualTo(isAccepted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 10, true", "true, 5, false", "false, 10, false"})
+  void acceptsLateExpiryOfAnUnconfirmedValueOnlyByLaterDowntime(
+      boolean isUnconfirmed, long downtimeSeconds, boolean isAccepted) {
+    healthySinceNanos = Long.MAX_VALUE;
+    clocks = new ClockBounds(0, 0, 0, 0, 0, 0, 0, 0, 0, isUnconfirmed);
+    acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
+    advanceSeconds(30);
+    clocks = new ClockBounds(0, 0, 0, 0, 0, 0, downtimeSeconds * SECOND_NANOS, 0, 0, false);
+
+    assertThat(checkRead("a").isEmpty()).isEqualTo(isAccepted);
+    assertThat(relaxations.contains(Relaxation.EXPIRY_BY_MEASURED_AGE)).isEqualTo(isAccepted);
+  }
+
+  @Test
+  void rejectsExpiredValueUnderAnyWallClockOnceAHealthyClusterHasMeasuredItsTtl() {
+    clocks = new ClockBounds(0, 0, 0, 0, 0, 0, 0, 1_000 * SECOND_NANOS, 0, true);
+    acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.HINTED);
+    advanceSeconds(31);
+    assertThat(checkRead("a")).isEmpty();
+    advanceSeconds(1);
+    assertThat(checkRead("a")).get().asString().contains("expired");
+  }
+
+  @Test
+  void requiresTwoDurableCopiesUntilTheTtlHasPassed() {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 20), WriteOutcome.HINTED);
+    sendPut("b", "first", 2, Set.of(), 0);
+    advanceSeconds(19);
+    assertThat(checkDisks(Set.of("a"), Set.of("b"))).isEmpty();
+    assertThat(checkDisks(Set.of("a"), Set.of())).get().asString().contains("fewer than two disks");
+    advanceSeconds(1);
+    assertThat(checkDisks(Set.of(), Set.of())).isEmpty();
+  }
+
+  private void advanceSeconds(long seconds) {
+    nowNanos += seconds * SECOND_NANOS;
+  }
+
+  private RequestInterval createInstant() {
+    var interval = new RequestInterval(++nowNanos, healthySinceNanos, 0, clocks);
+    interval.recordEnd(nowNanos);
+    return interval;
+  }
+
+  private Optional<String> checkDisks(Set<String> first, Set<String> second) {
+    return oracle.checkDurability(
+        List.of(new DiskContent("first", first, -1), new DiskContent("second", second, -1)),
+        nowNanos);
   }
 
   private WriteAttempt sendPut(
       String value, String writer, long sequence, Set<String> context, long ttlSeconds) {
     return sendWrite(
         new WriteRecord(
-            value, false, writer, 0, sequence, !context.isEmpty(), context, ttlSeconds));
+            value,
+            false,
+            writer,
+            0,
+            sequence,
+            context.isEmpty() ? null : new ContextRead(context, nowNanos),
+            ttlSeconds));
   }
 
   private WriteAttempt sendDelete(long sequence) {
-    return sendWrite(new WriteRecord("delete", true, "first", 0, sequence, false, Set.of(), 0));
+    return sendWrite(new WriteRecord("delete", true, "first", 0, sequence, null, 0));
   }
 
   private WriteAttempt sendWrite(WriteRecord write) {
-    return oracle.addAttempt(write, RequestInterval.ofInstant(++nowNanos));
+    return oracle.addAttempt(write, createInstant());
   }
 
   private static void acknowledgeWrite(WriteAttempt attempt, WriteOutcome outcome) {
@@ -380,6 +524,6 @@ class KeyOracleTest {
   }
 
   private Optional<String> checkRead(String... values) {
-    return oracle.checkQuorumRead(Set.of(values), RequestInterval.ofInstant(++nowNanos));
+    return oracle.checkQuorumRead(Set.of(values), createInstant());
   }
 }

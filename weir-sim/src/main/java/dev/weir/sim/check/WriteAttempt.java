@@ -10,6 +10,12 @@ public final class WriteAttempt {
   @Nullable WriteOutcome outcome;
   boolean isSuperseded;
 
+  /** A disk with its value returned to service while this attempt was unacknowledged. */
+  boolean wasOnOldDisk;
+
+  /** A member was overdue after its start. */
+  boolean precedesPurge;
+
   WriteAttempt(WriteRecord write, RequestInterval interval) {
     this.write = write;
     this.interval = interval;
@@ -25,6 +31,10 @@ public final class WriteAttempt {
 
   public boolean isOkBefore(long nanos) {
     return outcome == WriteOutcome.OK && interval.endNanos < nanos;
+  }
+
+  boolean isAcknowledged() {
+    return outcome != null;
   }
 
   @Override

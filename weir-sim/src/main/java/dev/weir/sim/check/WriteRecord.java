@@ -1,13 +1,13 @@
 package dev.weir.sim.check;
 
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client write, as the client knows it. Each send of it is a {@link WriteAttempt}.
  *
  * @param name unique for its key, and the value of a put
- * @param contextValues the values that the read behind its context returned
  * @param ttlSeconds 0 for no expiry
  */
 public record WriteRecord(
@@ -16,9 +16,11 @@ public record WriteRecord(
     @Nullable String writer,
     long epoch,
     long sequence,
-    boolean hasContext,
-    Set<String> contextValues,
+    @Nullable ContextRead context,
     long ttlSeconds) {
+
+  /** The read that returned a context: its values, and the time of its answer. */
+  public record ContextRead(Set<String> values, long endNanos) {}
 
   boolean followsInSequence(WriteRecord other) {
     return (epoch == other.epoch ? sequence > other.sequence : epoch > other.epoch)
@@ -27,13 +29,26 @@ public record WriteRecord(
   }
 
   /** Two deletes with one sequence have no value that would tell them apart. */
-  boolean mayEqualDelete(WriteRecord other) {
-    return isDelete
-        && other.isDelete
-        && sequence == other.sequence
-        && epoch == other.epoch
-        && writer != null
-        && writer.equals(other.writer);
+  boolean mayBeSameWrite(WriteRecord other) {
+    return name.equals(other.name)
+        || (isDelete
+            && other.isDelete
+            && sequence == other.sequence
+            && epoch == other.epoch
+            && writer != null
+            && writer.equals(other.writer));
+  }
+
+  Set<String> getContextValues() {
+    return context == null ? Set.of() : context.values;
+  }
+
+  boolean hasInfinitePeriod() {
+    return isDelete ? writer != null : ttlSeconds == 0;
+  }
+
+  long getTtlNanos() {
+    return TimeUnit.SECONDS.toNanos(ttlSeconds);
   }
 
   @Override
@@ -42,7 +57,7 @@ public record WriteRecord(
         + name
         + (writer == null ? "" : " writer=" + writer + " sequence=" + sequence)
         + (epoch == 0 ? "" : " epoch=" + epoch)
-        + (hasContext ? " context=" + contextValues : "")
+        + (context == null ? "" : " context=" + context.values)
         + (ttlSeconds == 0 ? "" : " ttlSeconds=" + ttlSeconds);
   }
 }

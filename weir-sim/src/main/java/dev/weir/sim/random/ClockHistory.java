@@ -1,329 +1,320 @@
 package dev.weir.sim.random;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.check.HiddenPause;
+import dev.weir.sim.check.ClockBounds;
 import dev.weir.sim.check.RequestInterval;
-import dev.weir.sim.check.RequestInterval.ClockFault;
 import dev.weir.sim.runtime.Simulator;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToLongFunction;
 
 /**
- * Derives from the injected faults, and from no node's clock, what {@code KeyOracle} may assume
- * about the clocks that each request meets.
+ * Derives the {@link ClockBounds} of each request from the injected faults and docs/time.md. It
+ * reads no node's clock.
+ *
+ * <p>A host's cluster clock misses the time of a hypervisor's pause. After a reboot it adopts a
+ * peer's value, or two starting hosts estimate their downtime by wall time. Connected hosts have
+ * the highest of their clocks.
  */
 final class ClockHistory {
-  /** A smaller error is within the oracle's tolerance. */
-  static final long MIN_ERROR_MS = 1_000;
+  /** The most that a healthy disk's saved clock and uptime are behind. */
+  private static final long SAVE_INTERVAL_NANOS = SECONDS.toNanos(4);
 
-  /** How long the samples of a wrong wall clock may outlive its correction. */
-  private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
+  /** A node accepts a stamp, or a delayed clock sample, that is this far behind its clock. */
+  private static final long MAX_ACCEPTED_LAG_NANOS = MILLISECONDS.toNanos(2_500);
 
-  /** A starting node counts the writes of this period as older than its start. */
-  private static final long DOWNTIME_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(15);
+  /** Above this, wall time with an error of measurement may be 2 s behind the cluster clock. */
+  private static final long MAX_CONFIRMED_LEAD_NANOS = SECONDS.toNanos(1);
 
-  private static final long UNCORRECTED = Long.MAX_VALUE;
+  /** While it is ahead of wall time, the cluster clock misses one part in this many. */
+  private static final int SLEW_DIVISOR = 64;
+
+  /** A total that stands for any larger one, so that sums of totals do not overflow. */
+  private static final long MAX_JUMP_STEP_NANOS = SECONDS.toNanos(1_000_000);
+
+  private static final class HostClock {
+    long lagNanos;
+
+    /** While starting: the lag of the clock that the host had saved. */
+    long savedLagNanos;
+
+    /** While starting: the real time at which it may have saved that clock. */
+    long startingSinceNanos;
+
+    /** The real time up to which the disk certainly has the clock. */
+    long savedNanos;
+
+    long savingSinceNanos;
+    int clockLossCount;
+    boolean isStopped;
+    boolean isPausedByHypervisor;
+    boolean isSuspendedByKernel;
+
+    /** It has lost its monotonic clock, and has not yet met a host that kept one. */
+    boolean isStarting;
+
+    boolean isUnconfirmed;
+  }
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final HealthHistory health;
+  private final DataLossLog dataLosses;
   private final boolean countsDowntime;
-  private final Map<SimulatedHost, Long> correctionNanos = new LinkedHashMap<>();
+  private final WallClockHistory wallClocks = new WallClockHistory();
+  private final Map<SimulatedHost, HostClock> hostClocks = new LinkedHashMap<>();
   private final Map<RequestInterval, List<SimulatedHost>> openIntervals = new LinkedHashMap<>();
 
-  /** The hosts whose monotonic clocks have run since the cluster was formed. */
-  private final Set<SimulatedHost> uninterruptedHosts;
+  private long updateNanos;
+  private long missedNanos;
+  private long jumpNanos;
+  private long sharedJumpNanos;
+  private long unmeasuredNanos;
 
-  /** Until when each host's stamp clock may have missed time. An absent host has missed none. */
-  private final Map<SimulatedHost, Long> stopEndNanos = new LinkedHashMap<>();
+  /** The most that the cluster clock can be ahead of real time. */
+  private long leadNanos;
 
-  /** Since when each host that is down or suspended has been so. */
-  private final Map<SimulatedHost, Long> stopStartNanos = new LinkedHashMap<>();
+  /** The total of the hypervisor's pauses since all hosts last agreed. */
+  private long pausedNanos;
 
-  /** The downtime that each host's stamp clock has missed, and that no peer has corrected. */
-  private final Map<SimulatedHost, Long> downtimeNanos = new LinkedHashMap<>();
-
-  /** When each wall-clock error, in milliseconds, was corrected. */
-  private final Map<Long, Long> errorEndNanos = new LinkedHashMap<>();
-
-  /** Set from a suspension that a wall clock hid until all members have met again. */
-  private @Nullable HiddenPause hiddenPause;
-
-  /** When all members last met after an interruption. */
-  private long comparisonNanos = -1;
-
-  private final Map<SimulatedHost, Long> previousSkewsMs = new LinkedHashMap<>();
-
-  /**
-   * For each new or erased host that has reached no member yet, the largest lag that it may have
-   * adopted.
-   */
-  private final Map<SimulatedHost, Long> adoptedLagNanos = new LinkedHashMap<>();
-
-  private final Set<SimulatedHost> knownHosts;
-  private final Map<SimulatedHost, Integer> clockLossCounts = new LinkedHashMap<>();
-  private final Set<SimulatedHost> interruptedHosts = new HashSet<>();
-
-  /** The hosts and clones that have started or resumed since the cluster was last healthy. */
-  private final Set<SimulatedHost> resumedHosts = new HashSet<>();
-
-  /** A clock stopped again before its comparison with the others, which hides when it lagged. */
-  private boolean hadRepeatedInterruption;
-
-  private boolean hadWallClockError;
-  private boolean hadWrongWallTime;
-  private long suspensionEndNanos = -1;
-  private long outageEndNanos = -1;
-
-  /** Since when a monotonic clock may have missed time that it had not saved. */
-  private final long formationNanos;
-
-  ClockHistory(SimulatedCluster cluster, HealthHistory health, boolean countsDowntime) {
+  ClockHistory(
+      SimulatedCluster cluster,
+      HealthHistory health,
+      DataLossLog dataLosses,
+      boolean countsDowntime) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.health = health;
+    this.dataLosses = dataLosses;
     this.countsDowntime = countsDowntime;
-    this.uninterruptedHosts = new HashSet<>(cluster.getHosts());
-    this.knownHosts = new HashSet<>(cluster.getHosts());
-    this.formationNanos = simulator.getNanos();
+    this.updateNanos = simulator.getNanos();
+    cluster.getHosts().forEach(host -> hostClocks.put(host, new HostClock()));
   }
 
   /** Must run whenever a fault begins or ends, after {@link HealthHistory#recordState}. */
   void recordState() {
-    List<SimulatedHost> hosts = cluster.getHosts();
-    hosts.stream()
-        .filter(host -> !knownHosts.contains(host) || hasLostInterruptedClock(host))
-        .forEach(host -> adoptedLagNanos.putIfAbsent(host, 0L));
-    cluster.getHostsAndClones().stream()
-        .filter(host -> host.isRunning() && (knownHosts.add(host) || !hosts.contains(host)))
-        .forEach(this::recordResumption);
-    errorEndNanos.replaceAll((errorMs, endNanos) -> Math.min(endNanos, simulator.getNanos()));
-    for (SimulatedHost host : hosts) {
-      recordAmbiguity(host);
-      recordInterruption(host);
-      if (Math.abs(host.getClockSkewMs()) >= MIN_ERROR_MS) {
-        correctionNanos.put(host, UNCORRECTED);
-        errorEndNanos.put(host.getClockSkewMs(), UNCORRECTED);
-        hadWallClockError = true;
-      } else {
-        correctionNanos.replace(host, UNCORRECTED, simulator.getNanos());
-      }
-    }
-    hosts.forEach(this::adoptPeerClocks);
-    adoptedLagNanos.replaceAll((host, nanos) -> Math.max(nanos, computeMaxPeerLagNanos(host)));
-    hadWrongWallTime |= countWrongClocks() > 1;
-    suspensionEndNanos =
-        updateEnd(
-            suspensionEndNanos,
-            hosts.stream()
-                .anyMatch(
-                    host ->
-                        host.isRunning()
-                            && host.getLoop().isSuspended()
-                            && !host.getLoop().isKernelSuspended()));
-    outageEndNanos =
-        updateEnd(
-            outageEndNanos,
-            hosts.stream()
-                .anyMatch(host -> !host.isRunning() || host.getLoop().isKernelSuspended()));
-    openIntervals.forEach(this::recordAllClockFaults);
+    updateHosts();
+    openIntervals.forEach((interval, hosts) -> interval.recordClocks(computeBounds(hosts)));
   }
 
-  /** Such a host takes a peer's stamp clock at its start, however short its own downtime was. */
-  private boolean hasLostInterruptedClock(SimulatedHost host) {
-    return !host.isRunning()
-        && stopEndNanos.getOrDefault(host, -1L) >= 0
-        && host.getDisk().getImage().getBlobNames().isEmpty();
-  }
-
-  private void recordAmbiguity(SimulatedHost host) {
-    boolean hasStepped = host.getClockSkewMs() > previousSkewsMs.getOrDefault(host, 0L);
-    previousSkewsMs.put(host, host.getClockSkewMs());
-    if (hiddenPause != null
-        && resumedHosts.contains(host)
-        && (hasStepped || !host.isRunning() || host.getLoop().isSuspended())) {
-      hiddenPause.markAmbiguous();
-    }
-  }
-
-  private void recordResumption(SimulatedHost host) {
-    resumedHosts.add(host);
-    stopEndNanos.put(host, simulator.getNanos());
-  }
-
-  /** A host has the stamp clock of the members that it has reached. */
-  private void adoptPeerClocks(SimulatedHost host) {
-    if (stopEndNanos.getOrDefault(host, -1L) < 0) {
-      return;
-    }
-    for (SimulatedHost member : health.listConnectedMembers(host)) {
-      if (member != host && adoptedLagNanos.remove(host) != null) {
-        downtimeNanos.put(host, getDowntimeNanos(member));
-      }
-      stopEndNanos.merge(host, stopEndNanos.getOrDefault(member, -1L), Math::min);
-      downtimeNanos.computeIfPresent(host, (key, nanos) -> Math.min(nanos, getMaxLagNanos(member)));
-    }
-  }
-
-  private void recordInterruption(SimulatedHost host) {
-    boolean isSuspended = host.isRunning() && host.getLoop().isSuspended();
-    boolean hasLostClock = clockLossCounts.getOrDefault(host, 0) < host.getClockLossCount();
-    clockLossCounts.put(host, host.getClockLossCount());
-    if (isSuspended || hasLostClock || (!host.isRunning() && interruptedHosts.contains(host))) {
-      uninterruptedHosts.remove(host);
-      interruptedHosts.add(host);
-
-      hadRepeatedInterruption |=
-          resumedHosts.contains(host) && resumedHosts.stream().anyMatch(other -> other != host);
-    }
-    if (!host.isRunning() || isSuspended) {
-      stopStartNanos.putIfAbsent(host, simulator.getNanos());
-      return;
-    }
-    long startNanos = Objects.requireNonNullElse(stopStartNanos.remove(host), simulator.getNanos());
-    if (interruptedHosts.remove(host)) {
-      downtimeNanos.merge(host, simulator.getNanos() - startNanos, Long::sum);
-      recordResumption(host);
-    }
-  }
-
-  /** Records time that the stamp clock of {@code host} lacks although the host was not down. */
-  void recordMissedTime(SimulatedHost host, long missedNanos) {
-    downtimeNanos.merge(host, missedNanos, Long::sum);
-  }
-
-  private long getDowntimeNanos(SimulatedHost host) {
-    return downtimeNanos.getOrDefault(host, 0L);
-  }
-
-  private long getMaxLagNanos(SimulatedHost host) {
-    return Math.max(getDowntimeNanos(host), adoptedLagNanos.getOrDefault(host, 0L));
-  }
-
-  /** Returns the largest lag of the running peers whose frames can reach {@code host}. */
-  private long computeMaxPeerLagNanos(SimulatedHost host) {
-    return cluster.getHosts().stream()
-        .filter(peer -> peer != host && peer.isRunning())
-        .filter(peer -> !cluster.getNetwork().isBlocked(peer.getAddress(), host.getAddress()))
-        .mapToLong(this::getMaxLagNanos)
-        .max()
-        .orElse(0);
-  }
-
-  /** Returns the longest uncorrected downtime of both {@code coordinator} and a running peer. */
-  private long getPairDowntimeNanos(SimulatedHost coordinator) {
-    long ownNanos = getMaxLagNanos(coordinator);
-    return cluster.getHosts().stream()
-        .filter(peer -> peer != coordinator && peer.isResponsive())
-        .mapToLong(peer -> Math.min(ownNanos, getDowntimeNanos(peer)))
-        .max()
-        .orElse(0);
-  }
-
-  /** Records that the wall clock of a host did not step forward at its resumption. */
-  void recordHiddenSuspension(long lengthNanos) {
-    hiddenPause = Objects.requireNonNullElseGet(hiddenPause, HiddenPause::new);
-    hiddenPause.addSuspension(lengthNanos);
-    openIntervals.forEach(this::recordAllClockFaults);
-  }
-
-  private long updateEnd(long endNanos, boolean isActive) {
-    return isActive ? Long.MAX_VALUE : Math.min(endNanos, simulator.getNanos());
-  }
-
-  private int countWrongClocks() {
-    correctionNanos.values().removeIf(this::haveSamplesExpired);
-    return correctionNanos.size();
-  }
-
-  private boolean haveSamplesExpired(long endNanos) {
-    return simulator.getNanos() - endNanos > SAMPLE_LIFETIME_NANOS;
+  /** Records that {@code host} will start from a disk image of {@code imageNanos}. */
+  void recordOldDisk(SimulatedHost host, long imageNanos) {
+    updateHosts();
+    HostClock clock = hostClocks.get(host);
+    clock.savedNanos = Math.min(clock.savedNanos, Math.max(0, imageNanos - SAVE_INTERVAL_NANOS));
+    loseClock(clock);
   }
 
   RequestInterval openInterval(SimulatedHost coordinator) {
+    updateHosts();
+    List<SimulatedHost> hosts = List.of(coordinator);
     var interval =
         new RequestInterval(
             simulator.getNanos(),
             HealthHistory.isMember(coordinator, cluster.getView())
                 ? health.getClusterHealthySinceNanos()
-                : Long.MAX_VALUE);
-    if (simulator.getNanos() - health.getClusterHealthySinceNanos() > SAMPLE_LIFETIME_NANOS
-        && !resumedHosts.isEmpty()) {
-      comparisonNanos = simulator.getNanos();
-      hiddenPause = null;
-      resumedHosts.clear();
-      downtimeNanos.clear();
-    }
-    setClockHosts(interval, List.of(coordinator));
+                : Long.MAX_VALUE,
+            Math.max(health.getPlacementsUnchangedSinceNanos(), dataLosses.getLastLossNanos()),
+            computeBounds(hosts));
+    openIntervals.put(interval, hosts);
     return interval;
   }
 
   /** Names the hosts whose clocks the request uses. */
   void setClockHosts(RequestInterval interval, List<SimulatedHost> hosts) {
     openIntervals.put(interval, hosts);
-    recordAllClockFaults(interval, hosts);
-  }
-
-  private void recordAllClockFaults(RequestInterval interval, List<SimulatedHost> hosts) {
-    hosts.forEach(host -> recordClockFaults(interval, host));
+    interval.recordClocks(computeBounds(hosts));
   }
 
   void closeInterval(RequestInterval interval) {
-    openIntervals.remove(interval);
+    List<SimulatedHost> hosts = openIntervals.remove(interval);
+    if (hosts != null) {
+      updateHosts();
+      interval.recordClocks(computeBounds(hosts));
+    }
     interval.recordEnd(simulator.getNanos());
   }
 
-  /** A single wrong clock must affect only its own host, and not while two peers overrule it. */
-  private void recordClockFaults(RequestInterval interval, SimulatedHost coordinator) {
-    long interruptionEndNanos = Math.max(suspensionEndNanos, outageEndNanos);
-    if (!hadWallClockError && interruptionEndNanos < 0) {
+  private void updateHosts() {
+    long elapsedNanos = simulator.getNanos() - updateNanos;
+    updateNanos = simulator.getNanos();
+    if (hostClocks.values().stream().anyMatch(clock -> clock.isStopped)) {
+      unmeasuredNanos += elapsedNanos;
+    }
+    if (hostClocks.values().stream().anyMatch(clock -> clock.isPausedByHypervisor)) {
+      pausedNanos += elapsedNanos;
+    }
+    boolean maySlew = leadNanos > 0 || wallClocks.summarizeErrors(updateNanos).getMin() < 0;
+    for (SimulatedHost host : cluster.getHostsAndClones()) {
+      HostClock clock = hostClocks.computeIfAbsent(host, this::createClock);
+      long lostNanos =
+          clock.isPausedByHypervisor ? elapsedNanos : maySlew ? elapsedNanos / SLEW_DIVISOR : 0;
+      clock.lagNanos += lostNanos;
+      clock.savedLagNanos += lostNanos;
+      updateHost(host, clock);
+    }
+    hostClocks.forEach(this::adoptPeerClocks);
+    hostClocks.forEach(this::estimateDowntime);
+    shareClock();
+  }
+
+  /** A new host or a clone takes its clock from a peer. */
+  private HostClock createClock(SimulatedHost host) {
+    var clock = new HostClock();
+    clock.savedNanos = Math.max(0, updateNanos - SAVE_INTERVAL_NANOS);
+    clock.savingSinceNanos = updateNanos;
+    clock.clockLossCount = host.getClockLossCount();
+    loseClock(clock);
+    clock.savedLagNanos = updateNanos;
+    return clock;
+  }
+
+  private void updateHost(SimulatedHost host, HostClock clock) {
+    if (!clock.isStopped && updateNanos - clock.savingSinceNanos >= SAVE_INTERVAL_NANOS) {
+      clock.savedNanos = updateNanos - SAVE_INTERVAL_NANOS;
+    }
+    boolean isSuspended = host.isRunning() && host.getLoop().isSuspended();
+    boolean isStopped = isSuspended || !host.isRunning();
+    if (!clock.isStopped && (isStopped || clock.clockLossCount != host.getClockLossCount())) {
+      unmeasuredNanos += updateNanos - clock.savedNanos;
+    }
+    if (clock.clockLossCount != host.getClockLossCount() || clock.isSuspendedByKernel) {
+      loseClock(clock);
+    } else if (clock.isStarting && clock.isStopped) {
+      clock.savedLagNanos = Math.max(clock.savedLagNanos, computeSavedLagNanos(clock));
+    }
+    clock.clockLossCount = host.getClockLossCount();
+    clock.isStopped = isStopped;
+    clock.isSuspendedByKernel = isSuspended && host.getLoop().isKernelSuspended();
+    clock.isPausedByHypervisor = isSuspended && !clock.isSuspendedByKernel;
+    // A node cannot tell a forward step of its wall clock, or a long pause, from a suspension.
+    clock.isUnconfirmed |= wallClocks.recordClock(host, updateNanos) || isStopped;
+    if (!host.isResponsive() || !host.getDisk().isHealthy()) {
+      clock.savingSinceNanos = Long.MAX_VALUE;
+    } else {
+      clock.savingSinceNanos = Math.min(clock.savingSinceNanos, updateNanos);
+    }
+  }
+
+  private void loseClock(HostClock clock) {
+    clock.startingSinceNanos =
+        clock.isStarting ? Math.min(clock.startingSinceNanos, clock.savedNanos) : clock.savedNanos;
+    clock.savedLagNanos =
+        Math.max(clock.isStarting ? clock.savedLagNanos : 0, computeSavedLagNanos(clock));
+    clock.isStarting = true;
+    clock.isUnconfirmed = true;
+  }
+
+  private long computeSavedLagNanos(HostClock clock) {
+    return clock.lagNanos + updateNanos - clock.savedNanos;
+  }
+
+  private void adoptPeerClocks(SimulatedHost host, HostClock clock) {
+    if (!clock.isUnconfirmed && clock.lagNanos == 0) {
       return;
     }
-    List<SimulatedHost> members = health.listConnectedMembers(coordinator);
-    if (countWrongClocks() > 1
-        || (correctionNanos.containsKey(coordinator) && members.size() < 3)) {
-      hadWrongWallTime = true;
-      interval.recordClockFault(ClockFault.WRONG_WALL_TIME);
+    for (SimulatedHost member : health.listConnectedMembers(host)) {
+      HostClock peer = hostClocks.get(member);
+      if (!peer.isStarting) {
+        clock.lagNanos =
+            Math.min(clock.isStarting ? clock.savedLagNanos : clock.lagNanos, peer.lagNanos);
+        clock.isStarting = false;
+      }
+      clock.isUnconfirmed &= peer.isUnconfirmed;
     }
-    if (hadWrongWallTime) {
-      interval.recordClockFault(ClockFault.EARLIER_WRONG_WALL_TIME);
-      errorEndNanos.values().removeIf(this::haveSamplesExpired);
-      errorEndNanos
-          .keySet()
-          .forEach(errorMs -> interval.recordWallError(TimeUnit.MILLISECONDS.toNanos(errorMs)));
+  }
+
+  /** A starting host may take any peer's clock, or an estimate with the wall clocks' errors. */
+  private void estimateDowntime(SimulatedHost host, HostClock clock) {
+    if (!clock.isStarting || clock.isStopped) {
+      return;
     }
-    int interruptedCount = cluster.getHosts().size() - uninterruptedHosts.size();
-    // A node takes a forward step of its wall clock for a suspension.
-    if (interruptedCount > (hadRepeatedInterruption || hadWrongWallTime ? 0 : 1)) {
-      interval.recordLag(
-          Math.min(interruptionEndNanos, simulator.getNanos()) - formationNanos,
-          resumedHosts.isEmpty() ? comparisonNanos : Long.MAX_VALUE);
-    }
-    if (hadRepeatedInterruption) {
-      interval.recordClockFault(ClockFault.REPEATED_INTERRUPTION);
-    }
-    if (hiddenPause != null && interruptedCount > 1 && resumedHosts.size() > 1) {
-      interval.recordHiddenPause(hiddenPause);
-    }
-    // Only a peer that kept running can tell how long the coordinator's clock has stopped.
-    adoptPeerClocks(coordinator);
-    interval.recordPairDowntime(getPairDowntimeNanos(coordinator));
-    long endNanos = stopEndNanos.getOrDefault(coordinator, -1L);
-    if (endNanos >= 0) {
-      boolean isOutageMeasured = countsDowntime && !hadWrongWallTime;
-      interval.recordStandstill(
-          Math.min(endNanos, isOutageMeasured ? suspensionEndNanos : interruptionEndNanos));
-      if (countsDowntime && outageEndNanos >= 0) {
-        interval.recordDowntime(
-            Math.min(outageEndNanos, simulator.getNanos()) + DOWNTIME_MARGIN_NANOS);
+    LongSummaryStatistics errors = wallClocks.summarizeErrors(clock.startingSinceNanos);
+    long maxLagNanos =
+        countsDowntime
+            ? Math.max(errors.getMax(), leadNanos) - errors.getMin() + MAX_ACCEPTED_LAG_NANOS
+            : clock.savedLagNanos;
+    int startingCount = 0;
+    for (Map.Entry<SimulatedHost, HostClock> peer : hostClocks.entrySet()) {
+      if (!peer.getValue().isStopped
+          && !cluster.getNetwork().isBlocked(peer.getKey().getAddress(), host.getAddress())) {
+        maxLagNanos = Math.max(maxLagNanos, peer.getValue().lagNanos);
+        startingCount += peer.getValue().isStarting ? 1 : 0;
       }
     }
+    clock.lagNanos = Math.max(clock.lagNanos, Math.min(clock.savedLagNanos, maxLagNanos));
+    if (countsDowntime && startingCount > 1 && wallClocks.hasHadError()) {
+      // An estimate is never ahead of wall time.
+      long fastNanos =
+          Math.min(wallClocks.summarizeErrors(updateNanos).getMax(), MAX_JUMP_STEP_NANOS);
+      leadNanos = Math.max(leadNanos, fastNanos);
+      jumpNanos = Math.max(jumpNanos, sharedJumpNanos + fastNanos + missedNanos);
+    }
+  }
+
+  /** Once all running hosts are connected members, their clock becomes the reference clock. */
+  private void shareClock() {
+    if (!health.areAllHostsConnected()) {
+      return;
+    }
+    List<HostClock> clocks = hostClocks.values().stream().filter(it -> !it.isStopped).toList();
+    missedNanos += clocks.stream().mapToLong(clock -> clock.lagNanos).min().orElse(0);
+    sharedJumpNanos = jumpNanos;
+    pausedNanos = 0;
+    for (HostClock clock : clocks) {
+      clock.lagNanos = 0;
+      clock.isStarting = false;
+      clock.isUnconfirmed = false;
+    }
+  }
+
+  private ClockBounds computeBounds(List<SimulatedHost> hosts) {
+    long lagNanos = findMaximum(hosts, host -> hostClocks.get(host).lagNanos);
+    long secondLagNanos =
+        lagNanos == 0
+            ? 0
+            : hostClocks.values().stream()
+                .map(clock -> clock.lagNanos)
+                .sorted(Comparator.reverseOrder())
+                .toList()
+                .get(1);
+    // Hosts confirm a lagging clock only if they have not noticed a pause, or all have started.
+    boolean hasContinuousClock =
+        hostClocks.entrySet().stream()
+            .anyMatch(
+                it ->
+                    !it.getValue().isStarting
+                        && HealthHistory.isMember(it.getKey(), cluster.getView()));
+    var errors = new LongSummaryStatistics();
+    errors.accept(0);
+    if (wallClocks.hasHadError()) {
+      for (SimulatedHost host : hosts) {
+        boolean hasTwoPeers = health.listConnectedMembers(host).size() > 2;
+        errors.combine(wallClocks.summarizeUsedErrors(host, hasTwoPeers, updateNanos));
+      }
+    }
+    return new ClockBounds(
+        lagNanos,
+        Math.min(lagNanos, secondLagNanos + MAX_ACCEPTED_LAG_NANOS),
+        hasContinuousClock ? Math.min(lagNanos, pausedNanos) : lagNanos,
+        missedNanos,
+        jumpNanos,
+        sharedJumpNanos,
+        unmeasuredNanos,
+        -errors.getMin(),
+        errors.getMax(),
+        leadNanos - errors.getMin() > MAX_CONFIRMED_LEAD_NANOS
+            || hosts.stream().anyMatch(host -> hostClocks.get(host).isUnconfirmed));
+  }
+
+  private static long findMaximum(List<SimulatedHost> hosts, ToLongFunction<SimulatedHost> value) {
+    return hosts.stream().mapToLong(value).max().orElseThrow();
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@code try} method returns false if its fault is not possible now.
  */
 final class DataLossFaults {
-  private record Backup(long timeMs, int clockLossCount, DiskImage image) {}
+  private record Backup(long timeMs, DiskImage image) {}
 
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
@@ -151,7 +151,7 @@ final class DataLossFaults {
     }
     hasScheduledLoss = true;
     Runnable endIsolation = networkFaults.isolateNodes(List.of(host.getId(), partner.getId()));
-    Backup backup = random.nextBoolean() ? createBackup(host) : new Backup(0, 0, new DiskImage());
+    Backup backup = random.nextBoolean() ? createBackup(host) : new Backup(0, new DiskImage());
     undos.scheduleUndo(
         "end isolation of " + host + " and " + partner,
         random.nextLong(500, 4_000),
@@ -229,9 +229,7 @@ final class DataLossFaults {
 
   private Backup createBackup(SimulatedHost host) {
     return new Backup(
-        cluster.getSimulator().getNanos() / 1_000_000,
-        host.getClockLossCount(),
-        host.getDisk().getImage().copy());
+        cluster.getSimulator().getNanos() / 1_000_000, host.getDisk().getImage().copy());
   }
 
   private void restoreBackup(SimulatedHost host, Backup backup) {
@@ -240,10 +238,7 @@ final class DataLossFaults {
         .trace(() -> "disk of " + host + " is rolled back to " + backup.timeMs() + " ms");
     dataLosses.recordOldDisk(backup.image());
     replaceDisk(host, backup.image().copy());
-    if (host.getClockLossCount() != backup.clockLossCount()) {
-      dataLosses.recordClockRollback(
-          host, cluster.getSimulator().getNanos() - backup.timeMs() * 1_000_000);
-    }
+    dataLosses.recordClockRollback(host, backup.timeMs() * 1_000_000);
   }
 
   void replaceDisk(SimulatedHost host, DiskImage image) {

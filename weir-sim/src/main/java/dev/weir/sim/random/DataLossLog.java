@@ -14,7 +14,7 @@ import java.util.function.ObjLongConsumer;
 final class DataLossLog {
   private final Map<NodeId, Long> lossNanos = new HashMap<>();
   private final List<Consumer<DiskImage>> oldDiskListeners = new ArrayList<>();
-  private ObjLongConsumer<SimulatedHost> clockRollbackListener = (host, ageNanos) -> {};
+  private ObjLongConsumer<SimulatedHost> clockRollbackListener = (host, imageNanos) -> {};
 
   void recordLoss(SimulatedHost host, long nowNanos) {
     lossNanos.put(host.getAddress(), nowNanos);
@@ -33,9 +33,16 @@ final class DataLossLog {
     clockRollbackListener = listener;
   }
 
-  /** Reports that {@code host} will resume its stamp clock from an image of an earlier boot. */
-  void recordClockRollback(SimulatedHost host, long ageNanos) {
-    clockRollbackListener.accept(host, ageNanos);
+  /**
+   * Reports that {@code host} will start from the clock that it had saved by {@code imageNanos}.
+   */
+  void recordClockRollback(SimulatedHost host, long imageNanos) {
+    clockRollbackListener.accept(host, imageNanos);
+  }
+
+  /** Returns -1 if no host has lost anything. */
+  long getLastLossNanos() {
+    return lossNanos.values().stream().mapToLong(Long::longValue).max().orElse(-1);
   }
 
   /** Returns -1 if the host has lost nothing. */

@@ -73,9 +73,9 @@ final class FaultInjector {
     operator = new Operator(cluster, faults.counters());
     networkFaults = new NetworkFaults(cluster);
     health = new HealthHistory(cluster, networkFaults);
-    clocks = new ClockHistory(cluster, health, countsDowntime);
-    dataLosses.setClockRollbackListener(clocks::recordMissedTime);
-    hostFaults = new HostFaults(cluster, undos, faults.counters(), clocks);
+    clocks = new ClockHistory(cluster, health, dataLosses, countsDowntime);
+    dataLosses.setClockRollbackListener(clocks::recordOldDisk);
+    hostFaults = new HostFaults(cluster, undos, faults.counters());
     dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
     exclusionFaults =
         new ExclusionFaults(cluster, undos, hostFaults, networkFaults, dataLossFaults, faults);
@@ -305,7 +305,7 @@ final class FaultInjector {
       case SHORT_SCAN_PAGE ->
           hostFaults.enableAnomaly(drawHosts(host, 0.7), Anomaly.SHORT_SCAN_PAGE);
       case SMALL_CLOCK_SKEW ->
-          hostFaults.skewClocks(List.of(host), ClockHistory.MIN_ERROR_MS - 100);
+          hostFaults.skewClocks(List.of(host), WallClockHistory.MIN_LARGE_ERROR_MS - 100);
       case LARGE_CLOCK_SKEW -> hostFaults.skewClocks(List.of(host), drawMaxSkewMs());
       case SHARED_CLOCK_SKEW -> hostFaults.skewClocks(drawHosts(host, 0.7), drawMaxSkewMs());
       case DELAYED_COLLECTION -> hostFaults.delayCollection(host);

@@ -50,6 +50,7 @@ final class HealthHistory {
   private long faultFreeSinceNanos;
 
   private long corruptionNanos;
+  private long placementsUnchangedSinceNanos;
 
   HealthHistory(SimulatedCluster cluster, NetworkFaults networkFaults) {
     this.cluster = cluster;
@@ -86,6 +87,9 @@ final class HealthHistory {
   }
 
   void recordViewChange() {
+    placementsUnchangedSinceNanos =
+        updateSince(
+            placementsUnchangedSinceNanos, cluster.getView().getTransferringPlacements().isEmpty());
     clusterHealthySinceNanos = updateSince(UNHEALTHY, isClusterHealthy());
     faultFreeSinceNanos = updateSince(faultFreeSinceNanos, isFaultFree());
   }
@@ -95,6 +99,23 @@ final class HealthHistory {
     return cluster.getSimulator().getNanos() - corruptionNanos < CORRUPTION_RECOVERY_NANOS
         ? Math.max(clusterHealthySinceNanos, corruptionNanos)
         : clusterHealthySinceNanos;
+  }
+
+  /** Returns since when no partition has been transferred, or a future time. */
+  long getPlacementsUnchangedSinceNanos() {
+    return placementsUnchangedSinceNanos;
+  }
+
+  /** Returns whether all members, and no other hosts, run and have been connected for a while. */
+  boolean areAllHostsConnected() {
+    ClusterView view = cluster.getView();
+    List<SimulatedHost> running =
+        cluster.getHostsAndClones().stream().filter(SimulatedHost::isRunning).toList();
+    return running.size() == view.getMembers().size()
+        && running.stream()
+            .allMatch(
+                host ->
+                    isMember(host, view) && listConnectedMembers(host).size() == running.size());
   }
 
   private boolean isClusterHealthy() {

@@ -25,11 +25,9 @@ final class HostFaults {
   private final SplittableRandom random;
   private final UndoSchedule undos;
   private final Counters counters;
-  private final ClockHistory clocks;
   private final Set<NodeId> destroyedNodes = new HashSet<>();
 
-  HostFaults(SimulatedCluster cluster, UndoSchedule undos, Counters counters, ClockHistory clocks) {
-    this.clocks = clocks;
+  HostFaults(SimulatedCluster cluster, UndoSchedule undos, Counters counters) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom().split();
@@ -94,7 +92,6 @@ final class HostFaults {
   private Runnable startSuspension(SimulatedHost host) {
     SimulatedLoop loop = host.getLoop();
     long wallClockMs = loop.getWallClockMillis();
-    long startNanos = simulator.getNanos();
     hostsWithoutEvidence.add(host);
     if (random.nextInt(4) == 0) {
       loop.suspendKernel();
@@ -106,13 +103,6 @@ final class HostFaults {
       if (random.nextInt(3) == 0) {
         setClockSkew(List.of(host), wallClockMs - simulator.getWallClockMillis());
       }
-      simulator.schedule(
-          0,
-          () -> {
-            if (loop.getWallClockMillis() - wallClockMs < ClockHistory.MIN_ERROR_MS) {
-              clocks.recordHiddenSuspension(simulator.getNanos() - startNanos);
-            }
-          });
     };
   }
 

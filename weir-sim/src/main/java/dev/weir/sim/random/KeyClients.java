@@ -8,6 +8,7 @@ import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.sim.check.WriteRecord;
+import dev.weir.sim.check.WriteRecord.ContextRead;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -31,6 +32,8 @@ final class KeyClients {
   /** A write as the oracle and as a node see it. */
   record Write(WriteRecord record, WriteRequest request) {}
 
+  private record Context(ReadResult result, ContextRead read) {}
+
   private final Key key;
   private final SplittableRandom random;
   private final EnabledFaults faults;
@@ -41,7 +44,7 @@ final class KeyClients {
   private final double writerChangeShare;
   private final long[] epochs = new long[WRITER_COUNT];
   private final long[] sequences = new long[WRITER_COUNT];
-  private final List<ReadResult> reads = new ArrayList<>();
+  private final List<Context> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private int writerIndex;
   private int hintedCount;
@@ -81,8 +84,8 @@ final class KeyClients {
     isFailoverDue |= ++hintedCount == 1 && writerChangeShare < 1;
   }
 
-  void recordRead(ReadResult result) {
-    reads.add(result);
+  void recordRead(ReadResult result, long nowNanos) {
+    reads.add(new Context(result, new ContextRead(getValueNames(result.siblings()), nowNanos)));
   }
 
   /** Returns an earlier write with a writer, preferably a recent one, or else a new write. */
@@ -117,7 +120,7 @@ final class KeyClients {
     boolean hasWriter = writerIndex != NO_WRITER;
     // A writer that takes a key over for a long time replaces what its predecessor left.
     boolean takesOver = changesWriter && writerChangeShare < 1;
-    ReadResult context =
+    Context context =
         takesOver || random.nextDouble() < (hasWriter ? contextShare : 0.5) ? pickContext() : null;
     boolean isDelete = (hasWriter || context != null) && random.nextDouble() < deleteShare;
     // An increment of 0 reuses the sequence with other bytes.
@@ -135,12 +138,9 @@ final class KeyClients {
     return addWrite(false, 0, ++sequences[0], null, 0);
   }
 
-  /**
-   * Returns a delete or a value with a TTL of 1 s, with a sequence that the writer's counter does
-   * not reach.
-   */
-  Write createHighSequence(boolean isDelete) {
-    return addWrite(isDelete, 0, Long.MAX_VALUE, null, isDelete ? 0 : 1);
+  /** Returns a value with a TTL of 1 s, and a sequence that the writer's counter does not reach. */
+  Write createHighSequence() {
+    return addWrite(false, 0, Long.MAX_VALUE, null, 1);
   }
 
   Write createPermanentHighSequence() {
@@ -148,7 +148,7 @@ final class KeyClients {
   }
 
   private Write addWrite(
-      boolean isDelete, int index, long sequence, @Nullable ReadResult context, long ttlSeconds) {
+      boolean isDelete, int index, long sequence, @Nullable Context context, long ttlSeconds) {
     String writer = index == NO_WRITER ? null : "writer" + index;
     var record =
         new WriteRecord(
@@ -157,8 +157,7 @@ final class KeyClients {
             writer,
             writer == null ? 0 : epochs[index],
             sequence,
-            context != null,
-            context == null ? Set.of() : getValueNames(context.siblings()),
+            context == null ? null : context.read,
             ttlSeconds);
     var request =
         new WriteRequest(
@@ -167,14 +166,14 @@ final class KeyClients {
             writer == null ? null : writer.getBytes(UTF_8),
             record.epoch(),
             sequence,
-            context == null ? null : context.context(),
+            context == null ? null : context.result.context(),
             record.ttlSeconds());
     var write = new Write(record, request);
     writes.add(write);
     return write;
   }
 
-  private @Nullable ReadResult pickContext() {
+  private @Nullable Context pickContext() {
     if (reads.isEmpty()) {
       return null;
     }

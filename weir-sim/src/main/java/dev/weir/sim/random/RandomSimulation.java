@@ -85,12 +85,7 @@ public final class RandomSimulation {
             .setting("hint.spare_copy", String.valueOf(seed % 2 == 0))
             .setting("cool_down.far_behind_keys", seed % 3 == 0 ? "1" : "100000")
             .setting("ttl.count_downtime", String.valueOf(countsDowntime))
-            .keyLimits(
-                new KeyLimits(
-                    limits.retainedWriterCount(),
-                    limits.maxSiblingCount(),
-                    limits.maxEntryCount(),
-                    /* hasPermanentDeletes= */ seed % 5 > 1))
+            .keyLimits(limits)
             .traceOutput(traceOutput)
             .build();
     cluster

@@ -1,7 +1,6 @@
 package dev.weir.sim.random;
 
 import dev.weir.core.Node;
-import dev.weir.core.net.NodeId;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.RefusalCause;
 import dev.weir.core.request.coordinator.ResultCallback;
@@ -10,10 +9,6 @@ import dev.weir.core.request.feed.ChangeQuery;
 import dev.weir.core.request.feed.ChangeResult;
 import dev.weir.core.request.range.RangeQuery;
 import dev.weir.core.request.range.RangeResult;
-import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Placement;
-import dev.weir.core.version.Actor;
-import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.ErrorCode;
@@ -25,10 +20,8 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -46,7 +39,6 @@ final class RequestSender {
   private final HealthHistory health;
   private final ClockHistory clocks;
   private final DirectRouting direct;
-  private final WriteReplyLog writeReplies;
 
   RequestSender(
       SimulatedCluster cluster, Counters counters, HealthHistory health, ClockHistory clocks) {
@@ -57,7 +49,6 @@ final class RequestSender {
     this.health = health;
     this.clocks = clocks;
     this.direct = new DirectRouting(cluster);
-    this.writeReplies = new WriteReplyLog(cluster);
   }
 
   /** Returns a request that the caller sends at once, unless no node is responsive. */
@@ -80,7 +71,6 @@ final class RequestSender {
   final class Request {
     final RequestInterval interval;
     private final SimulatedHost host;
-    private final long startNanos = simulator.getNanos();
     private final SimulatedLoop loop;
     private final Node node;
     private List<SimulatedHost> initialTargets = List.of();
@@ -226,43 +216,6 @@ final class RequestSender {
           () -> "change feed from " + query.cursor(),
           callback -> node.getChanges().readChanges(query, loop.getNanos(), callback),
           onResponse);
-    }
-
-    /**
-     * Returns whether the coordinator of the failed {@code request} knows of no owner that stored
-     * it, and at most one owner has refused it or was healthy throughout.
-     */
-    boolean hasOnlyOneRefusal(WriteRequest request) {
-      byte[] writer = request.writer();
-      ClusterView view = host.getView();
-      if (writer == null || view == null) {
-        return false;
-      }
-      Key key = request.key();
-      Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
-      Predicate<Dot> isRequestDot =
-          dot ->
-              dot.actor().equals(new Actor(true, writer))
-                  && dot.epoch() == request.epoch()
-                  && dot.sequence() == request.sequence();
-      Set<NodeId> reachedNodes = new HashSet<>();
-      listHealthyTargets(key).forEach(target -> reachedNodes.add(target.getId()));
-      Set<NodeId> storingNodes = new HashSet<>();
-      // The coordinator's reply to itself does not pass the network.
-      if (host.getDisk().getImage().getState(placement.partitionIndex(), key).versions().stream()
-          .anyMatch(version -> isRequestDot.test(version.dot()))) {
-        storingNodes.add(host.getId());
-      }
-      for (WriteReplyLog.Reply reply :
-          writeReplies.listReplies(host.getId(), key, isRequestDot, startNanos)) {
-        switch (reply.status()) {
-          case DURABLE -> storingNodes.add(reply.sender());
-          case FAILED, NOT_ADMITTED -> {}
-          default -> reachedNodes.add(reply.sender());
-        }
-      }
-      return storingNodes.stream().noneMatch(placement::isOwner)
-          && reachedNodes.stream().filter(placement::isOwner).count() <= 1;
     }
 
     private List<SimulatedHost> listHealthyTargets(Key key) {

@@ -10,7 +10,6 @@ import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
@@ -123,15 +122,6 @@ final class Workload {
         getValueNames(versions.stream().filter(it -> !it.dot().actor().isWriter()).toList())) {
       reportViolation(tracked, versions::toString, tracked.oracle.checkValueWithoutWriter(value));
     }
-    for (String value :
-        getValueNames(
-            versions.stream().filter(it -> it.dot().actor().origin().branch() != 0).toList())) {
-      faults.counters().increment("observation of a preserved value");
-      reportViolation(tracked, versions::toString, tracked.oracle.checkPreservedValue(value));
-    }
-    tracked.oracle.recordOriginalValues(
-        getValueNames(
-            versions.stream().filter(it -> it.dot().actor().origin().branch() == 0).toList()));
     return getValueNames(versions);
   }
 
@@ -217,10 +207,8 @@ final class Workload {
       String name = tracked.key.toString();
       SimulatedHost host = cluster.getReplicas(name).get(0);
       ReadResult read = cluster.waitForResponse(cluster.submitRead(host, name, false)).getResult();
-      ReadTime time = host.getNode().getContext().stamps().getReadTime();
-      Set<String> expected = getValueNames(read.siblings().stream().filter(time::isLive).toList());
-      Set<String> values =
-          getValueNames(siblings.apply(tracked.key).stream().filter(time::isLive).toList());
+      Set<String> expected = getValueNames(read.siblings());
+      Set<String> values = getValueNames(siblings.apply(tracked.key));
       if (values.equals(expected)) {
         faults.counters().increment("feed key equal to its read");
       } else if (differsOnlyByExpiry(tracked, host, values, expected)) {
@@ -284,7 +272,7 @@ final class Workload {
             new KeyOracle(
                 gracePeriod,
                 cluster.getAbsenceTimeout(),
-                cluster.getKeyLimits().hasPermanentDeletes()));
+                relaxation -> faults.counters().increment("relaxation " + relaxation)));
     keys.add(tracked);
     return tracked;
   }
@@ -301,8 +289,7 @@ final class Workload {
    */
   private void restartWriter() {
     TrackedKey added = addIdleKey();
-    boolean isDelete = !cluster.getKeyLimits().hasPermanentDeletes() && random.nextBoolean();
-    sendWrite(added, added.clients.createHighSequence(isDelete), MAX_RETRY_COUNT);
+    sendWrite(added, added.clients.createHighSequence(), MAX_RETRY_COUNT);
     long delayMs = gracePeriod.plusSeconds(1).toMillis();
     boolean writesOnce = faults.isEnabled(Fault.REPLICA_SET_OUTAGE) && random.nextInt(4) > 0;
     delayMs += writesOnce ? random.nextLong(4_000, 8_000) : 0;
@@ -324,7 +311,7 @@ final class Workload {
     TrackedKey added = addIdleKey();
     Write high =
         random.nextBoolean()
-            ? added.clients.createHighSequence(/* isDelete= */ false)
+            ? added.clients.createHighSequence()
             : added.clients.createPermanentHighSequence();
     WriteAttempt attempt = sendAttempt(added, high, request, null);
     scheduleWhileRunning(
@@ -447,12 +434,7 @@ final class Workload {
               }
             }
             reportViolation(
-                tracked,
-                response::getErrorMessage,
-                response.getErrorCode() != ErrorCode.SUPERSEDED
-                        && request.hasOnlyOneRefusal(write.request())
-                    ? tracked.oracle.checkSingleRefusal(attempt)
-                    : tracked.oracle.checkSuperseded(attempt));
+                tracked, response::getErrorMessage, tracked.oracle.checkSuperseded(attempt));
           } else if (response.getErrorMessage().endsWith(DirectClient.NO_RESULT)) {
             scheduleWhileRunning(
                 0,
@@ -519,7 +501,7 @@ final class Workload {
 
   private void handleRead(TrackedKey tracked, Request request, ReadResult result) {
     checkRead(tracked, request, result.source(), observeValues(tracked, result.siblings()));
-    tracked.clients.recordRead(result);
+    tracked.clients.recordRead(result, simulator.getNanos());
   }
 
   private void checkRead(

@@ -1,0 +1,116 @@
+package dev.weir.sim.check;
+
+import static dev.weir.sim.check.StampOrder.TOLERANCE_NANOS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.weir.protocol.WriteOutcome;
+import java.util.Set;
+
+/**
+ * The contract of docs/time.md. Each acknowledged attempt gets its whole TTL. A read hides a value
+ * once its measured age has reached the TTL, or both clocks have. Only the measured age frees it.
+ */
+final class ExpiryRule {
+  /** A write is unconfirmed if wall time is further behind the cluster clock. */
+  private static final long MAX_CONFIRMED_OFFSET_NANOS = SECONDS.toNanos(2);
+
+  /** How long a healthy cluster may take to deliver a write, and to start measuring its age. */
+  private static final long DELIVERY_NANOS = SECONDS.toNanos(12);
+
+  private final KeyHistory history;
+  private final Set<Relaxation> relaxations;
+  private final StampOrder stamps;
+
+  ExpiryRule(KeyHistory history, Set<Relaxation> relaxations) {
+    this.history = history;
+    this.relaxations = relaxations;
+    this.stamps = new StampOrder(relaxations);
+  }
+
+  /** No clock fault excuses a copy that leaves its disk before the TTL has passed. */
+  boolean mayBeFreed(WriteAttempt attempt, long nowNanos) {
+    long ttlNanos = attempt.write.getTtlNanos();
+    return ttlNanos > 0
+        && history.getAttempts(attempt.write.name()).stream()
+            .anyMatch(
+                it -> nowNanos - it.interval.startNanos >= ttlNanos && mayPrevail(it, attempt));
+  }
+
+  boolean mayBeHidden(WriteAttempt attempt, RequestInterval read) {
+    long ttlNanos = attempt.write.getTtlNanos();
+    return ttlNanos > 0
+        && history.getAttempts(attempt.write.name()).stream()
+            .anyMatch(
+                it ->
+                    read.endNanos - it.interval.startNanos
+                            >= ttlNanos - TOLERANCE_NANOS - computeMaxEarlyNanos(it.interval, read)
+                        && mayPrevail(it, attempt));
+  }
+
+  /** Of two attempts, the key keeps the TTL of the one with the higher stamp. */
+  private boolean mayPrevail(WriteAttempt other, WriteAttempt attempt) {
+    return other == attempt || stamps.computeMinAdvanceNanos(other, attempt) <= 0;
+  }
+
+  /** Both clocks must gain on real time between the write and the read. */
+  private long computeMaxEarlyNanos(RequestInterval write, RequestInterval read) {
+    ClockBounds clocks = write.clocks;
+    long wallGainNanos = 0;
+    if (relaxations.contains(Relaxation.SLOW_CLOCKS_AT_WRITE)) {
+      wallGainNanos +=
+          Math.min(
+              clocks.slowWallNanos(),
+              clocks.missedNanos() + clocks.undetectedLagNanos() + MAX_CONFIRMED_OFFSET_NANOS);
+    }
+    if (relaxations.contains(Relaxation.FAST_CLOCKS_AT_READ)) {
+      wallGainNanos += read.clocks.fastWallNanos();
+    }
+    return Math.min(
+        wallGainNanos, clocks.undetectedLagNanos() + StampOrder.computeMaxJumpNanos(write, read));
+  }
+
+  /**
+   * @param isQuorum whether {@code read} includes a replica that acknowledged each {@code OK}
+   */
+  boolean mustBeHidden(WriteAttempt attempt, RequestInterval read, boolean isQuorum) {
+    WriteAttempt timed =
+        relaxations.contains(Relaxation.RETRY_EXTENDS_TTL)
+            ? attempt
+            : history.getAttempts(attempt.write.name()).get(0);
+    long ttlNanos = timed.write.getTtlNanos();
+    if (ttlNanos == 0 || read.startNanos - timed.interval.endNanos < ttlNanos + TOLERANCE_NANOS) {
+      return false;
+    }
+    return !relaxations.contains(Relaxation.EXPIRY_BY_MEASURED_AGE)
+        || computeMinClockAgeNanos(timed, read) >= ttlNanos
+        || computeMinMeasuredAgeNanos(timed, read, isQuorum) >= ttlNanos;
+  }
+
+  private long computeMinClockAgeNanos(WriteAttempt attempt, RequestInterval read) {
+    RequestInterval write = attempt.interval;
+    long wallAgeNanos =
+        read.startNanos
+            - write.endNanos
+            - write.clocks.fastWallNanos()
+            - read.clocks.slowWallNanos()
+            - TOLERANCE_NANOS;
+    return write.clocks.mayBeUnconfirmed()
+        ? 0
+        : Math.min(wallAgeNanos, stamps.computeMinAdvanceNanos(attempt, read));
+  }
+
+  /** A replica measures the age of its copy from the arrival, and not while it is down. */
+  private static long computeMinMeasuredAgeNanos(
+      WriteAttempt attempt, RequestInterval read, boolean isQuorum) {
+    RequestInterval write = attempt.interval;
+    long healthyNanos = read.startNanos - Math.max(write.endNanos, read.clusterHealthySinceNanos);
+    long ageNanos = Math.max(0, healthyNanos) - DELIVERY_NANOS;
+    if (isQuorum
+        && attempt.outcome == WriteOutcome.OK
+        && read.replicasUnchangedSinceNanos < write.startNanos) {
+      long downtimeNanos = read.clocks.unmeasuredNanos() - write.initialClocks.unmeasuredNanos();
+      return Math.max(ageNanos, read.startNanos - write.endNanos - downtimeNanos - TOLERANCE_NANOS);
+    }
+    return ageNanos;
+  }
+}
