@@ -5,6 +5,11 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 CLOCK_TOLERANCE_SECONDS = 2
+PERIOD_ROUNDING_SECONDS = 5
+
+# Under wrong wall clocks only a measured age hides a value, and that starts once a horizon has passed the write.
+MEASURED_AGE_DELAY_SECONDS = 10
+
 JAVA_CLIENT = "Java"
 ACKNOWLEDGED = {"OK", "HINTED"}
 NEVER_STORED = {"OVERLOADED", "TOOLARGE", "BADCONTEXT", "NOAUTH", "ERR", "MOVED", "UNSENT", "UNSUPPORTED"}
@@ -77,35 +82,38 @@ class KeyHistory:
         self.writes_by_value = {write.value: write for write in self.writes}
         self.replaced_writes = {write: self.list_replaceable_writes(write) for write in self.writes}
 
-    def get_retention_seconds(self, write):
-        """Returns the least time for which the key remembers `write`."""
+    def get_period_seconds(self, write):
+        """Returns the least time for which `write` replaces the lower sequences that follow it."""
         return math.inf if write.is_permanent() else (write.ttl_seconds or 0) + self.conditions.grace_seconds
 
     def list_replaceable_writes(self, later):
-        """A fault extends the retention of `later`, but an OK for a lower sequence after it shows that it has ended."""
-        lower_writes = [write for write in self.writes if has_lower_sequence(write, later)]
-        arrival_time = math.inf if later.has_unanswered_attempt else later.end
-        retention_end = arrival_time + self.get_retention_seconds(later) * 17 / 16 + CLOCK_TOLERANCE_SECONDS
-        restarts = [write for write in lower_writes if write.outcome == "OK" and write.start > retention_end]
-        restart_time = min((write.start for write in restarts), default=math.inf)
         seen_writes = [self.writes_by_value[value] for value in later.seen_values if value in self.writes_by_value]
-        return seen_writes + [write for write in lower_writes if write.start < restart_time]
+        return seen_writes + [write for write in self.writes if self.may_replace_by_sequence(later, write)]
+
+    def may_replace_by_sequence(self, later, write):
+        """An OK for a lower sequence shows that the period has ended, even within its rounding."""
+        arrival_time = math.inf if later.has_unanswered_attempt else later.end
+        rounding_seconds = CLOCK_TOLERANCE_SECONDS if write.outcome == "OK" else PERIOD_ROUNDING_SECONDS
+        period_end = arrival_time + self.get_period_seconds(later) * 17 / 16 + rounding_seconds
+        return has_lower_sequence(write, later) and write.start <= period_end
 
     def must_replace(self, later, earlier, read):
-        """Returns whether `earlier` was seen by `later`, or is a lower sequence that arrived during its retention."""
+        """Returns whether `earlier` was seen by `later`, or is a lower sequence that arrived during its period."""
         if earlier.value in later.seen_values:
             return True
         if not has_lower_sequence(earlier, later):
             return False
-        has_marker = earlier.is_permanent() and earlier.outcome in ACKNOWLEDGED
-        arrival_time = math.inf if earlier.has_unanswered_attempt and not has_marker else earlier.end
-        return min(arrival_time, read.end) < later.start + self.get_retention_seconds(later) - CLOCK_TOLERANCE_SECONDS
+        arrival_time = math.inf if earlier.has_unanswered_attempt else earlier.end
+        return min(arrival_time, read.end) < later.start + self.get_period_seconds(later) - CLOCK_TOLERANCE_SECONDS
 
     def must_have_expired(self, write, read):
-        lifetime_seconds = write.ttl_seconds or math.inf
-        if any(start < read.end and write.start < end for start, end in self.conditions.wrong_clock_windows):
-            lifetime_seconds *= 9 / 8
-        return read.start > write.end + lifetime_seconds + CLOCK_TOLERANCE_SECONDS
+        """Each attempt gets its whole TTL, and a node runs no request that has waited for the grace period."""
+        arrival_time = write.end + (self.conditions.grace_seconds if write.has_unanswered_attempt else 0)
+        has_wrong_clocks = any(
+            start < read.end and write.start < end for start, end in self.conditions.wrong_clock_windows
+        )
+        delay_seconds = MEASURED_AGE_DELAY_SECONDS if has_wrong_clocks else 0
+        return read.start > arrival_time + (write.ttl_seconds or math.inf) + delay_seconds + CLOCK_TOLERANCE_SECONDS
 
     def check_read(self, read):
         visible = set()

@@ -65,9 +65,25 @@ class HistoryTest(unittest.TestCase):
     def test_allows_only_bounded_late_expiry_under_wrong_clocks(self):
         writes = [create_write("a", 0, ttl_seconds=20)]
         self.assertEqual(list_violations(writes, [], wrong_clock_windows=[(0, 99)]), ["lost write"])
-        self.assertEqual(list_violations(writes, ["a"], start=25, wrong_clock_windows=[(0, 5)]), [])
-        self.assertEqual(list_violations(writes, ["a"], start=26, wrong_clock_windows=[(0, 99)]), ["expired value"])
+        self.assertEqual(list_violations(writes, ["a"], start=33, wrong_clock_windows=[(0, 5)]), [])
+        self.assertEqual(list_violations(writes, ["a"], start=34, wrong_clock_windows=[(0, 99)]), ["expired value"])
         self.assertEqual(list_violations(writes, ["a"], start=25, wrong_clock_windows=[(40, 50)]), ["expired value"])
+
+    def test_allows_unanswered_attempt_to_extend_ttl_by_grace_period(self):
+        writes = [create_write("a", 0, writer="w", sequence=1, ttl_seconds=5, has_unanswered_attempt=True)]
+        self.assertEqual(list_violations(writes, ["a"], start=28), [])
+        self.assertEqual(list_violations(writes, ["a"], start=29), ["expired value"])
+
+    def test_reports_refusal_and_loss_after_period(self):
+        high = create_write("high", 0, writer="w", sequence=9, ttl_seconds=1)
+        for start, outcome, expected in (
+            (28, "SUPERSEDED", []),
+            (29, "SUPERSEDED", ["false SUPERSEDED"]),
+            (28, "HINTED", []),
+            (29, "HINTED", ["lost write"]),
+        ):
+            writes = [high, create_write("a", start, outcome, writer="w", sequence=1)]
+            self.assertEqual(list_violations(writes, [], start=40, is_converged=True), expected)
 
     def test_allows_superseded_delete_only_beside_overlapping_context(self):
         delete = create_write(None, 2, "SUPERSEDED", writer="w", sequence=1)

@@ -321,7 +321,7 @@ class RestartingClient(Client):
         key = self.workload.create_unique_key("restart")
         if self.random.random() < 0.5:
             self.record_write(key, writer="other-writer", sequence=1)
-        restart = self.random.choice([self.restart_after_retention, self.restart_after_delete, self.restart_with_epoch])
+        restart = self.random.choice([self.restart_after_period, self.restart_after_delete, self.restart_with_epoch])
         epoch, sequence = yield from restart(key)
         for step in range(1, 9):
             self.send_read(key)
@@ -331,7 +331,7 @@ class RestartingClient(Client):
             elif epoch:
                 self.write_sequence(key, HIGH_SEQUENCE + 1 + step)
 
-    def restart_after_retention(self, key):
+    def restart_after_period(self, key):
         """Sends low sequences until the key forgets a value with a TTL. Returns the epoch and sequence."""
         is_deleted = self.random.random() < 0.5
         self.write_sequence(key, HIGH_SEQUENCE, ttl_seconds=5 if is_deleted else 1)
