@@ -36,7 +36,7 @@ public final class BackupCoordinator {
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
   private final Scheduler scheduler;
-  private final ReplicaCalls calls;
+  private final OverdueNodes overdueNodes;
 
   public BackupCoordinator(
       NodeContext context, Topology topology, Scheduler scheduler, Predicate<NodeId> isUsable) {
@@ -44,7 +44,7 @@ public final class BackupCoordinator {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
-    calls = new ReplicaCalls(context.loop());
+    overdueNodes = new OverdueNodes(context.loop());
   }
 
   /** Lists the degraded replicas last, so that a command tries them last. */
@@ -88,7 +88,8 @@ public final class BackupCoordinator {
   public CompletableFuture<Export<BackupPage>> exportPage(
       ClusterView view, int partitionIndex, @Nullable Key afterKey) {
     Placement placement = view.getPlacement(partitionIndex);
-    return new QuorumPageRead(context, placement, calls, listSources(view, placement), afterKey)
+    return new QuorumPageRead(
+            context, placement, overdueNodes, listSources(view, placement), afterKey)
         .exportState()
         .thenApply(it -> it.mapContent(BackupPage::removeCopyTimes));
   }
@@ -153,13 +154,13 @@ public final class BackupCoordinator {
 
   private PartRead createPartRead(ClusterView view, PartRequest request) {
     Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
-    return new PartRead(context, placement, calls, listSources(view, placement), request);
+    return new PartRead(context, placement, overdueNodes, listSources(view, placement), request);
   }
 
   private List<NodeId> listSources(ClusterView view, Placement placement) {
     return view.listOwners(placement, isUsable, context.selfId()).stream()
         .filter(node -> placement.isReplica(node) || placement.isFenced())
-        .sorted(Comparator.comparing(calls::isOverdue))
+        .sorted(Comparator.comparing(overdueNodes::isOverdue))
         .toList();
   }
 
@@ -171,7 +172,7 @@ public final class BackupCoordinator {
       ClusterView view, int partitionIndex, RestoreCheck check) {
     var body = new RestorePage(new BackupPage(check.entries(), null), check.source());
     return CompletableFuture.completedFuture(
-            new PageRestore(context, topology, isUsable, calls, view, partitionIndex, body))
+            new PageRestore(context, topology, isUsable, overdueNodes, view, partitionIndex, body))
         .thenCompose(restore -> restore.checkPage(check.savedEntries()))
         .thenApply(BackupPage::removeCopyTimes);
   }
@@ -185,7 +186,7 @@ public final class BackupCoordinator {
   public CompletableFuture<Integer> restoreEntries(
       ClusterView view, int partitionIndex, RestorePage body) {
     return CompletableFuture.completedFuture(
-            new PageRestore(context, topology, isUsable, calls, view, partitionIndex, body))
+            new PageRestore(context, topology, isUsable, overdueNodes, view, partitionIndex, body))
         .thenCompose(PageRestore::restorePage);
   }
 }

@@ -5,15 +5,16 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.request.replica.PageFlags;
-import dev.weir.core.request.replica.ReplicaCopy;
+import dev.weir.core.request.quorum.ReplicaPage;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.PartRequest;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,24 +47,20 @@ final class BackupProtocol {
   record WriteRequest(int partitionIndex, long horizonMs, BackupPage page) {}
 
   /**
-   * With {@code omitsLastKey}, the page has no entry for its last key, which needs parts. All
-   * states are durable.
+   * All states of {@code reply} are durable.
    *
    * @param equalIndexes those of the request's known entries that the replica has too
-   * @param watermarkMs as {@link ReplicaCopy#watermarkMs}
    */
-  record ReadResponse(
-      BackupPage page,
-      boolean omitsLastKey,
-      boolean needsAllReplicas,
-      BitSet equalIndexes,
-      long watermarkMs) {
-    ReadResponse(BackupPage page, boolean omitsLastKey, boolean needsAllReplicas) {
-      this(page, omitsLastKey, needsAllReplicas, new BitSet(), 0);
-    }
-
-    ReadResponse(BackupPage page, boolean omitsLastKey) {
-      this(page, omitsLastKey, false);
+  record ReadResponse(ReplicaPage reply, BitSet equalIndexes) {
+    ReplicaPage addEqualEntries(List<KeyEntry> knownEntries) {
+      List<KeyEntry> entries = new ArrayList<>(reply.page().entries());
+      equalIndexes.stream().forEach(index -> entries.add(knownEntries.get(index)));
+      entries.sort(Comparator.comparing(KeyEntry::key));
+      return new ReplicaPage(
+          new KeyPage(entries, reply.page().lastKey()),
+          reply.omitsLastKey(),
+          reply.needsAllReplicas(),
+          reply.watermarkMs());
     }
   }
 
@@ -73,6 +70,9 @@ final class BackupProtocol {
   record CheckRequest(RestoreRequest restore, List<KeyEntry> savedEntries) {}
 
   static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
+
+  private static final Codec<ReplicaPage> REPLICA_PAGE =
+      ReplicaPage.createCodec(KeyPage.VALUES_CODEC);
 
   private static final Codec<ReadRequest> READ_REQUEST =
       Codec.of(
@@ -101,22 +101,12 @@ final class BackupProtocol {
           READ_REQUEST,
           Codec.of(
               (response, output) -> {
-                BackupPage.CODEC.encode(response.page(), output);
-                output.writeByte(
-                    PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
+                REPLICA_PAGE.encode(response.reply(), output);
                 Wire.writeBytes(output, response.equalIndexes().toByteArray());
-                output.writeLong(response.watermarkMs());
               },
-              input -> {
-                BackupPage page = BackupPage.CODEC.decode(input);
-                int flags = input.readByte();
-                return new ReadResponse(
-                    page,
-                    PageFlags.omitsLastKey(flags),
-                    PageFlags.needsAllReplicas(flags),
-                    BitSet.valueOf(Wire.readBytes(input)),
-                    input.readLong());
-              }));
+              input ->
+                  new ReadResponse(
+                      REPLICA_PAGE.decode(input), BitSet.valueOf(Wire.readBytes(input)))));
 
   record PartResponse(KeyState part, boolean needsAllReplicas, long watermarkMs) {}
 

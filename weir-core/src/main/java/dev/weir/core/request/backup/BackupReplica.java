@@ -13,6 +13,7 @@ import dev.weir.core.request.backup.BackupProtocol.ReadPartRequest;
 import dev.weir.core.request.backup.BackupProtocol.ReadRequest;
 import dev.weir.core.request.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.request.backup.BackupProtocol.WriteRequest;
+import dev.weir.core.request.quorum.ReplicaPage;
 import dev.weir.core.request.replica.QuorumEligibilityCheck;
 import dev.weir.core.request.replica.Replica;
 import dev.weir.core.request.restore.RestoreRule;
@@ -177,19 +178,22 @@ public final class BackupReplica {
               }
               var page = new BackupPage(unknown, scanned.lastKey());
               return unknown.isEmpty()
-                  ? CompletableFuture.completedFuture(new ReadResponse(page, false))
+                  ? CompletableFuture.completedFuture(new LoadedPage(page, false))
                   : loadValues(check, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
             })
         .thenCompose(this::awaitDurability)
         .thenApply(
-            response ->
+            loaded ->
                 new ReadResponse(
-                    response.page(),
-                    response.omitsLastKey(),
-                    check.needsAllReplicas,
-                    equalIndexes,
-                    check.getWatermarkMs()));
+                    new ReplicaPage(
+                        loaded.page().toKeyPage(),
+                        loaded.omitsLastKey(),
+                        check.needsAllReplicas,
+                        check.getWatermarkMs()),
+                    equalIndexes));
   }
+
+  private record LoadedPage(BackupPage page, boolean omitsLastKey) {}
 
   /** Returns the metadata of at least one key of the range, unless the range has none. */
   private CompletableFuture<BackupPage> scanRange(
@@ -223,7 +227,7 @@ public final class BackupReplica {
             });
   }
 
-  private CompletableFuture<ReadResponse> loadValues(
+  private CompletableFuture<LoadedPage> loadValues(
       Runnable check, ReadRequest request, BackupPage listed) {
     List<Key> keys = listed.entries().stream().map(KeyEntry::key).toList();
     return submitRead(
@@ -235,7 +239,7 @@ public final class BackupReplica {
         .thenApply(
             states -> {
               if (states.isEmpty()) {
-                return new ReadResponse(new BackupPage(List.of(), keys.get(0)), true);
+                return new LoadedPage(new BackupPage(List.of(), keys.get(0)), true);
               }
               List<KeyEntry> entries = new ArrayList<>();
               for (int i = 0; i < states.size(); i++) {
@@ -245,7 +249,7 @@ public final class BackupReplica {
               }
               Key lastKey =
                   states.size() == keys.size() ? listed.lastKey() : keys.get(states.size() - 1);
-              return new ReadResponse(new BackupPage(entries, lastKey), false);
+              return new LoadedPage(new BackupPage(entries, lastKey), false);
             });
   }
 

@@ -2,6 +2,8 @@ package dev.weir.core.request.backup;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.request.quorum.Quorum;
+import dev.weir.core.request.quorum.QuorumCalls;
 import dev.weir.core.request.restore.RestoreRule;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,7 +29,7 @@ final class PageRestore {
   private final NodeContext context;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
-  private final ReplicaCalls calls;
+  private final OverdueNodes overdueNodes;
   private final ClusterView view;
   private final Placement placement;
   private final RestorePage body;
@@ -38,14 +41,14 @@ final class PageRestore {
       NodeContext context,
       Topology topology,
       Predicate<NodeId> isUsable,
-      ReplicaCalls calls,
+      OverdueNodes overdueNodes,
       ClusterView view,
       int partitionIndex,
       RestorePage body) {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
-    this.calls = calls;
+    this.overdueNodes = overdueNodes;
     this.view = view;
     this.placement = view.getPlacement(partitionIndex);
     this.body = body;
@@ -109,13 +112,42 @@ final class PageRestore {
     var quorum = new Quorum(placement);
     List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());
     List<NodeId> preferred =
-        owners.stream().filter(node -> isUsable.test(node) && !calls.isOverdue(node)).toList();
+        owners.stream()
+            .filter(node -> isUsable.test(node) && !overdueNodes.isOverdue(node))
+            .toList();
     List<NodeId> others = owners.stream().filter(node -> !preferred.contains(node)).toList();
-    return calls.callUntilQuorum(
-        placement.isQuorum(preferred.stream().mapToInt(placement::getOwnerBit).sum())
-            ? List.of(preferred, others)
-            : List.of(owners),
-        quorum,
-        node -> call.apply(node).thenRun(() -> quorum.recordSuccess(node)));
+    var calls =
+        new QuorumCalls<Void>(context.loop()) {
+          @Override
+          protected CompletableFuture<Void> callNode(NodeId node) {
+            return overdueNodes.trackCall(node, call.apply(node));
+          }
+
+          @Override
+          protected void acceptReply(NodeId node, Void reply) {
+            quorum.addReply(node, /* needsAllReplicas= */ false);
+          }
+
+          @Override
+          protected boolean isSufficient() {
+            return quorum.isReached();
+          }
+
+          @Override
+          protected long getHedgeDelayNanos() {
+            return overdueNodes.getThresholdNanos();
+          }
+
+          /** The slowest replica paces the restore, or it would have to pull the keys again. */
+          @Override
+          protected long getGraceNanos(long elapsedNanos, Set<NodeId> pendingNodes) {
+            return pendingNodes.stream().allMatch(overdueNodes::isOverdue)
+                ? 0
+                : getHedgeDelayNanos() - elapsedNanos;
+          }
+        };
+    return calls
+        .callGroups(quorum.isReachedWith(preferred) ? List.of(preferred, others) : List.of(owners))
+        .thenRun(() -> quorum.requireReached(calls.describeFailures()));
   }
 }

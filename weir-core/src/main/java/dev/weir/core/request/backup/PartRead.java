@@ -13,42 +13,38 @@ import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Reads one part of a large key from a quorum. Thread ownership: the event loop. */
-final class PartRead extends QuorumExport<KeyState> {
+final class PartRead extends QuorumExport<BackupProtocol.PartResponse, KeyState> {
   private final PartRequest request;
   private final List<ReplicaCopy> copies = new ArrayList<>();
 
   PartRead(
       NodeContext context,
       Placement placement,
-      ReplicaCalls calls,
+      OverdueNodes overdueNodes,
       List<NodeId> sources,
       PartRequest request) {
-    super(context, placement, calls, sources);
+    super(context, placement, overdueNodes, sources);
     this.request = request;
   }
 
   @Override
-  CompletableFuture<Void> readCopy(NodeId source) {
+  CompletableFuture<BackupProtocol.PartResponse> readCopy(NodeId source) {
 
     var message =
         new BackupProtocol.ReadPartRequest(placement.partitionIndex(), placement.epoch(), request);
-    return context
-        .rpc()
-        .call(source, BackupProtocol.READ_PART, message, BackupProtocol.TIMEOUT_MS)
-        .thenAccept(
-            response -> {
-              if (copies.stream().noneMatch(it -> it.node().equals(source))) {
-                quorum.recordRead(source, response.needsAllReplicas());
-                copies.add(new ReplicaCopy(source, response.part(), response.watermarkMs()));
-              }
-            });
+    return context.rpc().call(source, BackupProtocol.READ_PART, message, BackupProtocol.TIMEOUT_MS);
+  }
+
+  @Override
+  protected void acceptReply(NodeId source, BackupProtocol.PartResponse response) {
+    quorum.addReply(source, response.needsAllReplicas());
+    copies.add(new ReplicaCopy(source, response.part(), response.watermarkMs()));
   }
 
   @Override
@@ -67,7 +63,7 @@ final class PartRead extends QuorumExport<KeyState> {
   }
 
   @Override
-  Collection<List<ReplicaCopy>> listUnreplicatedCopies(KeyState merged) {
+  List<List<ReplicaCopy>> listUnreplicatedCopies(KeyState merged) {
     return List.of(copies);
   }
 

@@ -4,6 +4,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.request.feed.ChangeProtocol.PartitionReply;
 import dev.weir.core.request.feed.ChangeProtocol.PartitionRequest;
 import dev.weir.core.request.feed.ChangeProtocol.ReadReply;
+import dev.weir.core.request.quorum.Quorum;
 import dev.weir.core.request.replica.CopyMerger;
 import dev.weir.core.request.replica.ReplicaCopy;
 import dev.weir.core.ring.ClusterView;
@@ -191,16 +192,13 @@ final class QuorumBatchRead {
 
   /** Returns whether the {@code replies} with at least {@code stateCount} states suffice. */
   private static boolean hasQuorum(Placement placement, List<SourceReply> replies, int stateCount) {
-    int ownerMask = 0;
-    int replicaCount = 0;
+    var quorum = new Quorum(placement);
     for (SourceReply source : replies) {
       if (source.ownerBit != 0 && source.reply.states().size() >= stateCount) {
-        ownerMask |= source.reply.quorumEpoch() == placement.epoch() ? source.ownerBit : 0;
-        replicaCount += placement.isReplica(source.node) ? 1 : 0;
+        quorum.addReply(source.node, source.reply.quorumEpoch() != placement.epoch());
       }
     }
-    return placement.isQuorum(ownerMask)
-        || (!placement.isFenced() && replicaCount == Placement.REPLICA_COUNT);
+    return quorum.isReached();
   }
 
   private boolean hasAllQuorums(Map<NodeId, ReadReply> replies) {

@@ -3,16 +3,15 @@ package dev.weir.core.request.range;
 import dev.weir.core.cluster.health.Peer;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.request.range.RangeProtocol.Request;
-import dev.weir.core.request.range.RangeProtocol.Response;
-import dev.weir.core.request.replica.CopyMerger;
-import dev.weir.core.request.replica.ReplicaPage;
+import dev.weir.core.request.quorum.Quorum;
+import dev.weir.core.request.quorum.QuorumCalls;
+import dev.weir.core.request.quorum.QuorumPages;
+import dev.weir.core.request.quorum.ReplicaPage;
+import dev.weir.core.request.replica.ReplicaCopy;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Cancellable;
-import dev.weir.core.runtime.EventLoop;
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
@@ -21,11 +20,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,14 +29,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the start of a range from a quorum of replicas in parallel, and merges their pages. While
- * the quorum is late, it asks every replica that has no request pending, at growing intervals. Only
- * the first replica sends values, unless the quorum is late or has other values.
+ * Reads the start of a range from a quorum of replicas in parallel. While the quorum is late, it
+ * asks every replica that has no request pending, at growing intervals. Only the first replica
+ * sends values, unless the quorum is late or has other values.
  *
- * <p>Invariant: all merged pages come from replicas that were caught up in one placement epoch, or
- * that pass {@code QuorumEligibilityCheck.checkMergeable}.
+ * <p>Invariant: all merged pages come from one placement epoch.
  */
-final class QuorumScan {
+final class QuorumScan extends QuorumCalls<ReplicaPage> {
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   /** What all scans of one node share. */
@@ -52,9 +46,8 @@ final class QuorumScan {
       Function<NodeId, Peer> peers) {}
 
   /**
-   * The merged page.
+   * As {@link QuorumPages.Merged}.
    *
-   * @param omittedKey the page's last key, if a replica omitted its state; it then has no entry
    * @param copies lists each replica's state of a key of the page
    */
   record Result(
@@ -64,23 +57,20 @@ final class QuorumScan {
       Function<Key, List<KeyState>> copies) {}
 
   private final Dependencies dependencies;
-  private final EventLoop loop;
   private final KeyRange range;
   private final PageLimit limit;
   private final long deadlineNanos;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
-  private final Map<NodeId, Response> responses = new LinkedHashMap<>();
-  private final Map<NodeId, String> failures = new LinkedHashMap<>();
   private final ReceivedValues values = new ReceivedValues();
-  private Placement placement;
 
-  /** The owners whose response has no values. */
+  /** The owners whose pages have no values. */
   private final List<NodeId> listingOwners = new ArrayList<>();
 
-  // Masks of Placement.getOwnerBit. The owners in failedMask are not asked until the next hedge.
-  private int pendingMask;
-  private int answeredMask;
-  private int failedMask;
+  private Placement placement;
+  private Quorum quorum;
+  private QuorumPages pages;
+  private CompletableFuture<Void> calls = CompletableFuture.completedFuture(null);
+  private long hedgeDelayNanos = HEDGE_DELAY_NANOS;
 
   QuorumScan(
       Dependencies dependencies,
@@ -88,12 +78,14 @@ final class QuorumScan {
       KeyRange range,
       PageLimit limit,
       long deadlineNanos) {
+    super(dependencies.context().loop());
     this.dependencies = dependencies;
-    this.loop = dependencies.context().loop();
     this.range = range;
     this.limit = limit;
     this.deadlineNanos = deadlineNanos;
-    this.placement = getView().getPlacement(partitionIndex);
+    placement = getView().getPlacement(partitionIndex);
+    quorum = new Quorum(placement);
+    pages = new QuorumPages(range.getScanOrder());
   }
 
   CompletableFuture<Result> start() {
@@ -101,10 +93,64 @@ final class QuorumScan {
       loop.execute(this::failWithoutQuorum);
       return result;
     }
-    boolean canList = range.filter() == null;
-    askOwners(false, canList ? limit.withoutValues() : limit);
-    scheduleHedge(HEDGE_DELAY_NANOS);
+    result.whenComplete((page, failure) -> calls.cancel(false));
+    callOwners(/* listsKeys= */ range.filter() == null);
+    scheduleCheck();
     return result;
+  }
+
+  /** With {@code listsKeys}, only the first owner of the quorum sends values. */
+  private void callOwners(boolean listsKeys) {
+    List<NodeId> first = new ArrayList<>();
+    List<NodeId> others = new ArrayList<>();
+    NodeId selfId = dependencies.context().selfId();
+    for (NodeId owner : getView().listOwners(placement, dependencies.isUsable(), selfId)) {
+      if (!quorum.hasReply(owner) && (placement.isReplica(owner) || placement.isFenced())) {
+        (quorum.isReachedWith(first) ? others : first).add(owner);
+      }
+    }
+    listingOwners.clear();
+    if (listsKeys) {
+      first.stream().skip(1).forEach(listingOwners::add);
+    }
+    CompletableFuture<Void> run = callGroups(List.of(first, others));
+    calls = run;
+    run.thenApply(answered -> finishQuorum())
+        .exceptionally(failure -> !run.isCancelled() && result.completeExceptionally(failure));
+  }
+
+  @Override
+  protected CompletableFuture<ReplicaPage> callNode(NodeId owner) {
+    PageLimit ownerLimit = listingOwners.contains(owner) ? limit.withoutValues() : limit;
+    var request =
+        new RangeProtocol.Request(placement.partitionIndex(), placement.epoch(), range, ownerLimit);
+    long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
+    return dependencies
+        .context()
+        .rpc()
+        .call(owner, RangeProtocol.selectMethod(request), request, timeoutMs);
+  }
+
+  @Override
+  protected void acceptReply(NodeId owner, ReplicaPage reply) {
+    values.addPage(reply.page());
+    pages.addPage(owner, reply);
+    quorum.addReply(owner, reply.needsAllReplicas());
+  }
+
+  @Override
+  protected boolean isSufficient() {
+    return quorum.isReached();
+  }
+
+  @Override
+  protected long getHedgeDelayNanos() {
+    return hedgeDelayNanos;
+  }
+
+  @Override
+  protected boolean repeatsFailedCalls() {
+    return true;
   }
 
   private ClusterView getView() {
@@ -115,21 +161,23 @@ final class QuorumScan {
     return Math.max(0, deadlineNanos - loop.getNanos());
   }
 
-  private void scheduleHedge(long delayNanos) {
+  private void scheduleCheck() {
     Cancellable timer =
-        loop.schedule(Math.min(delayNanos, getRemainingNanos()), () -> runHedge(delayNanos));
+        loop.schedule(Math.min(hedgeDelayNanos, getRemainingNanos()), this::checkQuorum);
     result.whenComplete((page, failure) -> timer.cancel());
   }
 
-  private void runHedge(long delayNanos) {
+  /** Ends the scan if no quorum can answer, and starts it again in a new placement epoch. */
+  private void checkQuorum() {
     Placement latest = getView().getPlacement(placement.partitionIndex());
     // The first hedge has asked every owner, also a silent one.
-    boolean hasAskedAll = delayNanos > HEDGE_DELAY_NANOS && latest.epoch() == placement.epoch();
+    boolean hasAskedAll =
+        hedgeDelayNanos > HEDGE_DELAY_NANOS && latest.epoch() == placement.epoch();
     boolean isUnreachable =
         hasAskedAll && !hasQuorumWithout(peer -> peer.isSilent(loop.getNanos()));
     if (isUnreachable) {
       for (NodeId owner : placement.listQuorumMembers()) {
-        if (!responses.containsKey(owner)) {
+        if (!quorum.hasReply(owner)) {
           dependencies.peers().apply(owner).recordUnansweredRequest(loop.getNanos());
         }
       }
@@ -139,15 +187,14 @@ final class QuorumScan {
       return;
     }
     if (latest.epoch() != placement.epoch()) {
+      calls.cancel(false);
       placement = latest;
-      responses.clear();
-      listingOwners.clear();
-      pendingMask = 0;
-      answeredMask = 0;
+      quorum = new Quorum(placement);
+      pages = new QuorumPages(range.getScanOrder());
+      callOwners(/* listsKeys= */ false);
     }
-    failedMask = 0;
-    askOwners(true);
-    scheduleHedge(2 * delayNanos);
+    hedgeDelayNanos *= 2;
+    scheduleCheck();
   }
 
   private void failWithoutQuorum() {
@@ -156,159 +203,56 @@ final class QuorumScan {
             ErrorCode.UNAVAILABLE,
             "%d of the replicas %s answered and are caught up, which is no quorum for slots %d-%d: %s"
                 .formatted(
-                    responses.size(),
+                    pages.listPages().size(),
                     placement.replicas(),
                     getView().getFirstSlot(placement.partitionIndex()),
                     getView().getFirstSlot(placement.partitionIndex() + 1) - 1,
-                    failures.values())));
+                    describeFailures())));
   }
 
   /** An early failure leaves the client time to ask a node beyond a network partition. */
   private boolean hasQuorumWithout(Predicate<Peer> isExcluded) {
-    int possibleMask = answeredMask;
-    for (NodeId owner : placement.listQuorumMembers()) {
-      if (!isExcluded.test(dependencies.peers().apply(owner))) {
-        possibleMask |= placement.getOwnerBit(owner);
-      }
-    }
-    return placement.isQuorum(possibleMask);
-  }
-
-  private void askOwners(boolean asksAll) {
-    askOwners(asksAll, limit);
-  }
-
-  /** {@code laterLimit} applies to a request that follows a pending one. */
-  private void askOwners(boolean asksAll, PageLimit laterLimit) {
-    NodeId selfId = dependencies.context().selfId();
-    for (NodeId owner : getView().listOwners(placement, dependencies.isUsable(), selfId)) {
-      boolean isNeeded = asksAll || !placement.isQuorum(pendingMask | answeredMask);
-      boolean isAsked =
-          (placement.getOwnerBit(owner) & (pendingMask | answeredMask | failedMask)) != 0
-              || responses.containsKey(owner);
-      if (isNeeded && !isAsked && (placement.isReplica(owner) || placement.isFenced())) {
-        askOwner(owner, pendingMask == 0 ? limit : laterLimit);
-      }
-    }
-  }
-
-  private void askOwner(NodeId owner, PageLimit ownerLimit) {
-    pendingMask |= placement.getOwnerBit(owner);
-
-    var request = new Request(placement.partitionIndex(), placement.epoch(), range, ownerLimit);
-    long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
-    CompletableFuture<Response> call =
-        dependencies
-            .context()
-            .rpc()
-            .call(owner, RangeProtocol.selectMethod(request), request, timeoutMs);
-    // A call to a stalled replica would otherwise retain this scan's pages until its timeout.
-    result.whenComplete((page, failure) -> call.cancel(false));
-    call.handle(
-            (response, failure) -> {
-              if (!result.isDone() && request.placementEpoch() == placement.epoch()) {
-                pendingMask &= ~placement.getOwnerBit(owner);
-                if (failure == null) {
-                  handleResponse(owner, response, ownerLimit.loadsValues());
-                } else {
-                  handleFailure(owner, failure);
-                }
-              }
-              return true;
-            })
-        .exceptionally(result::completeExceptionally);
-  }
-
-  private void handleResponse(NodeId owner, Response response, boolean hasValues) {
-    if (hasValues) {
-      values.addPage(response.page());
-    } else {
-      listingOwners.add(owner);
-    }
-    responses.put(owner, response);
-    answeredMask |= response.needsAllReplicas() ? 0 : placement.getOwnerBit(owner);
-    if (placement.isQuorum(answeredMask)
-        || (!placement.isFenced() && responses.size() == placement.replicas().size())) {
-      finishQuorum();
-    } else if (response.needsAllReplicas()) {
-      askOwners(true);
-    }
+    return quorum.isReachedWith(
+        placement.listQuorumMembers().stream()
+            .filter(owner -> !isExcluded.test(dependencies.peers().apply(owner)))
+            .toList());
   }
 
   /** If a value is missing, the pages without values are read again with them. */
-  private void finishQuorum() {
-    List<ReplicaPage> pages =
-        responses.entrySet().stream()
-            .map(
-                it ->
-                    new ReplicaPage(it.getKey(), it.getValue().page(), it.getValue().watermarkMs()))
-            .toList();
-    KeyPage page = values.attachValues(CopyMerger.mergePages(pages, range.getScanOrder()));
-    if (!limit.loadsValues() || ReceivedValues.hasAllValues(page)) {
-      result.complete(createResult(page));
-      return;
+  private boolean finishQuorum() {
+    QuorumPages.Merged merged = omitUnlistedKey(pages.mergePages());
+    KeyPage page = values.attachValues(merged.page());
+    if (limit.loadsValues() && !ReceivedValues.hasAllValues(page) && !listingOwners.isEmpty()) {
+      listingOwners.forEach(quorum::removeReply);
+      listingOwners.forEach(pages::removePage);
+      callOwners(/* listsKeys= */ false);
+      return false;
     }
-    for (NodeId owner : listingOwners) {
-      responses.remove(owner);
-      answeredMask &= ~placement.getOwnerBit(owner);
-      askOwner(owner, limit);
-    }
-    listingOwners.clear();
-  }
-
-  private void handleFailure(NodeId owner, Throwable failure) {
-    failedMask |= placement.getOwnerBit(owner);
-    failures.put(owner, String.valueOf(failure.getMessage()));
-    askOwners(false);
-  }
-
-  private Result createResult(KeyPage page) {
-    long watermarkMs =
-        responses.values().stream().mapToLong(Response::watermarkMs).max().orElseThrow();
-    List<KeyPage> copies = responses.values().stream().map(Response::page).toList();
-    Function<Key, List<KeyState>> listCopies =
-        key -> copies.stream().map(copy -> findState(copy, key)).toList();
-    Key omittedKey = findOmittedKey(page);
-    if (omittedKey == null) {
-      return new Result(page, watermarkMs, null, listCopies);
-    }
-    List<KeyEntry> entries =
-        page.entries().stream().takeWhile(entry -> !entry.key().equals(omittedKey)).toList();
-    return new Result(new KeyPage(entries, omittedKey), watermarkMs, omittedKey, listCopies);
-  }
-
-  private KeyState findState(KeyPage page, Key key) {
-    int index =
-        Collections.binarySearch(
-            page.entries(),
-            new KeyEntry(key, KeyState.EMPTY),
-            Comparator.comparing(KeyEntry::key, range.getScanOrder()));
-    return index < 0 ? KeyState.EMPTY : page.entries().get(index).state();
+    return result.complete(
+        new Result(
+            page,
+            pages.getWatermarkMs(),
+            merged.omittedKey(),
+            key -> pages.listCopies(key).stream().map(ReplicaCopy::state).toList()));
   }
 
   /**
-   * Returns the first key of the merged {@code page} whose state a replica may have left out: for
-   * its size, or because a delete or a value with a TTL has replaced its persistent value there.
+   * A scan for persistent values does not list a key on a replica where a delete or a value with a
+   * TTL has replaced it. The first such key must be read by itself.
    */
-  private @Nullable Key findOmittedKey(KeyPage page) {
+  private QuorumPages.Merged omitUnlistedKey(QuorumPages.Merged merged) {
     ScanFilter filter = range.filter();
     if (filter != null && filter.isPersistentOnly()) {
-      for (int i = 0; i < page.entries().size(); i++) {
-        Key key = page.entries().get(i).key();
-        for (Response response : responses.values()) {
-          List<KeyEntry> listed = response.page().entries();
-          if (i == listed.size() || !listed.get(i).key().equals(key)) {
-            return key;
+      List<KeyPage> replicaPages = pages.listPages();
+      for (int i = 0; i < merged.page().entries().size(); i++) {
+        Key key = merged.page().entries().get(i).key();
+        for (KeyPage listed : replicaPages) {
+          if (i == listed.entries().size() || !listed.entries().get(i).key().equals(key)) {
+            return merged.omitKey(key);
           }
         }
       }
     }
-    Key lastKey = page.lastKey();
-    return responses.values().stream()
-            .anyMatch(
-                response ->
-                    response.omitsLastKey() && Objects.equals(response.page().lastKey(), lastKey))
-        ? lastKey
-        : null;
+    return merged;
   }
 }

@@ -5,7 +5,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageSafety;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.request.replica.PageFlags;
+import dev.weir.core.request.quorum.ReplicaPage;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
@@ -17,28 +17,21 @@ final class RangeProtocol {
 
   record Request(int partitionIndex, long placementEpoch, KeyRange range, PageLimit limit) {}
 
-  /**
-   * A replica's page, with the live values.
-   *
-   * @param omitsLastKey the page has no entry for its last key, whose values are too large for it
-   */
-  record Response(long watermarkMs, KeyPage page, boolean omitsLastKey, boolean needsAllReplicas) {}
-
-  static final RpcMethod<Request, Response> READ =
+  static final RpcMethod<Request, ReplicaPage> READ =
       createMethod(112, "range.read", /* loadsValues= */ true);
 
   /** As {@link #READ}, without values. */
-  static final RpcMethod<Request, Response> LIST =
+  static final RpcMethod<Request, ReplicaPage> LIST =
       createMethod(118, "range.list", /* loadsValues= */ false);
 
   private RangeProtocol() {}
 
-  static RpcMethod<Request, Response> selectMethod(Request request) {
+  static RpcMethod<Request, ReplicaPage> selectMethod(Request request) {
 
     return request.limit().loadsValues() ? READ : LIST;
   }
 
-  private static RpcMethod<Request, Response> createMethod(
+  private static RpcMethod<Request, ReplicaPage> createMethod(
       int id, String name, boolean loadsValues) {
     Codec<Request> requestCodec =
         Codec.of(
@@ -69,22 +62,6 @@ final class RangeProtocol {
         MessageSafety.CLIENT_REQUEST,
         MessageSafety.READ_QUORUM,
         requestCodec,
-        createResponseCodec(loadsValues ? KeyPage.VALUES_CODEC : KeyPage.METADATA_CODEC));
-  }
-
-  private static Codec<Response> createResponseCodec(Codec<KeyPage> pageCodec) {
-    return Codec.of(
-        (response, output) -> {
-          output.writeLong(response.watermarkMs());
-          pageCodec.encode(response.page(), output);
-          output.writeByte(PageFlags.encode(response.omitsLastKey(), response.needsAllReplicas()));
-        },
-        input -> {
-          long watermarkMs = input.readLong();
-          KeyPage page = pageCodec.decode(input);
-          int flags = input.readByte();
-          return new Response(
-              watermarkMs, page, PageFlags.omitsLastKey(flags), PageFlags.needsAllReplicas(flags));
-        });
+        ReplicaPage.createCodec(loadsValues ? KeyPage.VALUES_CODEC : KeyPage.METADATA_CODEC));
   }
 }

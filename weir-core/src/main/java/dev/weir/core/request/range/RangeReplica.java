@@ -2,8 +2,8 @@ package dev.weir.core.request.range;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.request.quorum.ReplicaPage;
 import dev.weir.core.request.range.RangeProtocol.Request;
-import dev.weir.core.request.range.RangeProtocol.Response;
 import dev.weir.core.request.replica.QuorumEligibilityCheck;
 import dev.weir.core.runtime.ReadQueue;
 import dev.weir.core.store.KeyEntry;
@@ -42,7 +42,7 @@ public final class RangeReplica {
     }
   }
 
-  private CompletableFuture<Response> readPage(NodeId sender, Request request) {
+  private CompletableFuture<ReplicaPage> readPage(NodeId sender, Request request) {
     int partitionIndex = request.partitionIndex();
     boolean neededAllReplicas =
         guard.checkMergeable(sender, partitionIndex, request.placementEpoch());
@@ -61,18 +61,18 @@ public final class RangeReplica {
             });
   }
 
-  private static Response createResponse(
+  private static ReplicaPage createResponse(
       long watermarkMs, KeyPage page, PageLimit limit, boolean needsAllReplicas) {
     List<KeyEntry> entries = page.entries();
     for (int i = 0; i < entries.size(); i++) {
       if (limit.isOversized(entries.get(i).state())) {
-        return new Response(
-            watermarkMs,
+        return new ReplicaPage(
             new KeyPage(entries.subList(0, i), entries.get(i).key()),
-            true,
-            needsAllReplicas);
+            /* omitsLastKey= */ true,
+            needsAllReplicas,
+            watermarkMs);
       }
     }
-    return new Response(watermarkMs, page, false, needsAllReplicas);
+    return new ReplicaPage(page, /* omitsLastKey= */ false, needsAllReplicas, watermarkMs);
   }
 }

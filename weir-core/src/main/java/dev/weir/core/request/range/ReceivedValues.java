@@ -15,7 +15,6 @@ final class ReceivedValues {
 
   private final Map<WriteId, Version> versions = new HashMap<>();
 
-  /** {@code page} has its values. */
   void addPage(KeyPage page) {
     for (KeyEntry entry : page.entries()) {
       for (Version version : entry.state().versions()) {
