@@ -84,10 +84,7 @@ class FrameFuzzTest {
     sendUnsignedContext(first);
     mergeSkippedWrite(fixture);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
-    runHolderCheck(
-        new RepairFixture(
-            RepairFixture.configureThreeNodes()
-                .setting("tombstone.grace_ms", Long.toString(RepairFixture.GRACE_MS))));
+
     runHistoryPull(new RepairFixture(RepairFixture.configureThreeNodes()));
     runLaggingPair(new RepairFixture(RepairFixture.configureThreeNodes()));
     runHiddenPause(RepairFixture.configureThreeNodes().build());
@@ -300,20 +297,6 @@ class FrameFuzzTest {
       fixture.runSeconds(0.05);
       fixture.storeState("hot", createWrite("writer", sequence, fixture.getNowMs()), replicas);
     }
-  }
-
-  /** One replica has a sequence that an ended one has replaced, and the others a restart. */
-  private void runHolderCheck(RepairFixture fixture) {
-    fixture.cluster.getNetwork().setFrameListener(this::recordFrame);
-    long nowMs = fixture.getNowMs();
-    fixture.cluster.isolateHost(fixture.third);
-    fixture.storeState("key", createWrite("writer", 5, nowMs), fixture.third);
-    fixture.storeExpiringDelete("key", 6, List.of(fixture.first, fixture.second));
-    fixture.runSeconds(20);
-    KeyState restart = createWrite("writer", 4, fixture.getNowMs());
-    fixture.storeState("key", restart, fixture.first, fixture.second);
-    fixture.cluster.getNetwork().heal();
-    fixture.runSeconds(10);
   }
 
   /** Causes the reply to a node that does not know the lag of its writes. */

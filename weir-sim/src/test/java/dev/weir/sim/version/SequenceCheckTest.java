@@ -27,6 +27,21 @@ class SequenceCheckTest extends SingleKeyScenario {
 
   /** Each node then drops the messages that could carry a version with a lagging stamp. */
   @Test
+  void contextIsAcceptedAfterAnotherContextRemovedOnlyTheFirstAttemptOfAWrite() {
+    fixture.runSeconds(5);
+    putSequence(first, 9, 11).getResult();
+    byte[] context = readContext(first);
+    fixture.runSeconds(1);
+    putSequence(first, 9, 11).getResult();
+    writeKey(first, null, 0, "merged", context, 0).getResult();
+    fixture.runSeconds(0.1);
+
+    assertThat(writeKey(first, "other", 1, "other:1", readContext(first), 0).getResult())
+        .isEqualTo(WriteOutcome.OK);
+    assertReplicasHold("other:1");
+  }
+
+  @Test
   void stepOfAllWallClocksDropsNoCheck() {
     rebootAllHostsExceptOneFallback();
     writeKey(first, "other", 1, "other:1", null, 600).getResult();

@@ -14,7 +14,7 @@ import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.ContextMarkers;
+import dev.weir.core.version.ContextEntries;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import java.util.HashSet;
@@ -70,7 +70,7 @@ final class SequenceCheck {
     dispatcher = operation.dispatcher;
     context = dispatcher.context;
     write = new KeyEntry(operation.key, operation.delta.getState());
-    isContextRound = ContextMarkers.addsMarker(KeyState.EMPTY, write.state(), /* horizonMs= */ 0);
+    isContextRound = ContextEntries.addsEntry(KeyState.EMPTY, write.state(), /* horizonMs= */ 0);
   }
 
   /**

@@ -11,7 +11,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.WriteRule;
-import dev.weir.core.version.ContextMarkers;
+import dev.weir.core.version.ContextEntries;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -92,7 +92,7 @@ public final class SequenceCheckService {
                 offerState(lookup.placement(), new KeyEntry(write.key(), lookup.state()));
               }
               if (lookup.reply().refusal() != null
-                  || ContextMarkers.addsMarker(lookup.state(), write.state(), lookup.horizonMs())) {
+                  || ContextEntries.addsEntry(lookup.state(), write.state(), lookup.horizonMs())) {
                 return CompletableFuture.completedFuture(new ContextReply(lookup.reply(), false));
               }
               return syncStore(new ContextReply(lookup.reply(), true));
