@@ -114,13 +114,7 @@ public final class Node {
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
 
-    hintReceiver =
-        new HintReceiver(
-            context,
-            topology,
-            repair.getPuller()::isRecoveringWithoutFailures,
-            () ->
-                !repair.getPuller().hasRecentInterruption() && repair.getCatchUp().isCatchingUp());
+    hintReceiver = new HintReceiver(context, repair.getDeliveries());
     replica =
         new Replica(
             context,
@@ -146,7 +140,7 @@ public final class Node {
             topology,
             repair,
             handoff,
-            new TargetDelivery(context, scheduler),
+            new TargetDelivery(context, repair.getDeliveries()),
             lastCopies::listLastCopyHolders,
             fanOut);
     activity = new ActivityMonitor(context, coordinator, scheduler, health);
@@ -181,7 +175,7 @@ public final class Node {
         context.loop(),
         clockSampler
             .awaitDirectoryCheck()
-            .thenRun(() -> handoff.start(repair.getPuller()::lookUpHints)));
+            .thenRun(() -> handoff.start(repair.getDeliveries(), repair.getPuller()::lookUpHints)));
     Futures.detachFuture(context.loop(), clockSampler.awaitDirectoryCheck().thenRun(resync::start));
     replica.start();
     new SequenceCheckService(context, createEligibilityCheck()).start();

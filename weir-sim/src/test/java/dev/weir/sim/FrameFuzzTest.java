@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Fuzzer;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.Messenger;
+import dev.weir.core.replication.hint.HintOffer;
 import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.request.backup.RestoreCheck;
 import dev.weir.core.request.backup.RestorePage;
@@ -82,6 +83,16 @@ class FrameFuzzTest {
     SimulatedHost first = cluster.getHost(0);
     runOutage(fixture);
     sendUnsignedContext(first);
+    cluster.callNode(
+        first,
+        node ->
+            node.getContext()
+                .rpc()
+                .call(
+                    cluster.getHost(1).getId(),
+                    HintOffer.METHOD,
+                    new HintOffer(0, List.of()),
+                    10_000));
     mergeSkippedWrite(fixture);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
 

@@ -197,7 +197,8 @@ public final class LogStore implements Store, AutoCloseable {
             resources,
             runner,
             reader,
-            new RunImporter(resources, index, log, diskSpace, writer, checkpointer, runner));
+            new RunImporter(resources, index, log, diskSpace, writer, checkpointer, runner),
+            index);
     ticker =
         new StoreTicker(
             resources,

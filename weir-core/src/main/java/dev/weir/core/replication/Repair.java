@@ -8,6 +8,7 @@ import dev.weir.core.replication.catchup.InSyncReporter;
 import dev.weir.core.replication.catchup.LossDetection;
 import dev.weir.core.replication.exchange.Exchange;
 import dev.weir.core.replication.hint.Handoff;
+import dev.weir.core.replication.pull.Deliveries;
 import dev.weir.core.replication.pull.OldWritePush;
 import dev.weir.core.replication.pull.PartitionPuller;
 import dev.weir.core.replication.pull.PartitionStates;
@@ -46,6 +47,7 @@ public final class Repair {
   private final RepairContext context;
   private final PartitionPuller sync;
   private final LossDetection lossDetection;
+  private final Deliveries deliveries;
   private final CatchUp catchUp;
   private final InSyncReporter inSyncReporter;
   private final Watermarks watermarks;
@@ -72,6 +74,8 @@ public final class Repair {
     sync = new PartitionPuller(context);
     lossDetection = new LossDetection(context);
     catchUp = new CatchUp(context, sync, lossDetection);
+    deliveries = new Deliveries(context, sync);
+
     inSyncReporter = new InSyncReporter(context, sync, catchUp);
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
@@ -86,13 +90,14 @@ public final class Repair {
     new PullSource(context, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced).start();
     sync.start();
     lossDetection.start();
+    deliveries.start();
     catchUp.start();
     context.store().setCatchUpCheck(this::needsMissingWrites);
 
     watermarks.start();
     exchange.start();
     catchUpMeter.start();
-    new OldWritePush(context, sync).start();
+    new OldWritePush(context, deliveries).start();
     new SkippedWriteMerger(context, sync, catchUp::isCaughtUp).start();
   }
 
@@ -115,6 +120,10 @@ public final class Repair {
   /** See {@link Watermarks#setUnconfirmedPartnerCheck}. */
   public void setUnconfirmedPartnerCheck(BooleanSupplier check) {
     watermarks.setUnconfirmedPartnerCheck(check);
+  }
+
+  public Deliveries getDeliveries() {
+    return deliveries;
   }
 
   public PartitionPuller getPuller() {

@@ -3,6 +3,7 @@ package dev.weir.core.store;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,4 +34,12 @@ public interface RunStore {
    * @return the indexes of the stored entries, once they are durable
    */
   CompletableFuture<BitSet> importPage(int partitionIndex, RunPage page, BitSet selectedIndexes);
+
+  /**
+   * Forgets the keys of a run's live entries, or none of them. A crash may undo this.
+   *
+   * @param mayRemove evaluated in the task that removes them
+   * @return the number of keys removed
+   */
+  CompletableFuture<Integer> removeRun(int partitionIndex, long runId, BooleanSupplier mayRemove);
 }

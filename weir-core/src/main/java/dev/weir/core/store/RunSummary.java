@@ -7,7 +7,8 @@ import dev.weir.core.codec.Codec;
  *
  * @param costBytes a {@code maxBytes} with which one page probably holds the whole run
  */
-public record RunSummary(long id, long minStampMs, long maxStampMs, long costBytes) {
+public record RunSummary(
+    long id, long minStampMs, long maxStampMs, int entryCount, long costBytes) {
   public static final Codec<RunSummary> CODEC =
       Codec.of(
           (run, output) ->
@@ -15,8 +16,13 @@ public record RunSummary(long id, long minStampMs, long maxStampMs, long costByt
                   .writeLong(run.id)
                   .writeLong(run.minStampMs)
                   .writeLong(run.maxStampMs)
+                  .writeInt(run.entryCount)
                   .writeLong(run.costBytes),
           input ->
               new RunSummary(
-                  input.readLong(), input.readLong(), input.readLong(), input.readLong()));
+                  input.readLong(),
+                  input.readLong(),
+                  input.readLong(),
+                  input.readInt(),
+                  input.readLong()));
 }

@@ -22,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,7 @@ final class MemoryRuns implements RunStore {
                     id,
                     stamps.getMin(),
                     stamps.getMax(),
+                    run.states().size(),
                     run.states().values().stream().mapToLong(KeyState::getCostBytes).sum()));
           }
         });
@@ -152,5 +154,25 @@ final class MemoryRuns implements RunStore {
         Origin.REPAIR,
         result -> imported.complete(result.equals(ApplyResult.DURABLE) ? indexes : new BitSet()));
     return imported;
+  }
+
+  @Override
+  public CompletableFuture<Integer> removeRun(
+      int partitionIndex, long runId, BooleanSupplier mayRemove) {
+    return store.readKeys(
+        () -> {
+          MemoryRun run = runsById.get(runId);
+          if (run == null || !mayRemove.getAsBoolean()) {
+            return 0;
+          }
+          List<Key> keys =
+              run.states().keySet().stream()
+                  .filter(
+                      key -> hasLiveEntry(Set.of(runId), key, store.getState(partitionIndex, key)))
+                  .toList();
+          keys.forEach(key -> store.removeKey(partitionIndex, key));
+          runsById.remove(runId);
+          return keys.size();
+        });
   }
 }

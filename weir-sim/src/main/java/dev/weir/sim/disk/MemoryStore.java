@@ -424,12 +424,17 @@ public final class MemoryStore implements Store {
           int previousCount = partition.states.size();
           for (KeyEntry entry : entries) {
             if (partition.getState(entry.key()).equals(entry.state())) {
-              partition.setState(entry.key(), KeyState.EMPTY);
-              partition.needsCheckpoint = true;
+              removeKey(partitionIndex, entry.key());
             }
           }
           return previousCount - partition.states.size();
         });
+  }
+
+  /** A crash before the next checkpoint undoes this. */
+  void removeKey(int partitionIndex, Key key) {
+    getPartition(partitionIndex).setState(key, KeyState.EMPTY);
+    getPartition(partitionIndex).needsCheckpoint = true;
   }
 
   private void pruneKey(int partitionIndex, Key key, UnaryOperator<KeyState> pruning) {

@@ -5,9 +5,6 @@ import static dev.weir.sim.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.hint.Handoff;
-import dev.weir.core.replication.hint.HandoffStatus;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.request.backup.Export;
@@ -34,7 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -332,7 +329,7 @@ class BackupFaultTest {
   }
 
   @Test
-  void checkBesideStoppedReplicaOffersNoSpareCopies() {
+  void checksBesideStoppedReplicaListEachSpareCopyAtMostOnce() {
     RepairFixture source = createFiveNodes();
     SimulatedCluster cluster = source.cluster;
     List<SimulatedHost> replicas = cluster.getReplicas(KEY);
@@ -342,13 +339,23 @@ class BackupFaultTest {
       cluster.writeValue(replicas.get(1), "{" + KEY + "}" + index, "value");
     }
     source.runSeconds(3);
-    Handoff handoff = cluster.getFallbacks(KEY).get(0).getNode().getHandoff();
-    HandoffStatus before = handoff.getStatus();
-    assertThat(before.hintCount()).isGreaterThan(900);
-
+    assertThat(cluster.getFallbacks(KEY).get(0).getNode().getHandoff().getStatus().hintCount())
+        .isGreaterThan(900);
     source.waitUntil(() -> !hasGap(source, replicas.get(1)), Duration.ofSeconds(15));
+    long listedCount = RepairFixture.getStatus(replicas.get(1)).keysScanned();
+    assertThat(listedCount).isLessThanOrEqualTo(1_000);
 
-    assertThat(handoff.getStatus().confirmedCount()).isEqualTo(before.confirmedCount());
+    source.runSeconds(2);
+    assertThat(cluster.getFallbacks(KEY).get(0).getNode().getHandoff().getStatus().hintCount())
+        .isGreaterThan(900);
+    Placement placement = cluster.getView().getPlacement(source.getPartitionIndex(KEY));
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    long startNanos = fallback.getLoop().getNanos();
+    source.waitUntil(
+        () -> fallback.getNode().getHandoff().requestDeliveryToQuorum(placement, startNanos),
+        Duration.ofSeconds(2));
+
+    assertThat(RepairFixture.getStatus(replicas.get(1)).keysScanned()).isEqualTo(listedCount);
   }
 
   @Test
@@ -369,13 +376,13 @@ class BackupFaultTest {
     SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
     Placement placement = cluster.getView().getPlacement(source.getPartitionIndex(KEY));
     long startNanos = fallback.getLoop().getNanos();
-    Supplier<List<NodeId>> check =
-        () -> fallback.getNode().getHandoff().requestDeliveryToQuorum(placement, startNanos, false);
-    assertThat(check.get()).isNull();
+    BooleanSupplier check =
+        () -> fallback.getNode().getHandoff().requestDeliveryToQuorum(placement, startNanos);
+    assertThat(check.getAsBoolean()).isFalse();
 
     replicas.get(1).start();
 
-    source.waitUntil(() -> check.get() != null, Duration.ofSeconds(30));
+    source.waitUntil(check, Duration.ofSeconds(30));
     assertThat(cluster.getDurableValues(replicas.get(1), KEY)).containsExactly("value");
   }
 

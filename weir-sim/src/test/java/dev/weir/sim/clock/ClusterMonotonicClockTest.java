@@ -191,10 +191,7 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
     } else {
       fixture.storeExpiringDelete(KEY, 9, fallbacks);
       fallbacks.forEach(
-          host ->
-              host.getNode()
-                  .getHandoff()
-                  .recordHint(fixture.getPartitionIndex(KEY), Key.of(KEY), false));
+          host -> host.getNode().getHandoff().recordHint(fixture.getPartitionIndex(KEY), false));
     }
   }
 

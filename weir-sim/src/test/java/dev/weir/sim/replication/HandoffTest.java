@@ -10,6 +10,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.RepairFixture;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -26,8 +27,8 @@ class HandoffTest {
   private static final String KEY = "{vehicle}";
   private static final int DESCRIBE_ID = 50;
   private static final int DESCRIBE_RESPONSE_ID = DESCRIBE_ID + 128;
-  private static final int OFFER_ID = 80;
-  private static final int OFFER_RESPONSE_ID = OFFER_ID + 128;
+  private static final int DELIVER_ID = 80;
+  private static final int DELIVER_RESPONSE_ID = DELIVER_ID + 128;
   private static final Duration ONE_SECOND = Duration.ofSeconds(1);
 
   private final SimulatedCluster cluster =
@@ -78,14 +79,14 @@ class HandoffTest {
     crashReplicas(0, 1, 2);
     cluster.writeValue(fallback, KEY, "old");
     // The confirmations reach a paused fallback, which then also has a newer write to process.
-    cluster.getNetwork().setFrameFilter((from, to, id) -> id != OFFER_ID);
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DELIVER_ID);
     replicas.forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(3));
     replicas.get(0).getDisk().setSyncLatency(Duration.ofMillis(400));
     cluster.getNetwork().heal();
-    long responseCount = cluster.getNetwork().getFrameCount(OFFER_RESPONSE_ID);
+    long responseCount = cluster.getNetwork().getFrameCount(DELIVER_RESPONSE_ID);
     cluster.runUntil(
-        () -> cluster.getNetwork().getFrameCount(OFFER_RESPONSE_ID) > responseCount,
+        () -> cluster.getNetwork().getFrameCount(DELIVER_RESPONSE_ID) > responseCount,
         Duration.ofSeconds(20));
     cluster.getNetwork().setFrameFilter((from, to, id) -> id >= 20 || !isReplica(to));
     assertThat(cluster.writeValue(fallback, KEY, "new")).isEqualTo(WriteOutcome.HINTED);
@@ -98,7 +99,8 @@ class HandoffTest {
   void offersEachHintOnceToLiveReplicasDuringOutage() {
     crashReplicas(1, 2);
     writeKeys(0, 1_000);
-    assertThat(countConfirmationsOfNewHints()).isEqualTo(100);
+    assertThat(countListingsOfNewHints()).isLessThanOrEqualTo(100);
+    assertThat(replicas.get(0).getStore().getStatus().keyCount()).isEqualTo(1_100);
   }
 
   @Test
@@ -108,7 +110,7 @@ class HandoffTest {
     writeKeys(0, 1_000);
     cluster.runFor(ONE_SECOND);
     assertThat(cluster.getView().getPlacements()).isEqualTo(initialPlacements);
-    long countBeforeExclusion = getStatus().confirmedCount();
+    long countBeforeExclusion = countListedKeys();
 
     cluster.runUntil(
         () ->
@@ -116,10 +118,10 @@ class HandoffTest {
                 .anyMatch(it -> it.inSync().isExclusionComplete()),
         Duration.ofSeconds(30));
     cluster.runFor(Duration.ofSeconds(30));
-    assertThat(getStatus().confirmedCount() - countBeforeExclusion)
+    assertThat(countListedKeys() - countBeforeExclusion)
         .as("the exclusion costs at most one scan: 1,000 hints for each of 2 live replicas")
         .isLessThanOrEqualTo(2 * 1_000);
-    assertThat(countConfirmationsOfNewHints()).isZero();
+    assertThat(countListingsOfNewHints()).isZero();
 
     replicas.get(2).start();
     assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(5));
@@ -127,13 +129,13 @@ class HandoffTest {
   }
 
   /** Adds 100 hints to 1,000 older ones. */
-  private long countConfirmationsOfNewHints() {
+  private long countListingsOfNewHints() {
     cluster.runFor(ONE_SECOND);
-    long confirmedCount = getStatus().confirmedCount();
+    long listedCount = countListedKeys();
     writeKeys(1_000, 1_100);
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(getStatus().hintCount()).isEqualTo(1_100);
-    return getStatus().confirmedCount() - confirmedCount;
+    return countListedKeys() - listedCount;
   }
 
   @Test
@@ -150,18 +152,56 @@ class HandoffTest {
   }
 
   @Test
-  void defersRedundantHintsUntilTheOwnerHasPulledAllPartitions() {
+  void deletesHintsWhoseBucketsEqualTheOwnersWithoutListingThem() {
     crashReplicas(2);
-    writeKeys(0, 10);
-    cluster.runFor(Duration.ofSeconds(10));
-    cluster.getNetwork().delayFrames(fallback.getId(), DESCRIBE_RESPONSE_ID, 9_000);
-
+    writeKeys(0, 1_000);
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DELIVER_ID);
     replicas.get(2).start();
-    cluster.runFor(Duration.ofSeconds(7));
+    cluster.runFor(Duration.ofSeconds(20));
+    long listedCount = countListedKeys();
+    assertThat(getStatus().hintCount()).isEqualTo(1_000);
 
-    assertThat(replicas.get(2).getStore().getStatus().keyCount()).isEqualTo(10);
-    assertThat(getStatus().removedCount()).isZero();
-    cluster.runUntil(() -> getStatus().removedCount() == 10, Duration.ofSeconds(60));
+    cluster.getNetwork().heal();
+    cluster.runUntil(() -> getStatus().removedCount() == 1_000, Duration.ofSeconds(5));
+
+    assertThat(countListedKeys()).isEqualTo(listedCount);
+  }
+
+  @Test
+  void deletesDeliveredHintsWhileNewOnesArrive() {
+    crashReplicas(2);
+    writeKeys(0, 1_000);
+    cluster.runFor(Duration.ofSeconds(2));
+    replicas.get(2).start();
+    replicas.get(2).getDisk().setSyncLatency(Duration.ofMillis(700));
+
+    for (int i = 1_000; i < 1_300; i++) {
+      writeKeys(i, i + 1);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    assertThat(getStatus().hintCount()).isBetween(1L, 150L);
+    cluster.waitUntilConverged();
+    assertThat(replicas.get(2).getStore().getStatus().keyCount()).isEqualTo(1_300);
+  }
+
+  @Test
+  void keepsHintsThatAnOwnerLostAfterItsConfirmation() {
+    crashReplicas(0, 1, 2);
+    writeKeys(0, 10);
+    replicas.get(0).start();
+    cluster.runUntil(
+        () -> replicas.get(0).getStore().getStatus().keyCount() == 10, Duration.ofSeconds(30));
+    cluster.runFor(ONE_SECOND);
+    replicas.get(0).replaceDisk(new DiskImage());
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) -> id != DESCRIBE_ID || !from.equals(replicas.get(0).getId()));
+
+    replicas.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(getStatus().hintCount()).isEqualTo(10);
   }
 
   @Test
@@ -170,13 +210,13 @@ class HandoffTest {
     cluster.runFor(ONE_SECOND);
     writeKeys(0, 2_000);
     cluster.runFor(Duration.ofSeconds(15));
-    long earlierCount = getStatus().confirmedCount();
+    long earlierCount = countListedKeys();
     cluster.getNetwork().delayFrames(replicas.get(2).getId(), DESCRIBE_ID, 2_000);
 
     replicas.get(2).start();
     cluster.runUntil(() -> getStatus().removedCount() == 2_000, Duration.ofSeconds(60));
 
-    assertThat(getStatus().confirmedCount() - earlierCount).isLessThan(4 * 2_000);
+    assertThat(countListedKeys() - earlierCount).isLessThan(4 * 2_000);
   }
 
   @Test
@@ -184,12 +224,13 @@ class HandoffTest {
     crashReplicas(0, 1, 2);
     writeKeys(0, 10);
     cluster.runFor(Duration.ofSeconds(10));
-    cluster.getNetwork().delayFrames(fallback.getId(), DESCRIBE_RESPONSE_ID, 9_000);
+    SimulatedHost otherSource = cluster.getFallbacks(KEY).get(1);
+    cluster.getNetwork().delayFrames(otherSource.getId(), DESCRIBE_RESPONSE_ID, 9_000);
 
     replicas.forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(7));
 
-    assertThat(replicas).allMatch(host -> host.getNode().getRepair().getCatchUp().isCatchingUp());
+    assertThat(replicas).anyMatch(host -> host.getNode().getRepair().getCatchUp().isCatchingUp());
     assertThat(getStatus().removedCount()).isEqualTo(10);
   }
 
@@ -198,7 +239,7 @@ class HandoffTest {
     crashReplicas(2);
     writeKeys(0, 10);
     cluster.runFor(Duration.ofSeconds(10));
-    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DESCRIBE_ID);
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DESCRIBE_ID || !isReplica(to));
 
     replicas.get(2).start();
     cluster.runFor(Duration.ofSeconds(130));
@@ -212,7 +253,7 @@ class HandoffTest {
     crashReplicas(2);
     writeKeys(0, 1_000);
     cluster.runFor(Duration.ofSeconds(10));
-    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DESCRIBE_ID);
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DESCRIBE_ID || !isReplica(to));
 
     replicas.get(2).start();
     cluster.runFor(Duration.ofSeconds(45));
@@ -290,6 +331,14 @@ class HandoffTest {
     IntStream.range(firstIndex, endIndex).forEach(i -> cluster.writeValue(fallback, KEY + i, "v"));
   }
 
+  /** Counts the keys that the running replicas have compared with a source. */
+  private long countListedKeys() {
+    return replicas.stream()
+        .filter(SimulatedHost::isRunning)
+        .mapToLong(host -> RepairFixture.getStatus(host).keysScanned())
+        .sum();
+  }
+
   private HandoffStatus getStatus() {
     return fallback.getNode().getHandoff().getStatus();
   }
@@ -300,7 +349,7 @@ class HandoffTest {
     for (int i = 0; i < 600; i++) {
       cluster.writeValue(fallback, KEY + i, "held");
     }
-    cluster.getNetwork().setFrameFilter((from, to, id) -> id != OFFER_ID);
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DELIVER_ID);
     replicas.forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(30));
     replicas
@@ -328,8 +377,7 @@ class HandoffTest {
     cluster.runFor(ONE_SECOND);
     int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
     var entry = new KeyEntry(Key.of(KEY), owner.getStore().getState(partitionIndex, Key.of(KEY)));
-    var offer =
-        new HintOffer(partitionIndex, Collections.nCopies(256, entry), HintOffer.Deferral.NEVER);
+    var offer = new HintOffer(partitionIndex, Collections.nCopies(256, entry));
     Function<Node, CompletableFuture<Long>> sendOffer =
         node -> node.getContext().rpc().call(owner.getId(), HintOffer.METHOD, offer, 10_000);
     owner.getDisk().setCondition(SimulatedDisk.Condition.STALLED);

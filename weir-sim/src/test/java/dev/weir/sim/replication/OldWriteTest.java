@@ -384,6 +384,12 @@ class OldWriteTest extends SingleKeyScenario {
   /** Hands the replicas sequence 1 before their watermarks have passed sequence 100. */
   private void restartSequenceOnFallbacks() {
     waitUntilHorizonPassesHighSequence(RepairFixture.DESCRIBE_MESSAGE_ID);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != RepairFixture.DESCRIBE_MESSAGE_ID
+                    || !cluster.getPlacement(KEY).isReplica(to));
     replicas.forEach(host -> host.getDisk().setCondition(Condition.FULL));
     assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
     replicas.forEach(host -> host.getDisk().setCondition(Condition.HEALTHY));

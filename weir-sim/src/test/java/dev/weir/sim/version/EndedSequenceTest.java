@@ -55,11 +55,16 @@ class EndedSequenceTest extends SingleKeyScenario {
     assertThat(writeKey(second, "writer", 5, null, null, 0).getResult()).isEqualTo(WriteOutcome.OK);
     Dot deleteDot = getState(second).versions().get(0).dot();
     fixture.storeState(KEY, getState(second), fallback);
-    fallback.getNode().getHandoff().recordHint(fixture.getPartitionIndex(KEY), Key.of(KEY), false);
+    fallback.getNode().getHandoff().recordHint(fixture.getPartitionIndex(KEY), false);
     storeAfterEndedSequence(first);
 
     cluster.getNetwork().heal();
-    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != RepairFixture.SUMMARIZE_MESSAGE_ID
+                    && (id != RepairFixture.DESCRIBE_MESSAGE_ID || to.equals(fallback.getId())));
     fixture.waitUntil(() -> getState(first).vector().findEntry(deleteDot) != null, TIMEOUT);
     cluster.getNetwork().heal();
 

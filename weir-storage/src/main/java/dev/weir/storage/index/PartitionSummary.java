@@ -273,7 +273,8 @@ public final class PartitionSummary {
     var rewritten = new LongArrayList();
     for (long number : buckets.keySet().toLongArray()) {
       Bucket bucket = buckets.get(number);
-      if (bucket.liveCount == 0 || number < firstListedBucket) {
+      // The removal of a run does not lower liveCount.
+      if (bucket.liveCount == 0 || keyCount == 0 || number < firstListedBucket) {
         buckets.remove(number);
         deleted.add(number);
         continue;

@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
- * Waits for the delivery of the hints that a node held at one moment. It goes by scans and not by
+ * Waits for the delivery of the hints that a node held at one moment. It goes by cursors and not by
  * timestamps, because a later write can leave only a marker of an undelivered delete.
  */
 final class DeliveryWaiters {
@@ -23,10 +24,12 @@ final class DeliveryWaiters {
     return waiter.delivered();
   }
 
-  /** Records a scan of the whole partition that every owner has confirmed. */
-  void recordScan(int partitionIndex, long scanStartNanos) {
+  /**
+   * {@code isDelivered} tells whether every owner has the hints that the partition had at a time.
+   */
+  void recordDelivery(int partitionIndex, LongPredicate isDelivered) {
     for (Waiter waiter : waiters) {
-      if (scanStartNanos - waiter.startNanos() > 0) {
+      if (isDelivered.test(waiter.startNanos())) {
         waiter.partitionIndexes().remove(partitionIndex);
       }
     }

@@ -2,6 +2,7 @@ package dev.weir.core.replication.hint;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.pull.Deliveries;
 import dev.weir.core.replication.scheduler.Scheduler;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.ring.ClusterView;
@@ -122,7 +123,7 @@ public final class DisplacedHandoff {
                     scheduler
                         .submit(
                             WorkClass.HANDOFF,
-                            Handoff.BATCH_KEY_COUNT * Handoff.KEY_COST_BYTES,
+                            HintRemover.PAGE_KEY_COUNT * HintRemover.KEY_COST_BYTES,
                             () ->
                                 context
                                     .store()
@@ -131,21 +132,20 @@ public final class DisplacedHandoff {
                                         0,
                                         -1,
                                         scan.cursor,
-                                        Handoff.BATCH_KEY_COUNT))
+                                        HintRemover.PAGE_KEY_COUNT))
                         .thenCompose(page -> offerPage(destination, scan, page)))
             .thenApply(unused -> true));
   }
 
   /** Returns whether {@code scan} is complete. */
   private CompletableFuture<Boolean> offerPage(Destination destination, Scan scan, ScanPage page) {
-    var offer =
-        new HintOffer(destination.partitionIndex(), page.entries(), HintOffer.Deferral.NEVER);
+    var offer = new HintOffer(destination.partitionIndex(), page.entries());
     return context
         .rpc()
-        .call(destination.owner(), HintOffer.DISPLACED_METHOD, offer, Handoff.OFFER_TIMEOUT_MS)
+        .call(destination.owner(), HintOffer.DISPLACED_METHOD, offer, HintOffer.TIMEOUT_MS)
         .thenApply(
             epoch -> {
-              if (epoch == HintOffer.NOT_AN_OWNER) {
+              if (epoch == Deliveries.NOT_AN_OWNER) {
                 topology.onEpochMismatch(destination.owner());
                 throw new OperationException("no longer an owner: " + destination);
               }

@@ -2,6 +2,8 @@ package dev.weir.core.replication.hint;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.pull.Deliveries;
+import dev.weir.core.replication.pull.PullCursor;
 import dev.weir.core.replication.scheduler.Scheduler;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.ring.ClusterView;
@@ -10,20 +12,19 @@ import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
-import dev.weir.core.version.Key;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,34 +33,29 @@ import org.jspecify.annotations.Nullable;
  * Delivers hints to their owners and then deletes them. A hint is any data in a partition of which
  * this node is neither a replica nor the transfer target.
  *
- * <p>Invariant: a hint is deleted only if every owner, or all but an overdue one, has confirmed
- * that very state as durable at the current placement epoch, and this node's durable view no longer
- * lets it answer as an owner.
+ * <p>In a <em>round</em>, the owners pull the partition from this node, and answer with their
+ * cursors. model/handoff.pml is the model.
  *
- * <p>Each partition has two independent streams of offers. New keys go to the responsive owners at
- * once. A scan serves owners that missed some, so an outage costs one scan when it ends, however
- * long it lasts. An owner defers the scan until it has pulled from the replicas, so it fetches no
- * key twice and confirms most hints by their metadata alone.
+ * <p>Invariant: a hint is deleted only if the cursors of every owner, or of all but an overdue one,
+ * have passed its last change in one round and at the current placement epoch, and this node's
+ * durable view no longer lets it answer as an owner.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class Handoff {
   private static final long TIMER_INTERVAL_MS = 100;
-  static final int BATCH_KEY_COUNT = 256;
 
-  /** One index entry: its bytes, and the CPU time to look it up and to encode it. */
-  static final long KEY_COST_BYTES = 128;
+  /** Each round lists the newest time bucket again. */
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Lets a recipient that is throttled to its floor fetch the batches of several senders. */
-  static final long OFFER_TIMEOUT_MS = 10_000;
+  /** Bounds the steps that deletions have in the scheduler's queue. */
+  private static final int MAX_REMOVAL_COUNT = 8;
 
-  private static final long PROBE_TIMEOUT_MS = 2_000;
-  private static final long PULL_POLL_MS = 2_000;
   private static final long HELD_SCAN_POLL_MS = 1_000;
   private static final long HELD_SCAN_INTERVAL_MS = 30_000;
   private static final int MAX_HELD_SCAN_COUNT = 4;
 
-  /** A shorter series of failed offers is left to the next ordinary scan. */
+  /** A shorter series of failed deliveries is left to the next round. */
   private static final long MIN_REFUSAL_AGE_MS = 5_000;
 
   private final NodeContext context;
@@ -69,13 +65,12 @@ public final class Handoff {
   private final Scheduler scheduler;
   private final Predicate<NodeId> isUsable;
 
-  /** In the order of service: a partition moves to the end when it sends a scan page. */
   private final Map<Integer, HintedPartition> partitions = new LinkedHashMap<>();
 
   private final Map<NodeId, Recipient> recipients = new HashMap<>();
   private final DeliveryWaiters waiters = new DeliveryWaiters();
-  private final QuorumProgress progress = new QuorumProgress();
-  private long confirmedCount;
+  private final Queue<Runnable> queuedRemovals = new ArrayDeque<>();
+  private int removalCount;
   private long removedCount;
   private long failedOfferCount;
   private int heldScanCount;
@@ -91,9 +86,9 @@ public final class Handoff {
     this.isUsable = isUsable;
   }
 
-  public void start(HeldHintScan.Lookup lookup) {
+  public void start(Deliveries deliveries, HeldHintScan.Lookup lookup) {
     loop.scheduleRepeating(HELD_SCAN_POLL_MS, () -> startHeldScans(lookup));
-    loop.scheduleRepeating(TIMER_INTERVAL_MS, this::refreshPartitions);
+    loop.scheduleRepeating(TIMER_INTERVAL_MS, () -> refreshPartitions(deliveries));
   }
 
   /**
@@ -101,22 +96,12 @@ public final class Handoff {
    *
    * @param isSpare whether two replicas were sent the write too
    */
-  public void recordHint(int partitionIndex, Key key, boolean isSpare) {
-    progress.recordWrite(partitionIndex, key, isSpare, loop.getNanos());
+  public void recordHint(int partitionIndex, boolean isSpare) {
     HintedPartition partition = partitions.get(partitionIndex);
-    // The first scan covers a partition that is not listed yet.
-    if (partition != null && !(isSpare && partition.tryLeaveSpareToScan())) {
-      partition.addNewKey(key);
+    // The first round covers a partition that is not listed yet.
+    if (partition != null) {
+      partition.recordHint(isSpare, loop.getNanos());
     }
-  }
-
-  /**
-   * Reports a spare copy that may count towards {@code HINTED}, before it is acknowledged.
-   *
-   * @param holders one of these has stored the write
-   */
-  public void recordSpareHolders(int partitionIndex, List<NodeId> holders) {
-    holders.forEach(holder -> progress.recordSpareHolder(partitionIndex, holder, loop.getNanos()));
   }
 
   /**
@@ -135,56 +120,36 @@ public final class Handoff {
   public boolean hasDeliveredSince(int partitionIndex, long nanos) {
     HintedPartition partition = partitions.get(partitionIndex);
     return !holdsHints(partitionIndex)
-        || (partition != null
-            && partition.listUnconfirmedOwners(partition.owners, nanos).isEmpty());
+        || (partition != null && partition.hasDeliveredSince(partition.owners, nanos));
   }
 
-  /**
-   * As {@link #hasDeliveredSince}, without a withdrawn replica. It starts the scans that are
-   * missing.
-   */
+  /** As {@link #hasDeliveredSince}, without a withdrawn replica. It requests the missing rounds. */
   public boolean requestDeliveryToHolders(Placement placement, long nanos) {
+    Holders holders = Objects.requireNonNull(topology.getView()).getHolders();
+    return requestDelivery(
+        placement,
+        nanos,
+        partition ->
+            partition.hasDeliveredSince(
+                partition.owners.stream()
+                    .filter(owner -> !holders.isWithdrawn(placement, owner))
+                    .toList(),
+                nanos));
+  }
+
+  /** As {@link #requestDeliveryToHolders}, for any quorum of the owners. */
+  public boolean requestDeliveryToQuorum(Placement placement, long nanos) {
+    return requestDelivery(placement, nanos, partition -> partition.hasQuorumSince(nanos));
+  }
+
+  private boolean requestDelivery(
+      Placement placement, long nanos, Predicate<HintedPartition> isDelivered) {
     HintedPartition partition = partitions.get(placement.partitionIndex());
     if (partition == null || !holdsHints(partition.index) || !isCurrent(partition)) {
       return !holdsHints(placement.partitionIndex());
     }
-    Holders holders = Objects.requireNonNull(topology.getView()).getHolders();
-    List<NodeId> unconfirmedOwners =
-        partition.listUnconfirmedOwners(
-            partition.owners.stream()
-                .filter(owner -> !holders.isWithdrawn(placement, owner))
-                .toList(),
-            nanos);
-    // The scan for an owner that lacks hints serves the others too.
-    if (unconfirmedOwners.stream().allMatch(partition::hasConfirmedHints)) {
-      unconfirmedOwners.forEach(owner -> partition.requestScan(owner, nanos));
-    }
-    return unconfirmedOwners.isEmpty();
-  }
-
-  /**
-   * Checks that a quorum of the owners has every hint that the partition had here at {@code nanos},
-   * apart from spare copies. It starts the scans that are missing.
-   *
-   * @param mayScan whether to scan also for hints that need none, as long as any remain
-   * @return the replicas that had stored the remaining spare copies, or null if the check fails
-   */
-  public @Nullable List<NodeId> requestDeliveryToQuorum(
-      Placement placement, long nanos, boolean mayScan) {
-    HintedPartition partition = partitions.get(placement.partitionIndex());
-    if (partition == null || !holdsHints(partition.index) || !isCurrent(partition)) {
-      return holdsHints(placement.partitionIndex()) ? null : List.of();
-    }
-    if (partition.hasQuorumSince(nanos)) {
-      return List.of();
-    }
-    List<NodeId> spareHolders = progress.listSpareHolders(partition.index, nanos);
-    if (!progress.isTracked(partition.index) || (mayScan && !List.of().equals(spareHolders))) {
-      partition
-          .listUnconfirmedOwners(partition.owners, nanos)
-          .forEach(owner -> partition.requestScan(owner, nanos));
-    }
-    return spareHolders;
+    partition.requestDelivery(nanos);
+    return isDelivered.test(partition);
   }
 
   private boolean holdsHints(int partitionIndex) {
@@ -198,7 +163,6 @@ public final class Handoff {
     return new HandoffStatus(
         partitions.keySet().stream().mapToLong(store::getKeyCount).sum(),
         partitions.size(),
-        confirmedCount,
         removedCount,
         failedOfferCount,
         partitions.values().stream()
@@ -209,10 +173,8 @@ public final class Handoff {
             .toList());
   }
 
-  private void refreshPartitions() {
+  private void refreshPartitions(Deliveries deliveries) {
     waiters.retainPartitions(this::holdsHints);
-    progress.updatePartitions(store.getPartitionsWithData(), this::holdsHints, loop.getNanos());
-    partitions.replaceAll((index, partition) -> followEpoch(partition));
     partitions
         .values()
         .removeIf(partition -> !isCurrent(partition) || store.getKeyCount(partition.index) == 0);
@@ -220,62 +182,25 @@ public final class Handoff {
       Placement placement = findForeignPlacement(partitionIndex);
       if (placement != null) {
         partitions.computeIfAbsent(
-            partitionIndex, index -> new HintedPartition(placement, topology));
+            partitionIndex, index -> new HintedPartition(placement, topology, loop.getNanos()));
       }
     }
     for (HintedPartition partition : partitions.values()) {
-      partition.isScanDeferred = false;
-      partition.updateUnresponsiveOwners(this::isResponsive);
-      offerNewKeys(partition);
-      partition.owners.forEach(owner -> probeIfDue(partition, owner));
+      partition.updateUnresponsiveOwners(this::isResponsive, loop.getNanos());
+      partition.owners.forEach(owner -> probeIfDue(deliveries, partition, owner));
+      if (!partition.isRoundRunning && loop.getNanos() - partition.nextRoundNanos >= 0) {
+        startRound(deliveries, partition);
+      }
     }
-    advanceScans();
   }
 
-  /** An exclusion or a withdrawal changes no owner, so it costs no scan. */
-  private HintedPartition followEpoch(HintedPartition partition) {
-    Placement placement = findForeignPlacement(partition.index);
-    if (placement == null || placement.epoch() != partition.epoch + 1) {
-      return partition;
-    }
-    var successor = new HintedPartition(placement, topology);
-    successor.inheritProgress(partition);
-    return successor;
-  }
-
-  private void probeIfDue(HintedPartition partition, NodeId owner) {
+  private void probeIfDue(Deliveries deliveries, HintedPartition partition, NodeId owner) {
     Recipient recipient = getRecipient(owner);
     if (recipient.tryStartProbe(loop.getNanos())) {
-      context
-          .rpc()
-          .call(
-              owner,
-              HintOffer.METHOD,
-              new HintOffer(partition.index, List.of(), HintOffer.Deferral.NEVER),
-              PROBE_TIMEOUT_MS)
-          .whenComplete((epoch, failure) -> recipient.finishProbe(failure, loop.getNanos()));
+      deliveries
+          .requestPull(owner, partition.index, WorkClass.HANDOFF, PullCursor.START)
+          .whenComplete((reply, failure) -> recipient.finishProbe(failure, loop.getNanos()));
     }
-  }
-
-  private void awaitPull(HintedPartition partition, NodeId owner) {
-    Futures.detachFuture(
-        loop,
-        Futures.repeatUntilDone(
-                loop,
-                () ->
-                    loop.delayMillis(PULL_POLL_MS)
-                        .thenCompose(
-                            elapsed ->
-                                context
-                                    .rpc()
-                                    .call(
-                                        owner,
-                                        HintOffer.METHOD,
-                                        partition.createScanOffer(
-                                            List.of(), loop.getNanos(), this::isResponsive),
-                                        PROBE_TIMEOUT_MS))
-                        .thenApply(epoch -> epoch != HintOffer.DEFERRED))
-            .whenComplete((result, failure) -> partition.pullingOwners.remove(owner)));
   }
 
   /** Returns the placement, if this node owns the partition in neither of its views. */
@@ -295,111 +220,109 @@ public final class Handoff {
   private boolean isCurrent(HintedPartition partition) {
     Placement placement = findForeignPlacement(partition.index);
     return placement != null
-        && placement.epoch() == partition.epoch
+        && placement.epoch() == partition.placement.epoch()
         && Set.copyOf(partition.owners)
             .equals(Set.copyOf(HintedPartition.listRequiredOwners(placement, topology)));
   }
 
-  private void offerNewKeys(HintedPartition partition) {
-    if (partition.isOfferingNewKeys) {
+  private void startRound(Deliveries deliveries, HintedPartition partition) {
+    List<NodeId> targets = partition.selectTargets(this::isAvailable);
+    if (targets.isEmpty()) {
       return;
     }
-    List<NodeId> targets = partition.owners.stream().filter(this::isResponsive).toList();
-    List<Key> keys = takeKeys(partition, targets);
-    if (keys.isEmpty()) {
-      return;
-    }
-    partition.isOfferingNewKeys = true;
     long startNanos = loop.getNanos();
-    boolean[] hasFullBatch = {keys.size() == BATCH_KEY_COUNT};
-    int[] readCount = {0};
-    scheduler
-        .submit(
-            WorkClass.HANDOFF,
-            keys.size() * KEY_COST_BYTES,
-            () -> store.readMetadata(partition.index, keys))
-        .thenApply(
-            states -> {
-              keys.subList(states.size(), keys.size()).forEach(partition::addNewKey);
-              hasFullBatch[0] |= states.size() < keys.size();
-              readCount[0] = states.size();
-              return KeyEntry.listEntries(keys, states).stream()
-                  .filter(entry -> !entry.state().isEmpty())
-                  .toList();
-            })
-        .thenCompose(
-            entries ->
-                deliverOffer(
-                    partition,
-                    new HintOffer(partition.index, entries, HintOffer.Deferral.NEVER),
-                    targets))
-        .exceptionally(this::confirmNoOwner)
+    partition.isRoundRunning = true;
+    partition.nextRoundNanos = startNanos + ROUND_INTERVAL_NANOS;
+    Futures.detachFuture(
+        loop,
+        deliveries
+            .readEndCursor(partition.index)
+            .thenCompose(
+                end ->
+                    runRound(
+                        deliveries, partition, targets, new HintedPartition.Mark(startNanos, end)))
+            .whenComplete((result, failure) -> partition.isRoundRunning = false));
+  }
+
+  private CompletableFuture<Void> runRound(
+      Deliveries deliveries,
+      HintedPartition partition,
+      List<NodeId> targets,
+      HintedPartition.Mark mark) {
+    return Futures.collectResults(
+            targets.stream().map(owner -> requestPull(deliveries, partition, owner, mark)).toList())
         .thenAccept(
-            confirmedOwners -> {
-              partition.isOfferingNewKeys = false;
-              partition.owners.stream()
-                  .filter(owner -> !confirmedOwners.contains(owner))
-                  .forEach(partition.laggingOwners::add);
-              boolean hasQuorum = partition.isQuorum(confirmedOwners);
-              if (hasQuorum) {
-                progress.confirmKeys(partition.index, keys.subList(0, readCount[0]), startNanos);
+            answers -> {
+              waiters.recordDelivery(
+                  partition.index, nanos -> partition.hasDeliveredSince(partition.owners, nanos));
+              if (Collections.frequency(answers, true) == partition.owners.size()) {
+                queueRemoval(
+                    deliveries, partition, partition.getCommonCursor(mark.cursor().treeId()));
               }
-              if (hasFullBatch[0] && (hasQuorum || partition.hasNewKeys())) {
-                offerNewKeys(partition);
+            });
+  }
+
+  /** Returns whether {@code owner} has answered at the partition's epoch. */
+  private CompletableFuture<Boolean> requestPull(
+      Deliveries deliveries, HintedPartition partition, NodeId owner, HintedPartition.Mark mark) {
+    return deliveries
+        .requestPull(owner, partition.index, WorkClass.HANDOFF, mark.cursor())
+        .handle(
+            (reply, failure) -> {
+              if (failure != null) {
+                failedOfferCount++;
+                getRecipient(owner).recordFailure(loop.getNanos(), failure);
+                return false;
               }
-            })
-        .exceptionally(this::failLoop);
+              if (reply.cursor().hasPassed(mark.cursor())) {
+                getRecipient(owner).recordSuccess();
+              }
+              if (reply.placementEpoch() != partition.placement.epoch()) {
+                topology.onEpochMismatch(owner);
+                return false;
+              }
+              partition.recordAnswer(owner, mark, reply.cursor());
+              return true;
+            });
   }
 
-  /**
-   * While an owner is unresponsive, the keys that a quorum has missed come first. The scan that
-   * would repeat them takes as long as the outage has lasted.
-   */
-  private List<Key> takeKeys(HintedPartition partition, List<NodeId> targets) {
-    Set<Key> keys = new LinkedHashSet<>();
-    if (targets.size() < partition.owners.size()
-        && partition.isQuorum(targets)
-        && isCurrent(partition)) {
-      keys.addAll(progress.listKeys(partition.index, BATCH_KEY_COUNT));
-      partition.removeNewKeys(keys);
+  private void queueRemoval(Deliveries deliveries, HintedPartition partition, PullCursor cursor) {
+    if (partition.isRemoving || partition.removedCursor.hasPassed(cursor)) {
+      return;
     }
-    keys.addAll(partition.takeNewKeys(BATCH_KEY_COUNT - keys.size()));
-    return List.copyOf(keys);
+    partition.isRemoving = true;
+    queuedRemovals.add(
+        () ->
+            Futures.detachFuture(
+                loop,
+                createRemover(partition)
+                    .removeDeliveredHints(
+                        tree -> deliveries.getPassedSequence(partition.index, tree, cursor))
+                    .whenComplete(
+                        (result, failure) -> {
+                          partition.isRemoving = false;
+                          partition.removedCursor =
+                              failure == null ? cursor : partition.removedCursor;
+                          removalCount--;
+                          loop.execute(this::startRemovals);
+                        })));
+    startRemovals();
   }
 
-  private void advanceScans() {
-    for (HintedPartition partition : List.copyOf(partitions.values())) {
-      if (partition.isOfferingScanPage || partition.isScanDeferred) {
-        continue;
-      }
-      if (partition.scanOwners.isEmpty()) {
-        partition.startScan(
-            loop.getNanos(),
-            partition.owners.stream()
-                .filter(owner -> !partition.pullingOwners.contains(owner))
-                .filter(owner -> isResponsive(owner) || canTakeScanPage(owner))
-                .toList());
-      }
-      for (NodeId owner : List.copyOf(partition.scanOwners)) {
-        if (getRecipient(owner).needsProbe()) {
-          partition.dropFromScan(owner);
-        }
-      }
-      if (!partition.scanOwners.isEmpty()
-          && partition.scanOwners.stream().allMatch(this::canTakeScanPage)) {
-        partitions.remove(partition.index);
-        partitions.put(partition.index, partition);
-        offerScanPage(partition);
-      }
+  private void startRemovals() {
+    while (removalCount < MAX_REMOVAL_COUNT && !queuedRemovals.isEmpty()) {
+      removalCount++;
+      queuedRemovals.remove().run();
     }
   }
 
-  private CompletableFuture<ScanPage> readPage(
-      HintedPartition partition, byte @Nullable [] cursor) {
-    return scheduler.submit(
-        WorkClass.HANDOFF,
-        Math.min(BATCH_KEY_COUNT, store.getKeyCount(partition.index)) * KEY_COST_BYTES,
-        () -> store.scanByHash(partition.index, 0, -1, cursor, BATCH_KEY_COUNT));
+  private HintRemover createRemover(HintedPartition partition) {
+    return new HintRemover(
+        context,
+        scheduler,
+        partition.index,
+        () -> isCurrent(partition),
+        count -> removedCount += count);
   }
 
   private void startHeldScans(HeldHintScan.Lookup lookup) {
@@ -409,10 +332,11 @@ public final class Handoff {
           && partition.owners.stream().anyMatch(this::refusesOffers)) {
         heldScanCount++;
         partition.hasRecentHeldScan = true;
-        var scan = new HeldHintScan(partition, lookup);
+        var scan = new HeldHintScan(context, partition, lookup);
         Futures.detachFuture(
             loop,
-            Futures.repeatUntilDone(loop, () -> offerHeldPage(partition, scan))
+            createRemover(partition)
+                .removeKeys(scan::selectHeldEntries)
                 .whenComplete(
                     (result, failure) -> {
                       heldScanCount--;
@@ -432,143 +356,13 @@ public final class Handoff {
             .isPresent();
   }
 
-  /** Returns whether {@code scan} has ended. Only the offer proves that the copies are durable. */
-  private CompletableFuture<Boolean> offerHeldPage(HintedPartition partition, HeldHintScan scan) {
-    return readPage(partition, scan.cursor)
-        .thenCompose(scan::selectHeldEntries)
-        .thenCompose(
-            held ->
-                deliverOffer(
-                    partition,
-                    new HintOffer(partition.index, held, HintOffer.Deferral.NEVER),
-                    partition.owners))
-        .thenApply(
-            confirmedOwners ->
-                scan.cursor == null || !confirmedOwners.containsAll(partition.owners));
-  }
-
-  private void offerScanPage(HintedPartition partition) {
-    List<NodeId> targets = List.copyOf(partition.scanOwners);
-    targets.forEach(target -> getRecipient(target).scanOfferCount++);
-    partition.isOfferingScanPage = true;
-    readPage(partition, partition.scanCursor)
-        .thenCompose(
-            page -> {
-              partition.scanCursor = page.nextCursor();
-              return deliverOffer(
-                  partition,
-                  partition.createScanOffer(page.entries(), loop.getNanos(), this::isResponsive),
-                  targets);
-            })
-        .exceptionally(this::confirmNoOwner)
-        .thenAccept(
-            confirmedOwners -> {
-              partition.isOfferingScanPage = false;
-              for (NodeId target : targets) {
-                getRecipient(target).scanOfferCount--;
-                if (!confirmedOwners.contains(target)) {
-                  partition.dropFromScan(target);
-                }
-              }
-              if (partition.scanCursor == null) {
-                partition.recordConfirmedScan();
-                partition
-                    .listQuorumTimesNanos()
-                    .forEach(nanos -> progress.confirmPartition(partition.index, nanos));
-                if (partition.scanOwners.equals(partition.owners)) {
-                  partition.deferredSinceNanos = null;
-
-                  waiters.recordScan(partition.index, partition.scanStartNanos);
-                }
-                partition.scanOwners.clear();
-              }
-              partition.isScanDeferred = partition.scanOwners.isEmpty();
-              advanceScans();
-            })
-        .exceptionally(this::failLoop);
-  }
-
-  /**
-   * Returns the targets that confirmed {@code offer}, after deleting its keys if all owners did.
-   */
-  private CompletableFuture<List<NodeId>> deliverOffer(
-      HintedPartition partition, HintOffer offer, List<NodeId> targets) {
-    if (offer.entries().isEmpty()) {
-      return CompletableFuture.completedFuture(targets);
-    }
-    List<NodeId> confirmedOwners = new ArrayList<>();
-    return CompletableFuture.allOf(
-            targets.stream()
-                .map(target -> sendOffer(partition, offer, target, confirmedOwners))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenCompose(
-            unused ->
-                confirmedOwners.containsAll(partition.owners)
-                    ? removeEntries(partition, offer.entries())
-                    : CompletableFuture.completedFuture(0))
-        .thenApply(
-            count -> {
-              removedCount += count;
-              return confirmedOwners;
-            });
-  }
-
-  private CompletableFuture<Void> sendOffer(
-      HintedPartition partition, HintOffer offer, NodeId target, List<NodeId> confirmedOwners) {
-    return context
-        .rpc()
-        .call(target, HintOffer.METHOD, offer, OFFER_TIMEOUT_MS)
-        .handle(
-            (epoch, failure) -> {
-              if (failure != null) {
-                failedOfferCount++;
-                getRecipient(target).recordFailure(loop.getNanos(), failure);
-                return null;
-              }
-              getRecipient(target).recordSuccess();
-              if (epoch == partition.epoch) {
-                confirmedCount += offer.entries().size();
-                confirmedOwners.add(target);
-              } else if (epoch == HintOffer.DEFERRED) {
-                partition.recordDeferral(target, loop.getNanos());
-                awaitPull(partition, target);
-              } else {
-                topology.onEpochMismatch(target);
-              }
-              return null;
-            });
-  }
-
-  private CompletableFuture<Integer> removeEntries(
-      HintedPartition partition, List<KeyEntry> entries) {
-    return scheduler.submit(
-        WorkClass.HANDOFF,
-        entries.size() * KEY_COST_BYTES,
-        () ->
-            isCurrent(partition)
-                ? store.removeIfUnchanged(partition.index, entries)
-                : CompletableFuture.completedFuture(0));
-  }
-
-  private List<NodeId> confirmNoOwner(Throwable failure) {
-    loop.failIfUnexpected(failure);
-    return List.of();
-  }
-
-  private @Nullable Void failLoop(Throwable failure) {
-    loop.fail(failure);
-    return null;
-  }
-
   private boolean isResponsive(NodeId node) {
     return isUsable.test(node) && !getRecipient(node).hasFailed();
   }
 
-  private boolean canTakeScanPage(NodeId node) {
+  private boolean isAvailable(NodeId node) {
     ClusterView view = topology.getView();
-    return view != null
-        && !view.isBanned(node)
-        && getRecipient(node).canTakeScanPage(isResponsive(node));
+    return view != null && !view.isBanned(node) && !getRecipient(node).needsProbe();
   }
 
   private Recipient getRecipient(NodeId node) {

@@ -7,14 +7,12 @@ import java.util.List;
  * A node's hint backlog, and its progress since the process started.
  *
  * @param hintCount keys held in partitions that the node does not own
- * @param confirmedCount hints confirmed, counted once per owner
  * @param removedCount hints deleted after all owners had confirmed them
  * @param failures of the owners for which hints are kept, and to which offers failed recently
  */
 public record HandoffStatus(
     long hintCount,
     int partitionCount,
-    long confirmedCount,
     long removedCount,
     long failedOfferCount,
     List<Failure> failures) {

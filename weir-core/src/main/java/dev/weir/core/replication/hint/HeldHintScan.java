@@ -1,19 +1,21 @@
 package dev.weir.core.replication.hint;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.ScanPage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the hints of one partition that all owners already hold. An owner with a full disk refuses
- * an offer for one missing key, and may itself wait for this node to free space.
+ * Finds the hints of one partition that all owners already hold. One missing key stops the cursor
+ * of an owner with a full disk, which may itself wait for this node to free space.
  */
 public final class HeldHintScan {
   /** Reads an owner's metadata of at least the first of {@code keys}. */
@@ -22,21 +24,29 @@ public final class HeldHintScan {
     CompletableFuture<List<KeyState>> lookUpKeys(NodeId owner, int partitionIndex, List<Key> keys);
   }
 
+  private final NodeContext context;
   private final HintedPartition partition;
   private final Lookup lookup;
 
-  /** The position of the next page; null before the first and after the last. */
-  byte @Nullable [] cursor;
-
-  HeldHintScan(HintedPartition partition, Lookup lookup) {
+  HeldHintScan(NodeContext context, HintedPartition partition, Lookup lookup) {
+    this.context = context;
     this.partition = partition;
     this.lookup = lookup;
   }
 
-  /** Returns the held entries of a prefix of {@code page}, and advances past that prefix. */
-  CompletableFuture<List<KeyEntry>> selectHeldEntries(ScanPage page) {
-    List<KeyEntry> entries = page.entries();
-    List<Key> keys = entries.stream().map(KeyEntry::key).toList();
+  /** Returns those {@code entries} that all owners hold durably. */
+  CompletableFuture<List<KeyEntry>> selectHeldEntries(List<KeyEntry> entries) {
+    List<KeyEntry> remaining = new ArrayList<>(entries);
+    List<KeyEntry> held = new ArrayList<>();
+    return Futures.repeatUntilDone(context.loop(), () -> comparePrefix(remaining, held))
+        .thenCompose(
+            compared ->
+                held.isEmpty() ? CompletableFuture.completedFuture(held) : confirmEntries(held));
+  }
+
+  /** Consumes a prefix of {@code remaining}, and returns whether that was all of it. */
+  private CompletableFuture<Boolean> comparePrefix(List<KeyEntry> remaining, List<KeyEntry> held) {
+    List<Key> keys = remaining.stream().map(KeyEntry::key).toList();
     return Futures.collectResults(
             partition.owners.stream()
                 .map(owner -> lookup.lookUpKeys(owner, partition.index, keys))
@@ -44,15 +54,37 @@ public final class HeldHintScan {
         .thenApply(
             copies -> {
               int count = copies.stream().mapToInt(List::size).min().orElseThrow();
-              cursor = count == keys.size() ? page.nextCursor() : keys.get(count - 1).getBytes();
-              return IntStream.range(0, count)
+              IntStream.range(0, count)
                   .filter(
                       i ->
                           copies.stream()
                               .map(states -> states.get(i))
-                              .allMatch(state -> state.merge(entries.get(i).state()).equals(state)))
-                  .mapToObj(entries::get)
-                  .toList();
+                              .allMatch(
+                                  state -> state.merge(remaining.get(i).state()).equals(state)))
+                  .mapToObj(remaining::get)
+                  .forEach(held::add);
+              remaining.subList(0, count).clear();
+              return remaining.isEmpty();
+            });
+  }
+
+  /** Only an offer proves that the copies are durable. */
+  private CompletableFuture<List<KeyEntry>> confirmEntries(List<KeyEntry> held) {
+    return context
+        .rpc()
+        .callAll(
+            partition.owners,
+            HintOffer.METHOD,
+            new HintOffer(partition.index, held),
+            HintOffer.TIMEOUT_MS)
+        .thenApply(
+            epochs -> {
+              if (Collections.frequency(epochs.values(), partition.placement.epoch())
+                  < partition.owners.size()) {
+                throw new OperationException(
+                    "an owner did not confirm the hints of partitionIndex=" + partition.index);
+              }
+              return held;
             });
   }
 }

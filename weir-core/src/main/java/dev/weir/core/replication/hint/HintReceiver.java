@@ -2,9 +2,7 @@ package dev.weir.core.replication.hint;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Placement;
-import dev.weir.core.ring.Topology;
+import dev.weir.core.replication.pull.Deliveries;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
@@ -12,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 
 /**
  * Answers hint offers. It confirms one only if this node owned the partition, at one durable
@@ -37,21 +33,13 @@ public final class HintReceiver {
   private static final long OFFER_ENTRY_COUNT = 8;
 
   private final NodeContext context;
-  private final Topology topology;
-  private final IntPredicate isPulling;
-  private final BooleanSupplier isCatchingUp;
+  private final Deliveries deliveries;
   private final Map<NodeId, Long> pendingEntryCounts = new HashMap<>();
   private long pendingEntryCount;
 
-  public HintReceiver(
-      NodeContext context,
-      Topology topology,
-      IntPredicate isPulling,
-      BooleanSupplier isCatchingUp) {
+  public HintReceiver(NodeContext context, Deliveries deliveries) {
     this.context = context;
-    this.topology = topology;
-    this.isPulling = isPulling;
-    this.isCatchingUp = isCatchingUp;
+    this.deliveries = deliveries;
   }
 
   /** {@code displacedFetcher} serves the offers of {@link DisplacedHandoff}. */
@@ -67,12 +55,9 @@ public final class HintReceiver {
   }
 
   private CompletableFuture<Long> acceptOffer(NodeId sender, HintOffer offer, Fetcher fetcher) {
-    long epoch = getOwnedEpoch(offer.partitionIndex());
-    if (epoch == HintOffer.NOT_AN_OWNER) {
+    long epoch = deliveries.getOwnedEpoch(offer.partitionIndex());
+    if (epoch == Deliveries.NOT_AN_OWNER) {
       return CompletableFuture.completedFuture(epoch);
-    }
-    if (shouldDefer(offer)) {
-      return CompletableFuture.completedFuture(HintOffer.DEFERRED);
     }
     // A sender that times out sends its next offer, while the last one is still queued here.
     long entryCount =
@@ -90,28 +75,13 @@ public final class HintReceiver {
         .whenComplete((unused, failure) -> addPendingEntries(sender, -entryCount))
         .thenApply(
             unused ->
-                getOwnedEpoch(offer.partitionIndex()) == epoch ? epoch : HintOffer.NOT_AN_OWNER);
+                deliveries.getOwnedEpoch(offer.partitionIndex()) == epoch
+                    ? epoch
+                    : Deliveries.NOT_AN_OWNER);
   }
 
   private void addPendingEntries(NodeId sender, long entryCount) {
     pendingEntryCount += entryCount;
     pendingEntryCounts.merge(sender, entryCount, Long::sum);
-  }
-
-  private boolean shouldDefer(HintOffer offer) {
-    return switch (offer.deferral()) {
-      case NEVER -> false;
-      case DURING_PULL -> isPulling.test(offer.partitionIndex());
-      case DURING_CATCH_UP -> isPulling.test(offer.partitionIndex()) || isCatchingUp.getAsBoolean();
-    };
-  }
-
-  private long getOwnedEpoch(int partitionIndex) {
-    ClusterView view = topology.getDurableView();
-    if (view == null || partitionIndex >= view.getPartitionCount()) {
-      return HintOffer.NOT_AN_OWNER;
-    }
-    Placement placement = view.getPlacement(partitionIndex);
-    return placement.isOwner(context.selfId()) ? placement.epoch() : HintOffer.NOT_AN_OWNER;
   }
 }

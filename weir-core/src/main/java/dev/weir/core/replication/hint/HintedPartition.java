@@ -1,84 +1,62 @@
 package dev.weir.core.replication.hint;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.pull.PullCursor;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.Key;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The handoff progress of one partition at one placement epoch. Nothing here is durable.
- *
- * <p>Invariant: an owner outside {@link #laggingOwners} has confirmed every hint, except those in
- * {@link #newKeys}, in flight or ahead of a scan that it takes part in, and spare copies of writes
- * that were sent to it too.
- */
+/** The handoff progress of one partition at one placement epoch. Nothing here is durable. */
 final class HintedPartition {
-  /** Beyond this a scan is cheaper than the list, and the list would be unbounded. */
-  private static final int MAX_NEW_KEY_COUNT = 4096;
+  /** This node's changes ended at {@code cursor} at some time after {@code nanos}. */
+  record Mark(long nanos, PullCursor cursor) {}
 
-  /** Half of the time in which replicas must converge. Some hints are on no replica. */
-  private static final long MAX_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final class Progress {
+    /** The cursor of the owner's last answer. */
+    PullCursor cursor = PullCursor.START;
+
+    /** The oldest mark that it has not passed. A slow owner never passes the newest one. */
+    @Nullable Mark pendingMark;
+
+    /** It has every hint that the partition had at this time. */
+    @Nullable Long deliveredNanos;
+  }
 
   final int index;
-  final long epoch;
-  private final Placement placement;
+  final Placement placement;
 
   /** The nodes that must all confirm a hint before it is deleted. */
   final List<NodeId> owners;
 
-  final Set<NodeId> laggingOwners;
+  private final Map<NodeId, Progress> progressByOwner = new HashMap<>();
 
-  /** Owners that answered {@link HintOffer#DEFERRED}. They join no scan until their pull ends. */
-  final Set<NodeId> pullingOwners = new LinkedHashSet<>();
-
-  /** The time of the first deferral since the last scan that all owners confirmed. */
-  @Nullable Long deferredSinceNanos;
+  /** The hints of this time must be delivered, even if that cannot free them. */
+  private long dueNanos;
 
   private List<NodeId> unresponsiveOwners = List.of();
 
-  /** Owners that were not offered some spare copies. They lag once one of them fails. */
-  private final Set<NodeId> unofferedOwners = new LinkedHashSet<>();
+  /** The cursor of the last deletion. */
+  PullCursor removedCursor = PullCursor.START;
 
-  private final Set<Key> newKeys = new LinkedHashSet<>();
-  boolean isOfferingNewKeys;
-
-  /** The owners that the running scan serves; empty between scans. */
-  final List<NodeId> scanOwners = new ArrayList<>();
-
-  /** Those of {@link #scanOwners} that were lagging when it began. */
-  final List<NodeId> scanLaggingOwners = new ArrayList<>();
-
-  byte @Nullable [] scanCursor;
-  long scanStartNanos;
-  boolean isOfferingScanPage;
-
-  /** By owner: the start of the last scan that it confirmed whole. */
-  private final Map<NodeId, Long> confirmedScanTimesNanos = new HashMap<>();
-
-  /** Whether the next scan waits for the timer, so that a failing one cannot spin. */
-  boolean isScanDeferred;
+  long nextRoundNanos;
+  boolean isRoundRunning;
+  boolean isRemoving;
 
   /** Whether a {@link HeldHintScan} is running, or has ended recently. */
   boolean hasRecentHeldScan;
 
-  HintedPartition(Placement placement, Topology topology) {
+  HintedPartition(Placement placement, Topology topology, long nowNanos) {
     this.placement = placement;
     index = placement.partitionIndex();
-    epoch = placement.epoch();
     owners = listRequiredOwners(placement, topology);
-    laggingOwners = new LinkedHashSet<>(owners);
+    dueNanos = nowNanos;
+    nextRoundNanos = nowNanos;
   }
 
   /**
@@ -101,134 +79,92 @@ final class HintedPartition {
         : allOwners;
   }
 
-  /** Does nothing unless {@code previous} has the same owners and no offer in flight. */
-  void inheritProgress(HintedPartition previous) {
-    if (owners.equals(previous.owners) && !previous.isOfferingNewKeys) {
-      laggingOwners.removeIf(previous::hasConfirmedHints);
-      unofferedOwners.addAll(previous.unofferedOwners);
-      newKeys.addAll(previous.newKeys);
+  private Progress getProgress(NodeId owner) {
+    return progressByOwner.computeIfAbsent(owner, unused -> new Progress());
+  }
+
+  /** Returns whether {@code owner} has every hint that the partition had at {@code nanos}. */
+  boolean hasDeliveredSince(NodeId owner, long nanos) {
+    Long deliveredNanos = getProgress(owner).deliveredNanos;
+    return deliveredNanos != null && deliveredNanos - nanos > 0;
+  }
+
+  boolean hasDeliveredSince(List<NodeId> nodes, long nanos) {
+    return nodes.stream().allMatch(owner -> hasDeliveredSince(owner, nanos));
+  }
+
+  boolean hasQuorumSince(long nanos) {
+    return placement.isQuorum(
+        owners.stream()
+            .filter(owner -> hasDeliveredSince(owner, nanos))
+            .mapToInt(placement::getOwnerBit)
+            .sum());
+  }
+
+  void requestDelivery(long nanos) {
+    dueNanos = nanos - dueNanos > 0 ? nanos : dueNanos;
+  }
+
+  /** A spare copy waits while exactly one owner is unresponsive: the others were sent the write. */
+  void recordHint(boolean isSpare, long nowNanos) {
+    if (!isSpare || unresponsiveOwners.size() != 1) {
+      requestDelivery(nowNanos);
     }
   }
 
-  void recordConfirmedScan() {
-    scanOwners.forEach(owner -> confirmedScanTimesNanos.put(owner, scanStartNanos));
+  /** An owner that fails may have stored the only other copy of a write with a spare copy. */
+  void updateUnresponsiveOwners(Predicate<NodeId> isResponsive, long nowNanos) {
+    List<NodeId> current = owners.stream().filter(isResponsive.negate()).toList();
+    if (!unresponsiveOwners.containsAll(current)) {
+      requestDelivery(nowNanos);
+    }
+    unresponsiveOwners = current;
   }
 
   /**
-   * Returns those {@code candidates} that have confirmed no scan that began after {@code nanos}.
+   * Returns the owners that a round asks to pull. A responsive owner is spared the round unless a
+   * delivery is due, or its answer can free hints.
    */
-  List<NodeId> listUnconfirmedOwners(List<NodeId> candidates, long nanos) {
-    return candidates.stream()
-        .filter(owner -> confirmedScanTimesNanos.getOrDefault(owner, nanos) - nanos <= 0)
+  List<NodeId> selectTargets(Predicate<NodeId> isAvailable) {
+    boolean canFreeHints =
+        owners.stream().allMatch(isAvailable)
+            && unresponsiveOwners.stream()
+                .noneMatch(owner -> removedCursor.hasPassed(getProgress(owner).cursor));
+    return owners.stream()
+        .filter(isAvailable)
+        .filter(
+            owner ->
+                canFreeHints
+                    || unresponsiveOwners.contains(owner)
+                    || !hasDeliveredSince(owner, dueNanos))
         .toList();
   }
 
-  boolean isQuorum(List<NodeId> nodes) {
-    return placement.isQuorum(nodes.stream().mapToInt(placement::getOwnerBit).sum());
-  }
-
-  /** Returns whether a quorum has confirmed scans that began after {@code nanos}. */
-  boolean hasQuorumSince(long nanos) {
-    List<NodeId> unconfirmedOwners = listUnconfirmedOwners(owners, nanos);
-    return isQuorum(owners.stream().filter(owner -> !unconfirmedOwners.contains(owner)).toList());
-  }
-
-  /** Lists the times at which a quorum is known to have every hint that the partition had. */
-  List<Long> listQuorumTimesNanos() {
-    return confirmedScanTimesNanos.values().stream().filter(it -> hasQuorumSince(it - 1)).toList();
-  }
-
-  /** Makes {@code owner} take part in a scan that begins after {@code nanos}. */
-  void requestScan(NodeId owner, long nanos) {
-    if (!scanOwners.contains(owner) || scanStartNanos - nanos <= 0) {
-      laggingOwners.add(owner);
-    }
-  }
-
-  void recordDeferral(NodeId owner, long nowNanos) {
-    pullingOwners.add(owner);
-    if (deferredSinceNanos == null) {
-      deferredSinceNanos = nowNanos;
-    }
-  }
-
-  HintOffer createScanOffer(List<KeyEntry> entries, long nowNanos, Predicate<NodeId> isResponsive) {
-    if (deferredSinceNanos != null && nowNanos - deferredSinceNanos >= MAX_DEFERRAL_NANOS) {
-      return new HintOffer(index, entries, HintOffer.Deferral.NEVER);
-    }
-    boolean hasOtherSource = owners.stream().filter(isResponsive).anyMatch(this::hasConfirmedHints);
-    return new HintOffer(
-        index,
-        entries,
-        hasOtherSource ? HintOffer.Deferral.DURING_CATCH_UP : HintOffer.Deferral.DURING_PULL);
-  }
-
-  boolean hasConfirmedHints(NodeId owner) {
-    return !laggingOwners.contains(owner)
-        && !(scanOwners.contains(owner) && scanLaggingOwners.contains(owner));
-  }
-
-  void updateUnresponsiveOwners(Predicate<NodeId> isResponsive) {
-    unresponsiveOwners = owners.stream().filter(isResponsive.negate()).toList();
-    if (unresponsiveOwners.stream().anyMatch(unofferedOwners::contains)) {
-      laggingOwners.addAll(unofferedOwners);
-      unofferedOwners.clear();
+  /** Records the answer of {@code owner} in the round that began at {@code mark}. */
+  void recordAnswer(NodeId owner, Mark mark, PullCursor cursor) {
+    Progress progress = getProgress(owner);
+    Mark pending = progress.pendingMark;
+    progress.cursor = cursor;
+    if (cursor.hasPassed(mark.cursor())) {
+      progress.deliveredNanos = mark.nanos();
+      progress.pendingMark = null;
+    } else if (pending == null || !mark.cursor().hasPassed(pending.cursor())) {
+      progress.pendingMark = mark;
+    } else if (cursor.hasPassed(pending.cursor())) {
+      progress.deliveredNanos = pending.nanos();
+      progress.pendingMark = mark;
     }
   }
 
   /**
-   * Leaves a spare copy to the scan if exactly one owner is unresponsive, and returns whether it
-   * did. The other two were sent the write, and an offer could not free the hint.
+   * Returns the cursor in the tree {@code treeId} that the last answers of all owners have passed.
    */
-  boolean tryLeaveSpareToScan() {
-    if (unresponsiveOwners.size() != 1) {
-      return false;
-    }
-    for (NodeId owner : owners) {
-      (unresponsiveOwners.contains(owner) ? laggingOwners : unofferedOwners).add(owner);
-    }
-    return true;
-  }
-
-  void addNewKey(Key key) {
-    newKeys.add(key);
-    if (newKeys.size() > MAX_NEW_KEY_COUNT) {
-      newKeys.clear();
-      laggingOwners.addAll(owners);
-    }
-  }
-
-  boolean hasNewKeys() {
-    return !newKeys.isEmpty();
-  }
-
-  void removeNewKeys(Set<Key> keys) {
-    keys.forEach(newKeys::remove);
-  }
-
-  List<Key> takeNewKeys(int limit) {
-    List<Key> keys = newKeys.stream().limit(limit).toList();
-    keys.forEach(newKeys::remove);
-    return keys;
-  }
-
-  /**
-   * Starts a scan for all owners if all are available, since that frees the hints. Otherwise it
-   * serves the available owners that lag, and does not start if there are none.
-   */
-  void startScan(long nowNanos, List<NodeId> availableOwners) {
-    scanStartNanos = nowNanos;
-    scanCursor = null;
-    scanLaggingOwners.clear();
-    availableOwners.stream().filter(laggingOwners::remove).forEach(scanLaggingOwners::add);
-    scanOwners.addAll(availableOwners.equals(owners) ? owners : scanLaggingOwners);
-  }
-
-  /** Continues the scan without {@code owner}, and so only for owners that lack something. */
-  void dropFromScan(NodeId owner) {
-    if (scanLaggingOwners.remove(owner)) {
-      laggingOwners.add(owner);
-    }
-    scanOwners.retainAll(scanLaggingOwners);
+  PullCursor getCommonCursor(long treeId) {
+    return new PullCursor(
+        treeId,
+        owners.stream()
+            .mapToLong(owner -> getProgress(owner).cursor.getSequenceIn(treeId))
+            .min()
+            .orElseThrow());
   }
 }

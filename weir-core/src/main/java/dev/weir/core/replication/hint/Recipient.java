@@ -6,17 +6,14 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Flow control and backoff for the offers to one node, across all partitions. */
+/** Backoff for the deliveries to one node, across all partitions. */
 final class Recipient {
-  private static final int MAX_SCAN_OFFER_COUNT = 8;
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Failures this close together are one series, even if offers succeed between them. */
   private static final long SERIES_GAP_NANOS = TimeUnit.SECONDS.toNanos(15);
-
-  /** The scan pages that are being read for it or offered to it. */
-  int scanOfferCount;
 
   /** 0 while its last offer of hints succeeded. A successful probe does not reset it. */
   private long backoffNanos;
@@ -72,7 +69,7 @@ final class Recipient {
     return backoffNanos > 0;
   }
 
-  /** Returns whether it gets no hints until it has answered an empty offer. */
+  /** Returns whether it gets no hints until it has answered a probe. */
   boolean needsProbe() {
     return needsProbe;
   }
@@ -92,10 +89,5 @@ final class Recipient {
       hasOutageEnded = true;
     }
     hasLastProbeFailed = failure != null;
-  }
-
-  /** A recipient that is not responsive gets one page at a time. */
-  boolean canTakeScanPage(boolean isResponsive) {
-    return !needsProbe && scanOfferCount < (isResponsive ? MAX_SCAN_OFFER_COUNT : 1);
   }
 }

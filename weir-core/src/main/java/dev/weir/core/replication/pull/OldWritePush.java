@@ -1,14 +1,15 @@
 package dev.weir.core.replication.pull;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.runtime.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Offers a copy to the other replicas if it may hold a write below their watermark that they lack,
- * as an old disk can. No comparison by write time reaches such a write.
+ * Delivers a copy to the other replicas if it may hold a write below their watermark that they
+ * lack, as an old disk can. No comparison by write time reaches such a write.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -17,12 +18,12 @@ public final class OldWritePush {
   private static final int PARALLEL_PARTITION_COUNT = 2;
 
   private final RepairContext context;
-  private final PartitionPuller sync;
+  private final Deliveries deliveries;
   private boolean isRoundRunning;
 
-  public OldWritePush(RepairContext context, PartitionPuller sync) {
+  public OldWritePush(RepairContext context, Deliveries deliveries) {
     this.context = context;
-    this.sync = sync;
+    this.deliveries = deliveries;
   }
 
   public void start() {
@@ -52,7 +53,12 @@ public final class OldWritePush {
       return CompletableFuture.completedFuture(false);
     }
     return Futures.forEachItem(
-            context.loop(), replicas, 1, replica -> sync.offerCopy(partitionIndex, replica))
+            context.loop(),
+            replicas,
+            1,
+            replica ->
+                deliveries.deliverCopy(
+                    replica, context.getPlacement(partitionIndex), WorkClass.COMPARISON))
         .thenApply(
             result -> context.partitions().finishBackfill(partitionIndex, request.getValue()));
   }

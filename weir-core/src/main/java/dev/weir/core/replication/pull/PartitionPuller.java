@@ -4,6 +4,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.pull.PullGoal.Scope;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.tree.BucketDigest;
 import dev.weir.core.version.Key;
@@ -183,7 +184,15 @@ public final class PartitionPuller {
       NodeId owner, int partitionIndex, List<Key> keys) {
     return getPuller(WorkClass.HANDOFF)
         .getSource(owner)
-        .lookUpKeys(partitionIndex, WorkClass.HANDOFF, keys);
+        .lookUpKeys(partitionIndex, WorkClass.HANDOFF, keys)
+        .thenApply(
+            response -> {
+              if (!response.state().isOwner()) {
+                throw new OperationException(
+                    "node %s does not own partitionIndex=%d".formatted(owner, partitionIndex));
+              }
+              return response;
+            });
   }
 
   /** Durably merges {@code deltas}, which have their values, as if fetched from {@code holder}. */
@@ -223,11 +232,6 @@ public final class PartitionPuller {
     return repair != null && repair.isRecovering();
   }
 
-  /** As {@link #isRecovering}, but false if a pull of any partition was interrupted recently. */
-  public boolean isRecoveringWithoutFailures(int partitionIndex) {
-    return isRecovering(partitionIndex) && !hasRecentInterruption();
-  }
-
   public boolean hasRecentInterruption() {
     return context.loop().getNanos() - interruptionExpiryNanos < 0;
   }
@@ -254,14 +258,6 @@ public final class PartitionPuller {
       checks.put(partitionIndex, listing.thenCompose(result -> run.recheckSuspects()));
     }
     return checks;
-  }
-
-  /** Makes {@code replica} fetch what it lacks of this node's copy, whatever its age. */
-  CompletableFuture<Void> offerCopy(int partitionIndex, NodeId replica) {
-    PullSession session = createRoutineSession(partitionIndex, replica);
-    return session
-        .describeSource(ScanRange.Dimension.KEY_HASH)
-        .thenCompose(description -> session.scanLocalLeaves(description, session::offerEntries));
   }
 
   private PullSession createRoutineSession(int partitionIndex, NodeId peer) {

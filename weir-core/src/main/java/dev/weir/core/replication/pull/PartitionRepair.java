@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Of the pulls with one priority, one runs. It is replaced when its latency per page is more
  *       than twice another's, which covers slow, stalled and cooled-down sources.
- *   <li>Lower priorities are suspended, unless all pulls above them are slow.
+ *   <li>Lower priorities are suspended, unless all pulls above them are slow. The pull of hints
+ *       waits for a limited time, because a slow node may always have another.
  *   <li>A finished pull satisfies every goal that it matches. A pull that it had replaced starts
  *       again, and so lists only the remaining difference.
  * </ol>
@@ -40,6 +41,8 @@ final class PartitionRepair {
   private static final long SLOW_LOCAL_SYNC_MS = 250;
 
   private static final long SLOW_LOCAL_DISK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_HANDOFF_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final RepairContext context;
   private final int partitionIndex;
@@ -105,11 +108,12 @@ final class PartitionRepair {
                     pull -> pull.goal.getPriority(), TreeMap::new, Collectors.toList()))
             .values()) {
       long bestNanos = group.stream().mapToLong(Pull::getLatencyNanos).min().orElseThrow();
-      List<Pull> candidates = new ArrayList<>(isPreempted ? List.of() : group);
+      boolean isSuspended = isPreempted && group.stream().noneMatch(Pull::isOverdue);
+      List<Pull> candidates = new ArrayList<>(isSuspended ? List.of() : group);
       candidates.removeIf(pull -> pull.getLatencyNanos() > SLOW_LATENCY_FACTOR * bestNanos);
       if (candidates.stream().anyMatch(Pull::isRunning)) {
         candidates.removeIf(pull -> !pull.isRunning());
-      } else if (!isPreempted) {
+      } else if (!isSuspended) {
         // A wider pull goes first, since it satisfies or shortens the others.
         if (candidates.stream().anyMatch(pull -> pull.goal.scope() == Scope.ALL_BUCKETS)) {
           candidates.removeIf(pull -> pull.goal.scope() == Scope.SOME_BUCKETS);
@@ -137,6 +141,7 @@ final class PartitionRepair {
       }
       if (earlierPulls.contains(pull)
           && pull.goal.source().equals(finished.goal.source())
+          && (result.wasSourceOwner() || pull.goal.scope() == Scope.ALL_CHANGES)
           && pull.goal.options().minPlacementEpoch() <= result.sourcePlacementEpoch()) {
         satisfied.add(pull);
       } else if (pull.session != null && !pull.wasRestarted) {
@@ -183,6 +188,11 @@ final class PartitionRepair {
               this::run,
               this::getSessionLatencyNanos,
               () -> session == null ? 0 : session.getRemainingKeyCount());
+    }
+
+    boolean isOverdue() {
+      return goal.options().workClass() == WorkClass.HANDOFF
+          && context.loop().getNanos() - slotRequest.busySinceNanos() > MAX_HANDOFF_DELAY_NANOS;
     }
 
     boolean isRunning() {

@@ -43,6 +43,9 @@ public final class PartitionStates {
 
   private record TreeIdentity(HashTree tree, long id) {}
 
+  /** {@code includesOldKeys} is false if the sync relied on the complete time. */
+  private record SourceCursor(PullCursor cursor, boolean includesOldKeys, int handshakeCount) {}
+
   private final NodeContext context;
   private final Store store;
   private final Topology topology;
@@ -60,6 +63,10 @@ public final class PartitionStates {
   /** By partition: the number of running actions of {@link #runAtFixedWatermark}. */
   private final Map<Integer, Integer> watermarkHoldCounts = new HashMap<>();
 
+  /** By partition and source. Not durable: after a restart, the trees find the differences. */
+  private final Map<Integer, Map<NodeId, SourceCursor>> cursors = new HashMap<>();
+
+  private final Map<NodeId, Integer> handshakeCounts = new HashMap<>();
   private final Map<Integer, Long> generations = new HashMap<>();
   private final Map<Integer, TreeIdentity> treeIdentities = new HashMap<>();
   private final List<IntConsumer> resetListeners = new ArrayList<>();
@@ -91,6 +98,9 @@ public final class PartitionStates {
       blob.requestWrite(); // With this incarnation, for the next start.
     }
     store.addDataLossListener(this::resetPartition);
+    context
+        .messenger()
+        .addPeerIdentifiedListener(peer -> handshakeCounts.merge(peer.id(), 1, Integer::sum));
     topology.addListener(this::applyView);
     applyView();
   }
@@ -114,6 +124,47 @@ public final class PartitionStates {
       treeIdentities.put(partitionIndex, identity);
     }
     return identity.id();
+  }
+
+  /** Returns the cursor at the end of this node's own changes. */
+  public CompletableFuture<PullCursor> readEndCursor(int partitionIndex) {
+    return store.readTree(
+        partitionIndex,
+        tree -> new PullCursor(getTreeId(partitionIndex, tree), tree.getChangeSequence()));
+  }
+
+  /** Returns how far this copy has passed the changes of {@code source} within {@code scope}. */
+  PullCursor getCursor(int partitionIndex, NodeId source, PullGoal.Scope scope) {
+    SourceCursor last = cursors.getOrDefault(partitionIndex, Map.of()).get(source);
+    return last == null
+            || last.handshakeCount() != getHandshakeCount(source)
+            || (scope.includesOldKeys() && !last.includesOldKeys())
+        ? PullCursor.START
+        : last.cursor();
+  }
+
+  /**
+   * A source that resumes a memory snapshot repeats its change sequences, and must connect again.
+   * So a new connection voids the cursors of its peer.
+   */
+  int getHandshakeCount(NodeId source) {
+    return handshakeCounts.getOrDefault(source, 0);
+  }
+
+  /**
+   * The data must be durable already, and the partition not reset since it was fetched.
+   *
+   * @param handshakeCount {@link #getHandshakeCount} when {@code cursor} arrived
+   */
+  void setCursor(
+      int partitionIndex,
+      NodeId source,
+      PullGoal.Scope scope,
+      PullCursor cursor,
+      int handshakeCount) {
+    cursors
+        .computeIfAbsent(partitionIndex, index -> new HashMap<>())
+        .put(source, new SourceCursor(cursor, scope.includesOldKeys(), handshakeCount));
   }
 
   /** Returns whether this process has ever reset the partition. */
@@ -231,6 +282,7 @@ public final class PartitionStates {
     matchedPeers.remove(partitionIndex);
     backfillRequests.remove(partitionIndex);
     generations.remove(partitionIndex);
+    cursors.remove(partitionIndex);
     treeIdentities.remove(partitionIndex);
     resetListeners.forEach(listener -> listener.accept(partitionIndex));
   }

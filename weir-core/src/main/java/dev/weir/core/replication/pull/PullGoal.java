@@ -21,9 +21,16 @@ record PullGoal(
   /** What a pull compares. Each value includes those before it. */
   enum Scope {
     SOME_BUCKETS,
+    /** The changes after the cursor, from the watermark on. */
     ALL_BUCKETS,
+    /** The changes after the cursor, whatever their age. The source need not be an owner. */
+    ALL_CHANGES,
     LEAVES,
-    ALL_KEYS
+    ALL_KEYS;
+
+    boolean includesOldKeys() {
+      return compareTo(ALL_CHANGES) >= 0;
+    }
   }
 
   /** A lower value runs first. A comparison of leaves can take hours, so it yields in its class. */

@@ -40,7 +40,7 @@ public record PullOptions(
     return withScope(PullGoal.Scope.ALL_KEYS);
   }
 
-  private PullOptions withScope(PullGoal.Scope newScope) {
+  PullOptions withScope(PullGoal.Scope newScope) {
     return new PullOptions(
         workClass, minPlacementEpoch, newScope, progressListener, isCancelled, blocksQuorum);
   }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests with which one node pulls a partition's data from another. */
@@ -38,18 +39,22 @@ final class PullProtocol {
   record SourceState(
       long generation,
       long placementEpoch,
+      boolean isOwner,
       boolean caughtUp,
       boolean copyLost,
       long watermarkMs,
       long completeTimeMs) {}
 
-  /** Asks for the leaves, or for the buckets from {@code fromMs}. */
+  /**
+   * Asks for the leaves, or for the buckets from {@code fromMs} that changed after {@code cursor}.
+   */
   record DescribeRequest(
       int partitionIndex,
       WorkClass workClass,
       long minPlacementEpoch,
       ScanRange.Dimension dimension,
-      long fromMs) {}
+      long fromMs,
+      PullCursor cursor) {}
 
   /** Identifies a point in the overwrite log of one tree object. */
   record OverwriteMark(long treeId, long sequence) {}
@@ -57,15 +62,21 @@ final class PullProtocol {
   /**
    * Holds either {@code buckets} or {@code leaves}; the other is empty.
    *
-   * @param oldDigest with buckets: {@link HashTree#computeDigestBefore} the higher watermark
+   * @param oldDigest with buckets: {@link HashTree#computeDigestBefore} the higher watermark, or
+   *     null if it has gained nothing after the cursor
    */
   record Description(
       SourceState state,
-      OverwriteMark mark,
+      PullCursor end,
+      long overwriteSequence,
       long keyCount,
       List<BucketDigest> buckets,
-      long oldDigest,
-      long[] leaves) {}
+      @Nullable Long oldDigest,
+      long[] leaves) {
+    OverwriteMark getMark() {
+      return new OverwriteMark(end.treeId(), overwriteSequence);
+    }
+  }
 
   /**
    * Asks for a page of metadata. The entries whose versions are all stamped before {@code
@@ -125,6 +136,7 @@ final class PullProtocol {
               output
                   .writeLong(state.generation())
                   .writeLong(state.placementEpoch())
+                  .writeBoolean(state.isOwner())
                   .writeBoolean(state.caughtUp())
                   .writeBoolean(state.copyLost())
                   .writeLong(state.watermarkMs())
@@ -133,6 +145,7 @@ final class PullProtocol {
               new SourceState(
                   input.readLong(),
                   input.readLong(),
+                  input.readBoolean(),
                   input.readBoolean(),
                   input.readBoolean(),
                   input.readLong(),
@@ -185,7 +198,7 @@ final class PullProtocol {
                 output.writeByte(request.workClass().ordinal());
                 output.writeLong(request.minPlacementEpoch());
                 output.writeByte(request.dimension().ordinal());
-                output.writeLong(request.fromMs());
+                PullCursor.CODEC.encode(request.cursor(), output.writeLong(request.fromMs()));
               },
               input ->
                   new DescribeRequest(
@@ -193,7 +206,8 @@ final class PullProtocol {
                       Wire.readEnum(input, WORK_CLASSES),
                       input.readLong(),
                       Wire.readEnum(input, DIMENSIONS),
-                      input.readLong())),
+                      input.readLong(),
+                      PullCursor.CODEC.decode(input))),
           Codec.of(PullProtocol::writeDescription, PullProtocol::readDescription));
 
   static final RpcMethod<ScanRequest, ScanPage> SCAN =
@@ -463,24 +477,29 @@ final class PullProtocol {
 
   private static void writeDescription(Description description, ByteBuf output) {
     STATE.encode(description.state(), output);
-    MARK.encode(description.mark(), output);
+    PullCursor.CODEC.encode(description.end(), output);
+    Wire.writeVarLong(output, description.overwriteSequence());
     Wire.writeVarLong(output, description.keyCount());
     BUCKETS.encode(description.buckets(), output);
-
-    output.writeLong(description.oldDigest());
+    Long oldDigest = description.oldDigest();
+    output.writeBoolean(oldDigest != null);
+    if (oldDigest != null) {
+      output.writeLong(oldDigest);
+    }
     output.writeBoolean(description.leaves().length > 0);
     Arrays.stream(description.leaves()).forEach(output::writeLong);
   }
 
   private static Description readDescription(ByteBuf input) {
-    SourceState state = STATE.decode(input);
-    OverwriteMark mark = MARK.decode(input);
-    long keyCount = Wire.readVarLong(input);
-    List<BucketDigest> buckets = BUCKETS.decode(input);
-    long oldDigest = input.readLong();
-
-    long[] leaves = new long[input.readBoolean() ? HashTree.LEAF_COUNT : 0];
-    Arrays.setAll(leaves, index -> input.readLong());
-    return new Description(state, mark, keyCount, buckets, oldDigest, leaves);
+    return new Description(
+        STATE.decode(input),
+        PullCursor.CODEC.decode(input),
+        Wire.readVarLong(input),
+        Wire.readVarLong(input),
+        BUCKETS.decode(input),
+        input.readBoolean() ? input.readLong() : null,
+        LongStream.generate(input::readLong)
+            .limit(input.readBoolean() ? HashTree.LEAF_COUNT : 0)
+            .toArray());
   }
 }

@@ -1,6 +1,5 @@
 package dev.weir.core.replication.pull;
 
-import dev.weir.core.replication.hint.HintOffer;
 import dev.weir.core.replication.pull.PullProtocol.DescribeRequest;
 import dev.weir.core.replication.pull.PullProtocol.Description;
 import dev.weir.core.replication.pull.PullProtocol.FinishRequest;
@@ -8,6 +7,7 @@ import dev.weir.core.replication.pull.PullProtocol.FinishResponse;
 import dev.weir.core.replication.pull.PullProtocol.OverwriteMark;
 import dev.weir.core.replication.pull.PullProtocol.ScanRequest;
 import dev.weir.core.replication.pull.PullProtocol.SourceState;
+import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
@@ -120,22 +120,40 @@ final class PullSession {
     return context.store().getWatermarkMs(partitionIndex);
   }
 
+  /**
+   * A full repair relies on no history. The watermark's syncs also look for states that the source
+   * lacks, which no change of the source shows.
+   */
+  private PullCursor getCursor() {
+    return options.scope().compareTo(PullGoal.Scope.LEAVES) >= 0
+            || options.workClass() == WorkClass.WATERMARK
+        ? PullCursor.START
+        : context
+            .partitions()
+            .getCursor(partitionIndex, target.source().getSourceId(), options.scope());
+  }
+
   CompletableFuture<Description> describeSource(ScanRange.Dimension dimension) {
     checkLocalState();
+    PullCursor cursor = getCursor();
     var request =
         new DescribeRequest(
             partitionIndex,
             options.workClass(),
             options.minPlacementEpoch(),
             dimension,
-            getLocalWatermarkMs());
+            getLocalWatermarkMs(),
+            cursor);
     return target
         .source()
         .callMethod(PullProtocol.DESCRIBE, request)
-        .thenApply(
+        .thenCompose(
             description -> {
               checkSourceState(description.state());
-              return description;
+              // The request may have opened a connection, which voids its cursor.
+              return getCursor().hasPassed(cursor)
+                  ? CompletableFuture.completedFuture(description)
+                  : describeSource(dimension);
             });
   }
 
@@ -193,36 +211,11 @@ final class PullSession {
         handler);
   }
 
-  /** Lists the local keys in the leaves that differ from the source's. */
-  CompletableFuture<Void> scanLocalLeaves(Description description, PageHandler handler) {
-    return readLocalTree(HashTree::copyLeaves)
-        .thenApply(
-            leaves -> ScanRange.coverLeaves(leaves, description.leaves(), description.keyCount()))
-        .thenCompose(ranges -> scanRanges(ranges, this::readLocalPage, handler));
-  }
-
-  private CompletableFuture<ScanPage> readLocalPage(ScanRange range, byte @Nullable [] cursor) {
-    return submitStep(
-        range.computePageCostBytes(cursor),
-        () -> range.scanPage(context.store(), partitionIndex, cursor, Set.of()));
-  }
-
-  /** Completes when the source durably holds, or has replaced, {@code entries}. */
-  CompletableFuture<Void> offerEntries(List<KeyEntry> entries) {
-    return target
-        .source()
-        .callMethod(
-            HintOffer.METHOD, new HintOffer(partitionIndex, entries, HintOffer.Deferral.NEVER))
-        .thenAccept(
-            epoch -> {
-              if (epoch != context.getPlacement(partitionIndex).epoch()) {
-                throw createFailure("the source is at placementEpoch=" + epoch);
-              }
-            });
-  }
-
   void checkSourceState(SourceState state) {
     checkLocalState();
+    if (!state.isOwner() && options.scope() != PullGoal.Scope.ALL_CHANGES) {
+      throw createFailure("the source does not own the partition, and may be deleting its copy");
+    }
     if (firstSourceState == null) {
       firstSourceState = state;
     } else if (state.generation() != firstSourceState.generation()) {

@@ -14,7 +14,6 @@ import dev.weir.core.replication.pull.PullProtocol.ScanRequest;
 import dev.weir.core.replication.pull.PullProtocol.SourceState;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
@@ -43,13 +42,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PullSource {
 
-  private record TreeSnapshot(
-      HashTree liveTree,
-      long overwriteSequence,
-      List<BucketDigest> buckets,
-      long oldDigest,
-      long[] leaves) {}
-
   private record Overwrites(HashTree liveTree, @Nullable List<Key> keys) {}
 
   private final RepairContext context;
@@ -72,7 +64,7 @@ public final class PullSource {
 
   public void start() {
     Rpc rpc = context.node().rpc();
-    rpc.register(PullProtocol.DESCRIBE, this::describeTree);
+    rpc.register(PullProtocol.DESCRIBE, this::describePartition);
 
     rpc.registerQuery(PullProtocol.SCAN, (sender, request) -> scanRange(request));
     rpc.register(PullProtocol.FINISH, (sender, request) -> finishPass(request));
@@ -85,7 +77,7 @@ public final class PullSource {
     }
   }
 
-  private CompletableFuture<Description> describeTree(NodeId sender, DescribeRequest request) {
+  private CompletableFuture<Description> describePartition(NodeId sender, DescribeRequest request) {
     int partitionIndex = request.partitionIndex();
     if (getDurableEpoch(partitionIndex) < request.minPlacementEpoch()) {
       context.topology().onEpochMismatch(sender);
@@ -104,33 +96,27 @@ public final class PullSource {
         0,
         () -> {
           SourceState state = getState(partitionIndex);
-
-          return store
-              .readTree(partitionIndex, tree -> takeSnapshot(tree, request, state.watermarkMs()))
-              .thenApply(
-                  snapshot ->
-                      new Description(
-                          state,
-                          new OverwriteMark(
-                              context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
-                              snapshot.overwriteSequence()),
-                          store.getKeyCount(partitionIndex),
-                          snapshot.buckets(),
-                          snapshot.oldDigest(),
-                          snapshot.leaves()));
+          return store.readTree(partitionIndex, tree -> describeTree(tree, request, state));
         });
   }
 
-  private static TreeSnapshot takeSnapshot(
-      HashTree tree, DescribeRequest request, long watermarkMs) {
-    if (request.dimension() == ScanRange.Dimension.KEY_HASH) {
-      return new TreeSnapshot(tree, 0, List.of(), 0, tree.copyLeaves());
-    }
-    long fromMs = Math.max(request.fromMs(), watermarkMs);
-    List<BucketDigest> buckets = tree.listBuckets(fromMs, 0);
-    long overwriteSequence = buckets.isEmpty() ? 0 : tree.getOverwriteLog().startRecording();
-    return new TreeSnapshot(
-        tree, overwriteSequence, buckets, tree.computeDigestBefore(fromMs), new long[0]);
+  private Description describeTree(HashTree tree, DescribeRequest request, SourceState state) {
+    int partitionIndex = request.partitionIndex();
+    long treeId = context.partitions().getTreeId(partitionIndex, tree);
+    long passedSequence = request.cursor().getSequenceIn(treeId);
+    long fromMs = Math.max(request.fromMs(), state.watermarkMs());
+    boolean isByTime = request.dimension() == ScanRange.Dimension.WRITE_TIME;
+    List<BucketDigest> buckets = isByTime ? tree.listBuckets(fromMs, passedSequence) : List.of();
+    return new Description(
+        state,
+        new PullCursor(treeId, tree.getChangeSequence()),
+        buckets.isEmpty() ? 0 : tree.getOverwriteLog().startRecording(),
+        store.getKeyCount(partitionIndex),
+        buckets,
+        isByTime && tree.hasChangeBefore(fromMs, passedSequence)
+            ? tree.computeDigestBefore(fromMs)
+            : null,
+        isByTime ? new long[0] : tree.copyLeaves());
   }
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
@@ -290,19 +276,11 @@ public final class PullSource {
             });
   }
 
-  /**
-   * Throws unless this node is a replica or the target: any other node may be deleting its copy.
-   */
   private SourceState getState(int partitionIndex) {
-    Placement placement = context.getPlacement(partitionIndex);
-    NodeId self = context.node().selfId();
-    if (!placement.isOwner(self)) {
-      throw new OperationException(
-          "node %s does not own partitionIndex=%d".formatted(self, partitionIndex));
-    }
     return new SourceState(
         context.partitions().getGeneration(partitionIndex),
         getDurableEpoch(partitionIndex),
+        context.getPlacement(partitionIndex).isOwner(context.node().selfId()),
         isCaughtUp.test(partitionIndex),
         isCopyLost.test(partitionIndex),
         store.getWatermarkMs(partitionIndex),

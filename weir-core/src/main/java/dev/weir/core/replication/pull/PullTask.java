@@ -52,11 +52,13 @@ final class PullTask {
   }
 
   CompletableFuture<PullResult> runSync() {
+    NodeId sourceId = session.target.source().getSourceId();
     return session
         .describeSource(Dimension.WRITE_TIME)
         .thenCompose(
             description -> {
               SourceState source = description.state();
+              int handshakeCount = context.partitions().getHandshakeCount(sourceId);
               if (description.keyCount() > 2 * context.store().getKeyCount(partitionIndex)) {
                 context
                     .store()
@@ -75,6 +77,14 @@ final class PullTask {
                             .raiseCompleteTime(partitionIndex, source.completeTimeMs());
 
                         context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
+                        context
+                            .partitions()
+                            .setCursor(
+                                partitionIndex,
+                                sourceId,
+                                session.options.scope(),
+                                description.end(),
+                                handshakeCount);
                         return createResult(source);
                       });
             });
@@ -107,7 +117,7 @@ final class PullTask {
                   .thenCompose(
                       result ->
                           session.finishPass(
-                              description.buckets().isEmpty() ? null : description.mark()))
+                              description.buckets().isEmpty() ? null : description.getMark()))
                   .thenApply(response -> createResult(description.state()));
             });
   }
@@ -121,7 +131,11 @@ final class PullTask {
 
   private PullResult createResult(SourceState source) {
     return new PullResult(
-        source.caughtUp(), source.copyLost(), source.placementEpoch(), session.startNanos);
+        source.isOwner(),
+        source.caughtUp(),
+        source.copyLost(),
+        source.placementEpoch(),
+        session.startNanos);
   }
 
   /** Runs before the passes, so that a new copy does not offer what it has just fetched. */
@@ -157,15 +171,15 @@ final class PullTask {
           .thenCompose(result -> session.finishPass(null))
           .thenApply(response -> null);
     }
-    if (session.options.scope() != PullGoal.Scope.LEAVES) {
+    Long oldDigest = description.oldDigest();
+    if (oldDigest == null || !session.options.scope().includesOldKeys()) {
       return runTimePass(description, 1);
     }
     long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
     return session
         .readLocalTree(tree -> tree.computeDigestBefore(fromMs))
         .thenCompose(
-            digest ->
-                digest == description.oldDigest() ? runTimePass(description, 1) : runHashPass());
+            digest -> digest.equals(oldDigest) ? runTimePass(description, 1) : runHashPass());
   }
 
   private CompletableFuture<Void> runTimePass(Description description, int passNumber) {
@@ -195,7 +209,7 @@ final class PullTask {
   private CompletableFuture<Void> pullBuckets(
       Description description, List<BucketDifference> differences, long fromMs, int passNumber) {
     return pullDifferences(differences, fromMs, this::recordCorrection)
-        .thenCompose(result -> session.finishPass(description.mark()))
+        .thenCompose(result -> session.finishPass(description.getMark()))
         .thenApply(
             response ->
                 differences.isEmpty() ? new FinishResponse(response.state(), List.of()) : response)
@@ -369,7 +383,7 @@ final class PullTask {
     return session
         .target
         .source()
-        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, page, HintOffer.Deferral.NEVER))
+        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, page))
         .thenAccept(
             epoch -> {
               if (epoch < 0) {

@@ -422,7 +422,7 @@ public final class BackupReplica {
         Origin.REPAIR,
         result -> {
           // The partition may have moved meanwhile.
-          entries.forEach(entry -> handoff.recordHint(partitionIndex, entry.key(), false));
+          handoff.recordHint(partitionIndex, /* isSpare= */ false);
           if (result.status() == ApplyResult.Status.DURABLE && admitted.size() == entries.size()) {
             durable.complete(null);
           } else {

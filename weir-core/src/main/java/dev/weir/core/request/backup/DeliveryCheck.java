@@ -27,8 +27,7 @@ import java.util.stream.IntStream;
  *
  * <p>Such a write is on two of the {@link Holders}, on different hosts. Every quorum has it if both
  * are replicas, or once either has <em>delivered</em> what it held: a replica to another replica,
- * and a fallback or a transfer target to a quorum. So one host that is down leaves no gap. A
- * fallback's spare copies are delivered with the replica that stored them first.
+ * and a fallback or a transfer target to a quorum. So one host that is down leaves no gap.
  *
  * <p>A holder that is banned or has lost its disk proves nothing about the writes that it shared.
  *
@@ -53,14 +52,10 @@ public final class DeliveryCheck {
   /**
    * @param heldPartitions those with data that the node has not handed off to a quorum
    * @param pulls the replicas whose data the node has
-   * @param spares the replicas that stored the writes of which the node holds spare copies
    * @param lastCopyHolders the nodes that may have a write that the node's disk has lost
    */
   private record Report(
-      List<Integer> heldPartitions,
-      List<Pull> pulls,
-      List<Pull> spares,
-      List<NodeId> lastCopyHolders) {}
+      List<Integer> heldPartitions, List<Pull> pulls, List<NodeId> lastCopyHolders) {}
 
   private static final FanOut.Command<Request, Report> REPORT =
       FanOut.Command.ofJson("check-delivery", Request.class, Report.class);
@@ -139,13 +134,8 @@ public final class DeliveryCheck {
   private static boolean hasDelivered(
       NodeId node, Placement placement, Map<NodeId, Report> reports) {
     Report report = reports.get(node);
-    if (report != null && !report.heldPartitions().contains(placement.partitionIndex())) {
-      return report.spares().stream()
-          .filter(it -> it.partitionIndex() == placement.partitionIndex())
-          .map(Pull::source)
-          .allMatch(it -> isPulled(it, placement, reports) && !mayHaveLostCopy(it, node, reports));
-    }
-    return isPulled(node, placement, reports);
+    return (report != null && !report.heldPartitions().contains(placement.partitionIndex()))
+        || isPulled(node, placement, reports);
   }
 
   /** Returns whether {@code partner} may have lost a write that it shared with {@code node}. */
@@ -170,7 +160,7 @@ public final class DeliveryCheck {
     long startNanos = beginCheck(request.checkId());
     List<Integer> heldPartitions = new ArrayList<>();
     List<Pull> pulls = new ArrayList<>();
-    List<Pull> spares = new ArrayList<>();
+
     boolean mayScan = context.loop().getNanos() - startNanos >= SCAN_DELAY_NANOS;
     for (Placement placement : view.getPlacements()) {
       int index = placement.partitionIndex();
@@ -178,11 +168,8 @@ public final class DeliveryCheck {
         continue;
       }
       if (!placement.isOwner(context.selfId())) {
-        List<NodeId> spareHolders = handoff.requestDeliveryToQuorum(placement, startNanos, mayScan);
-        if (spareHolders == null) {
+        if (!handoff.requestDeliveryToQuorum(placement, startNanos)) {
           heldPartitions.add(index);
-        } else {
-          spareHolders.forEach(holder -> spares.add(new Pull(index, holder)));
         }
       } else if (context.store().getKeyCount(index) > 0
           && !targetDelivery.hasDeliveredSince(placement, startNanos)) {
@@ -198,7 +185,7 @@ public final class DeliveryCheck {
             .forEach(source -> pulls.add(new Pull(index, source)));
       }
     }
-    return new Report(heldPartitions, pulls, spares, lastCopyHolders.get());
+    return new Report(heldPartitions, pulls, lastCopyHolders.get());
   }
 
   /** Returns when this node first heard of the check. */

@@ -163,7 +163,7 @@ public final class SequenceCheckService {
                     .filter(node -> !node.equals(context.selfId()))
                     .toList(),
                 HintOffer.METHOD,
-                new HintOffer(placement.partitionIndex(), List.of(entry), HintOffer.Deferral.NEVER),
+                new HintOffer(placement.partitionIndex(), List.of(entry)),
                 OFFER_TIMEOUT_MS)
             .whenComplete((epochs, failure) -> pendingOfferCount--));
   }

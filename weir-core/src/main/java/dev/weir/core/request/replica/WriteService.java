@@ -17,7 +17,6 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -110,11 +109,6 @@ public final class WriteService {
         write.delta(),
         write.isSpare(),
         result -> {
-          if (write.isSpare()) {
-            NodeId holder = write.spareHolder();
-            handoff.recordSpareHolders(
-                partitionIndex, holder == null ? placement.replicas() : List.of(holder));
-          }
           sendWriteReply(coordinator, header, result, replica.assessCopies(key, dot, result));
         });
   }
@@ -151,7 +145,7 @@ public final class WriteService {
             isOwner && !isSpare ? Origin.CLIENT : Origin.HINT,
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
-              handoff.recordHint(partitionIndex, key, isSpare);
+              handoff.recordHint(partitionIndex, isSpare);
               callback.accept(result);
             });
   }

@@ -52,6 +52,9 @@ public final class HashTree {
   private final OverwriteLog overwriteLog = new OverwriteLog();
   private long changeSequence = 1;
 
+  /** The last change that left a key without a version, which no bucket records. */
+  private long markerChangeSequence = 1;
+
   /**
    * Replaces a key's terms. Use {@link KeyState#EMPTY} for an absent key. Only metadata is read.
    *
@@ -64,7 +67,10 @@ public final class HashTree {
     int leafIndex = getLeafIndex(key);
     List<Version> newVersions = newState.versions();
     List<Version> oldVersions = oldState.versions();
-    changeSequence++;
+    if (!newState.isEmpty()) {
+      changeSequence++;
+      markerChangeSequence = newVersions.isEmpty() ? changeSequence : markerChangeSequence;
+    }
     // Additions come first, so that an overwrite within a bucket does not delete the bucket.
     long stateHash = computeStateHash(key, newState);
     for (int i = 0; i < newVersions.size(); i++) {
@@ -101,6 +107,7 @@ public final class HashTree {
   /** Adds a key that the tree lacks. */
   public void addTerms(KeyTerms terms) {
     changeSequence++;
+    markerChangeSequence = terms.bucketTerms().length == 0 ? changeSequence : markerChangeSequence;
     leaves[terms.leafIndex()] += terms.leafTerm();
     for (int i = 0; i < terms.bucketTerms().length; i += 2) {
       buckets.addTerm(terms.bucketTerms()[i], terms.bucketTerms()[i + 1], changeSequence);
@@ -113,7 +120,6 @@ public final class HashTree {
 
   /** Removes the keys of {@code sum}, which this tree has created. */
   public void removeTerms(TermSum sum) {
-    changeSequence++;
     Arrays.setAll(leaves, index -> leaves[index] - sum.leaves[index]);
     for (int i = 0; i < sum.bucketStartsMs.length; i++) {
       if (sum.versionCounts[i] > 0) {
@@ -145,6 +151,7 @@ public final class HashTree {
     System.arraycopy(leaves, 0, copy.leaves, 0, LEAF_COUNT);
     listBuckets(0, 0).stream().map(mapper).forEach(copy.buckets::appendBucket);
     copy.changeSequence = changeSequence;
+    copy.markerChangeSequence = markerChangeSequence;
     return copy;
   }
 
@@ -180,9 +187,32 @@ public final class HashTree {
     return buckets.getEndTimeMs();
   }
 
-  /** Returns a counter of this object's updates. It is at least 1. */
+  /** Returns a counter of this object's updates, without the removals of keys. It is at least 1. */
   public long getChangeSequence() {
     return changeSequence;
+  }
+
+  /**
+   * Returns true only if no key with a version from {@code minStampMs} to {@code maxStampMs},
+   * inclusive, has changed after {@code sequence}.
+   */
+  public boolean isUnchangedSince(long sequence, long minStampMs, long maxStampMs) {
+    return !buckets.hasChange(minStampMs, maxStampMs, sequence);
+  }
+
+  /** Returns true only if a key whose current state is {@code state} had it at {@code sequence}. */
+  public boolean isUnchangedSince(long sequence, KeyState state) {
+    if (state.versions().isEmpty()) {
+      return markerChangeSequence <= sequence;
+    }
+    long stampMs = state.versions().get(0).timestampMs(); // A change adds all terms again.
+    return isUnchangedSince(sequence, stampMs, stampMs);
+  }
+
+  /** Returns false only if no term of {@link #computeDigestBefore} came after {@code sequence}. */
+  public boolean hasChangeBefore(long timeMs, long sequence) {
+    return (timeMs > 0 && buckets.hasChange(0, timeMs - 1, sequence))
+        || (markerChangeSequence > sequence && computeDigestBefore(0) != 0);
   }
 
   /** Lists the buckets that end after {@code fromMs} and gained a term after the given change. */

@@ -100,6 +100,20 @@ final class TimeBuckets {
     return digests;
   }
 
+  /**
+   * Returns whether a bucket within the inclusive range has gained a term after the given change.
+   */
+  boolean hasChange(long minStampMs, long maxStampMs, long afterChangeSequence) {
+    for (int i = findFirstEndingAfter(minStampMs);
+        i < bucketCount && getField(i, START_MS) <= maxStampMs;
+        i++) {
+      if (getField(i, CHANGE_SEQUENCE) > afterChangeSequence) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   long getOldestTimeMs() {
     return bucketCount == 0 ? Long.MAX_VALUE : getField(0, START_MS);
   }
