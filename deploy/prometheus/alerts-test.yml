@@ -49,6 +49,7 @@ tests:
       - {series: 'weir_cluster_node_state{node="n2",state="slow"}', values: 1x60}
       - {series: weir_hints, values: 1+100x60}
       - {series: weir_store_failing, values: 1x60}
+      - {series: weir_stamp_clock_lead_seconds, values: 3600x60}
       - {series: 'weir_cluster_failed_checks{code="CERTIFICATE_EXPIRED"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="CERTIFICATE_EXPIRING"}', values: 1x60}
       - {series: weir_credential_reload_failed, values: 1x60}
@@ -72,6 +73,7 @@ tests:
           - {labels: '{alertname="WeirPartitionsUnavailable"}', value: 1}
           - {labels: '{alertname="WeirDataLoss"}', value: 1}
           - {labels: '{alertname="WeirWatermarkStalled"}', value: 1}
+          - {labels: '{alertname="WeirStampClockAhead"}', value: 1}
           - {labels: '{alertname="WeirWritesFailing"}', value: 1}
           - {labels: '{alertname="WeirCopiesMissing"}', value: 1}
           - {labels: '{alertname="WeirDiskReadErrors"}', value: 1}

@@ -166,6 +166,13 @@ groups:
         annotations:
           summary: "The health check {{ $labels.code }} fails."
           runbook: docs/runbook.md#first-steps
+      - alert: WeirStampClockAhead
+        expr: max(weir_stamp_clock_lead_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The stamp clock is {{ $value | humanizeDuration }} ahead of wall time. Check NTP on all hosts."
+          runbook: docs/time.md#a-stamp-clock-ahead-of-wall-time
       - alert: WeirNodeCatchingUp
         expr: max(weir_cluster_failed_checks{code="CATCHING_UP"}) > 0
         for: 30m

@@ -68,6 +68,8 @@ public final class ClusterMonotonicClock {
   /** Clocks this close count as equal, because one round trip cannot compare them better. */
   static final long TOLERANCE_MS = ClusterWallClock.MAX_ROUND_TRIP_MS;
 
+  private static final long WARNING_LEAD_MS = 60_000;
+
   /** How long after a stopped peer's answer a running peer can still prevent an estimate. */
   private static final long ESTIMATE_DELAY_MS = 300;
 
@@ -265,6 +267,11 @@ public final class ClusterMonotonicClock {
     long newOffsetMs = getMillis() - wallClock.getMillis();
     if (!canDetectExpiry()) {
       return;
+    }
+    if (newOffsetMs > WARNING_LEAD_MS && offsetMs <= WARNING_LEAD_MS) {
+      LOG.warn(
+          "the stamp clock is ahead of wall time by leadMs={}, so outages prolong TTLs; check NTP on all hosts",
+          newOffsetMs);
     }
     offsetMs = newOffsetMs;
     if (isSlewing != (offsetMs > TOLERANCE_MS)) {

@@ -19,7 +19,7 @@ import java.util.function.LongSupplier;
  * <p>Thread ownership: the event loop.
  */
 public final class CopyAges implements AgeProof {
-  /** A storage time has 32 bits for the uptime, which last 34 years. */
+  /** A stored copy age has the uptime at age 0 in its 32 low bits, which last 17 years. */
   private static final long UPTIME_UNIT_MS = 250;
 
   private final LongSupplier monotonicMs;
@@ -46,14 +46,18 @@ public final class CopyAges implements AgeProof {
   }
 
   @Override
-  public long readStorageTime() {
-    return ((long) uptimeId << Integer.SIZE) | (getUptimeMs() / UPTIME_UNIT_MS + 1);
+  public long encodeCopyAge(long ageMs) {
+    long startUnits =
+        Math.max(Integer.MIN_VALUE, Math.floorDiv(getUptimeMs() - ageMs, UPTIME_UNIT_MS) + 1);
+    return startUnits > Integer.MAX_VALUE
+        ? 0
+        : ((long) uptimeId << Integer.SIZE) | Integer.toUnsignedLong((int) startUnits);
   }
 
   @Override
-  public long getAgeMs(long storageTime) {
-    return storageTime >> Integer.SIZE == uptimeId
-        ? getUptimeMs() - Integer.toUnsignedLong((int) storageTime) * UPTIME_UNIT_MS
+  public long decodeCopyAgeMs(long copyAge) {
+    return copyAge >> Integer.SIZE == uptimeId
+        ? Math.max(0, getUptimeMs() - (int) copyAge * UPTIME_UNIT_MS)
         : 0;
   }
 

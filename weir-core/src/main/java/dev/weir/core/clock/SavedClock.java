@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offsetMs stamp minus wall time when the clock last ran
  * @param hostTime the host's clocks at {@code stampMs}; null if they are unknown
- * @param uptimeId names the directory's uptime in a {@link CopyAges#readStorageTime}; 0 if none yet
+ * @param uptimeId names the directory's uptime in a {@link CopyAges#encodeCopyAge}; 0 if none yet
  * @param pendingLag the writes that an earlier release stamped with this unconfirmed clock
  */
 public record SavedClock(

@@ -15,13 +15,13 @@ public interface AgeProof {
    */
   long getProvenStampMs(long minStampMs, long maxStampMs);
 
-  /** Returns the {@code Version.storageTime} of a copy that is stored now; 0 without an uptime. */
-  default long readStorageTime() {
+  /** Returns the stored {@code Version.copyAge} of a copy that is {@code ageMs} old, or 0. */
+  default long encodeCopyAge(long ageMs) {
     return 0;
   }
 
-  /** Returns a lower bound of the time since {@link #readStorageTime} gave {@code storageTime}. */
-  default long getAgeMs(long storageTime) {
+  /** Returns a lower bound of the present age of a copy with that result of the other method. */
+  default long decodeCopyAgeMs(long copyAge) {
     return 0;
   }
 }

@@ -28,10 +28,12 @@ public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages
 
   public boolean hasExpired(Version version, ToLongFunction<Version> storedUptimes) {
     return version.expiresAtMs() != Version.NEVER_EXPIRES
-        && (version.hasReachedTtl()
-            || (version.isUnconfirmed()
-                && ages.getAgeMs(version.storageTime()) >= version.getTtlMs())
+        && ((version.isUnconfirmed() && getCopyAgeMs(version) >= version.getTtlMs())
             || hasReachedTtl(ExpiryRange.of(version, storedUptimes.applyAsLong(version))));
+  }
+
+  private long getCopyAgeMs(Version version) {
+    return version.copyAge() < 0 ? -version.copyAge() : ages.decodeCopyAgeMs(version.copyAge());
   }
 
   /** As {@link #hasExpired(ExpiryRange)}, for values that the watermark has passed. */
@@ -43,29 +45,36 @@ public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages
 
   /**
    * Returns {@code delta} with this directory's uptime in each unconfirmed version. A store calls
-   * it for every delta, so that no other node's age frees its copy.
+   * it for every delta. An uptime that has been on another node may be that of a discarded disk.
    */
   public KeyState recordStorage(KeyState delta) {
     for (int i = 0; i < delta.versions().size(); i++) {
       if (delta.versions().get(i).isUnconfirmed()) {
-        long storageTime = ages.readStorageTime();
-        return delta.mapVersions(it -> it.isUnconfirmed() ? it.withStorageTime(storageTime) : it);
+        return delta.mapVersions(
+            it ->
+                it.isUnconfirmed()
+                    ? it.withCopyAge(ages.encodeCopyAge(Math.max(0, -it.copyAge())))
+                    : it);
       }
     }
     return delta;
   }
 
-  /** Returns {@code state} with kind {@code EXPIRED} for each value that may be freed. */
+  /**
+   * Returns {@code state} as a read gives it: with kind {@code EXPIRED} for each value that may be
+   * freed, and with the age of each unconfirmed version.
+   */
   public KeyState dropExpiredValues(KeyState state, ToLongFunction<Version> storedUptimes) {
     return state.hasExpiringVersion()
-        ? state.mapVersions(it -> hasExpired(it, storedUptimes) ? markExpired(it) : it)
+        ? state.mapVersions(it -> markAge(it, hasExpired(it, storedUptimes)))
         : state;
   }
 
-  /** Nothing else hides an unconfirmed version, of which another replica may have a newer copy. */
-  private static Version markExpired(Version version) {
-    Version expired = version.toExpired();
-    return version.isUnconfirmed() ? expired.withStorageTime(Version.TTL_REACHED) : expired;
+  private Version markAge(Version version, boolean isExpired) {
+    Version marked = isExpired ? version.toExpired() : version;
+    return version.isUnconfirmed()
+        ? marked.withCopyAge(isExpired ? -version.getTtlMs() : -getCopyAgeMs(version))
+        : marked;
   }
 
   /**

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound], [copy time]
  * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
- *            [arrival delay], [timeline tag (4 bytes)], [storage time (8 bytes)], payload
+ *            [arrival delay], [timeline tag (4 bytes)], [copy age (8 bytes)], payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
  *
@@ -79,7 +79,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   private static final int HAS_TIMELINE_TAG = 0x80;
 
   /** Without {@link #IS_UNCONFIRMED}, it and the next flag announce unused bytes of release 0.4. */
-  private static final int HAS_STORAGE_TIME = 0x40;
+  private static final int HAS_COPY_AGE = 0x40;
 
   private static final int HAS_FORWARDED_ARRIVAL = 0x20;
   private static final int IS_UNCONFIRMED = 0x10;
@@ -147,21 +147,21 @@ public enum KeyStateCodec implements Codec<KeyState> {
     writeDifference(output, version.writtenAtMs() - version.timestampMs());
     writeOptionalTime(output, version.getTtlMs());
     boolean hasTag = version.timelineTag() != 0;
-    boolean hasStorageTime = version.isUnconfirmed() && version.storageTime() != 0;
+    boolean hasCopyAge = version.isUnconfirmed() && version.copyAge() != 0;
     output.writeByte(
         version.kind().ordinal()
             | (version.isUnconfirmed() ? IS_UNCONFIRMED : 0)
             | (version.arrivalDelayMs() != 0 ? HAS_ARRIVAL_DELAY : 0)
             | (hasTag ? HAS_TIMELINE_TAG : 0)
-            | (hasStorageTime ? HAS_STORAGE_TIME : 0));
+            | (hasCopyAge ? HAS_COPY_AGE : 0));
     if (version.arrivalDelayMs() != 0) {
       Wire.writeVarLong(output, version.arrivalDelayMs());
     }
     if (hasTag) {
       output.writeInt(version.timelineTag());
     }
-    if (hasStorageTime) {
-      output.writeLong(version.storageTime());
+    if (hasCopyAge) {
+      output.writeLong(version.copyAge());
     }
     if (version.kind() == Version.Kind.VALUE) {
       Wire.writeVarLong(output, version.valueLength());
@@ -254,7 +254,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     requireValid(ordinal < KINDS.length, "unknown kind");
     long arrivalDelayMs = (kindByte & HAS_ARRIVAL_DELAY) == 0 ? 0 : readNonNegative(input);
     int timelineTag = (kindByte & HAS_TIMELINE_TAG) == 0 ? 0 : input.readInt();
-    long storageTime = (kindByte & HAS_STORAGE_TIME) == 0 ? 0 : input.readLong();
+    long copyAge = (kindByte & HAS_COPY_AGE) == 0 ? 0 : input.readLong();
     input.skipBytes((kindByte & HAS_FORWARDED_ARRIVAL) == 0 ? 0 : Long.BYTES);
     boolean isUnconfirmed = (kindByte & IS_UNCONFIRMED) != 0;
     return decodePayload(
@@ -271,7 +271,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
             isUnconfirmed,
             arrivalDelayMs,
             timelineTag,
-            isUnconfirmed ? storageTime : 0),
+            isUnconfirmed ? copyAge : 0),
         input);
   }
 

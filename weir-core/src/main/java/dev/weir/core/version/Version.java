@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param arrivalDelayMs {@code timestampMs} minus the stamp of the write; 0 unless it was imported
  * @param timelineTag 0 unless a coordinator of release 0.4 gave the write a TTL; see {@link
  *     LegacyExpiry}. Equality and the hash ignore it.
- * @param storageTime when this copy of an unconfirmed version was stored, by its directory's
- *     uptime; {@link #TTL_REACHED}; or 0. Equality and the hash ignore it too.
+ * @param copyAge the measured age of this copy of an unconfirmed version, or 0. Inside a store it
+ *     is positive, and names an uptime of that directory. A store's read makes it minus the age in
+ *     ms, which is true on every node. Equality and the hash ignore it too.
  */
 public record Version(
     Dot dot,
@@ -37,12 +38,9 @@ public record Version(
     boolean isUnconfirmed,
     long arrivalDelayMs,
     int timelineTag,
-    long storageTime) {
+    long copyAge) {
 
   public static final long NEVER_EXPIRES = Long.MAX_VALUE;
-
-  /** The {@link #storageTime} in a read, once any copy's measured age has reached the TTL. */
-  public static final long TTL_REACHED = -1;
 
   /**
    * How far a clock that stamps versions may be from the cluster's median. It exceeds any network
@@ -81,7 +79,7 @@ public record Version(
         /* isUnconfirmed= */ false,
         /* arrivalDelayMs= */ 0,
         /* timelineTag= */ 0,
-        /* storageTime= */ 0);
+        /* copyAge= */ 0);
   }
 
   /** Returns a value with {@code timeMs} on every clock. */
@@ -109,7 +107,7 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         timelineTag,
-        newTimestampMs == timestampMs ? storageTime : 0);
+        newTimestampMs == timestampMs ? copyAge : 0);
   }
 
   public Lifetime getLifetime() {
@@ -133,7 +131,7 @@ public record Version(
         lifetime.isUnconfirmed(),
         lifetime.arrivalDelayMs(),
         timelineTag,
-        /* storageTime= */ 0);
+        /* copyAge= */ 0);
   }
 
   public Version withUnconfirmed(boolean newIsUnconfirmed) {
@@ -175,10 +173,10 @@ public record Version(
             isUnconfirmed,
             arrivalDelayMs,
             newTag,
-            storageTime);
+            copyAge);
   }
 
-  public Version withStorageTime(long newStorageTime) {
+  public Version withCopyAge(long newCopyAge) {
     return new Version(
         dot,
         timestampMs,
@@ -192,7 +190,7 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         timelineTag,
-        newStorageTime);
+        newCopyAge);
   }
 
   Version withDot(Dot newDot) {
@@ -209,10 +207,10 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         /* timelineTag= */ 0,
-        /* storageTime= */ 0);
+        /* copyAge= */ 0);
   }
 
-  /** As {@link #withDot}, the result has no timeline tag and no storage time. */
+  /** As {@link #withDot}, the result has no timeline tag and no copy age. */
   Version withWallTimesOf(Version other) {
     return new Version(
         dot,
@@ -249,7 +247,7 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         timelineTag,
-        storageTime);
+        copyAge);
   }
 
   public Version toExpired() {
@@ -266,7 +264,7 @@ public record Version(
         isUnconfirmed,
         arrivalDelayMs,
         timelineTag,
-        storageTime);
+        copyAge);
   }
 
   /** Returns whether a read at {@code nowMs} shows this version. */
@@ -279,8 +277,9 @@ public record Version(
     return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : expiresAtMs - writtenAtMs;
   }
 
+  /** Returns whether a store has read this copy with a measured age of at least its TTL. */
   public boolean hasReachedTtl() {
-    return storageTime == TTL_REACHED;
+    return copyAge < 0 && -copyAge >= getTtlMs();
   }
 
   /** Returns the expiry time on the stamp clock, or {@link #NEVER_EXPIRES}. */
@@ -306,8 +305,8 @@ public record Version(
     int order = equals(other) ? 0 : getLifetime().compareTo(other.getLifetime());
     boolean keepsPayload = kind != Kind.EXPIRED || other.kind == Kind.EXPIRED;
     Version joined = order > 0 || (order == 0 && keepsPayload) ? this : other;
-    if (order == 0 && hasReachedTtl() != other.hasReachedTtl()) {
-      joined = joined.withStorageTime(TTL_REACHED);
+    if (order == 0 && Math.min(copyAge, other.copyAge) < Math.min(0, joined.copyAge)) {
+      joined = joined.withCopyAge(Math.min(copyAge, other.copyAge));
     }
     long maxHorizonMs = Math.max(horizonMs, other.horizonMs);
     return joined.horizonMs == maxHorizonMs

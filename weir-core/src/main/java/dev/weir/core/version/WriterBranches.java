@@ -54,7 +54,7 @@ public final class WriterBranches {
         : version
             .withDot(dot)
             .withTimelineTag(version.timelineTag())
-            .withStorageTime(version.storageTime());
+            .withCopyAge(version.copyAge());
   }
 
   /** A replica that had collected the ended markers has stored the first attempt. */

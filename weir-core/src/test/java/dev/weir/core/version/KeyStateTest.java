@@ -68,8 +68,10 @@ class KeyStateTest {
 
   @Test
   void copyThatHasReachedItsTtlHidesAnEqualCopyInEitherOrder() {
-    KeyState plain = createWriterWrite("truck", 5, "a", 100);
-    KeyState expired = plain.mapVersions(it -> it.withStorageTime(Version.TTL_REACHED));
+    var dot = new Dot(new Actor(true, new byte[1]), 5, 0);
+    Version value = Version.ofValue(dot, 100, 1_100, new byte[1]).withUnconfirmed(true);
+    KeyState plain = KeyState.ofWrite(value.withCopyAge(-999), VersionVector.EMPTY);
+    KeyState expired = plain.mapVersions(it -> it.withCopyAge(-1_000));
 
     assertThat(ReadTime.INITIAL.hasLiveVersion(plain)).isTrue();
     assertThat(ReadTime.INITIAL.hasLiveVersion(plain.merge(expired))).isFalse();

@@ -28,6 +28,7 @@ record CoreMetrics(
     long peakUnacknowledgedBytes,
     CopyStatus copies,
     long watermarkLagMs,
+    long stampClockLeadMs,
     @Nullable ClusterView view) {
 
   static CoreMetrics captureSnapshot(Node node) {
@@ -41,6 +42,7 @@ record CoreMetrics(
         node.getRepair().getPeakUnacknowledgedBytes(),
         node.getLastCopyTracker().getStatus(),
         node.getRepair().getStatus().watermarkLagMillis(),
+        node.getContext().stamps().getWallLeadMs(),
         node.getTopology().getView());
   }
 
@@ -90,8 +92,11 @@ record CoreMetrics(
   private void addHealthMetrics(MetricSet metrics) {
     metrics
         .addCounter("weir_cool_downs", "Times a node was cooled down.", health.coolDownCount())
+        .addGauge("weir_clock_skewed", "1 if the clock is overruled.", health.clockSkewed() ? 1 : 0)
         .addGauge(
-            "weir_clock_skewed", "1 if the clock is overruled.", health.clockSkewed() ? 1 : 0);
+            "weir_stamp_clock_lead_seconds",
+            "How far the stamp clock is ahead of wall time.",
+            stampClockLeadMs / 1e3);
     for (PeerHealth.PeerStatus peer : health.peers()) {
       String[] labels = {"peer", peer.node().name()};
       int isHealthy = peer.state() == PeerState.HEALTHY ? 1 : 0;

@@ -558,7 +558,8 @@ public final class MemoryStore implements Store {
       KeyState state = partition.getState(key);
       if (state.versions().stream()
           .anyMatch(it -> it.kind() == Version.Kind.VALUE && expiryTime.hasExpired(it, uptimes))) {
-        partition.setState(key, expiryTime.dropExpiredValues(state, uptimes));
+        partition.setState(
+            key, state.mapVersions(it -> expiryTime.hasExpired(it, uptimes) ? it.toExpired() : it));
         partition.needsCheckpoint = true;
       }
     }

@@ -304,19 +304,17 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
   }
 
   @Test
-  void retryThroughStartingNodeDoesNotReviveExpiredValue() {
+  void retryThroughStartingNodeGetsItsWholeTtl() {
     putSequence(first, 1, 3).getResult();
     first.crashAndResetMonotonicClock();
     fixture.runSeconds(6);
     first.start();
 
-    putSequence(first, 1, 3).getResult();
-
-    assertThat(cluster.readValues(second, KEY)).isEmpty();
+    assertRetryGetsItsWholeTtl();
   }
 
   @Test
-  void retryWithRefusedStampDoesNotReviveExpiredValue() {
+  void retryWithRefusedStampGetsItsWholeTtl() {
     putSequence(first, 1, 3).getResult();
     first.cutPower();
     fixture.runSeconds(6);
@@ -328,21 +326,26 @@ class ClusterMonotonicClockTest extends SingleKeyScenario {
     first.start();
     fixture.runSeconds(2);
 
-    putSequence(first, 1, 3).getResult();
-
-    assertThat(cluster.readValues(second, KEY)).isEmpty();
+    assertRetryGetsItsWholeTtl();
   }
 
   @Test
-  void retryJustAfterHiddenPauseDoesNotReviveExpiredValue() {
+  void retryJustAfterHiddenPauseGetsItsWholeTtl() {
     putSequence(first, 1, 3).getResult();
     first.getLoop().suspend();
     fixture.runSeconds(6);
     first.setClockSkewMs(-6_000);
     first.getLoop().resume();
 
+    assertRetryGetsItsWholeTtl();
+  }
+
+  private void assertRetryGetsItsWholeTtl() {
     putSequence(first, 1, 3).getResult();
 
+    fixture.runSeconds(2.5);
+    assertThat(cluster.readValues(second, KEY)).containsExactly("writer:1");
+    fixture.runSeconds(1);
     assertThat(cluster.readValues(second, KEY)).isEmpty();
   }
 

@@ -109,9 +109,11 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     fixture.runSeconds(TTL_SECONDS - 10.1);
     assertExpired("lagging");
     assertStored("lagging");
-    fixture.runSeconds(30);
-    assertThat(replicas)
-        .allMatch(host -> cluster.getDurableValues(host, findKey("lagging")).isEmpty());
+    fixture.waitUntil(
+        () ->
+            replicas.stream()
+                .allMatch(host -> cluster.getDurableValues(host, findKey("lagging")).isEmpty()),
+        TIMEOUT);
   }
 
   @Test
