@@ -1,6 +1,7 @@
 package dev.weir.sim;
 
 import dev.weir.core.request.coordinator.DirectService;
+import dev.weir.core.request.coordinator.DirectWriteBatch;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.request.coordinator.WriteRequest;
@@ -38,6 +39,13 @@ public final class DirectClient {
   /** A connection to one process. */
   private record Link(SimulatedLoop loop, DirectService service, NodeClock clock) {}
 
+  /** One record of a batch, and the receiver of its result. */
+  public record Write(
+      WriteRequest request,
+      DirectTime time,
+      Recipients recipients,
+      ResultCallback<Long> callback) {}
+
   private interface Call<R> {
     void run(Link link, DirectRole role, ResultCallback<R> callback);
   }
@@ -45,10 +53,62 @@ public final class DirectClient {
   private final Simulator simulator;
   private final LongSupplier messageDelayNanos;
   private final Map<SimulatedHost, Link> links = new HashMap<>();
+  private final Map<Link, List<Write>> openBatches = new HashMap<>();
+  private long batchWindowNanos;
 
   public DirectClient(Simulator simulator, LongSupplier messageDelayNanos) {
     this.simulator = simulator;
     this.messageDelayNanos = messageDelayNanos;
+  }
+
+  /** The writes that reach a node within {@code windowNanos} of the first then form one batch. */
+  public void setBatchWindowNanos(long windowNanos) {
+    batchWindowNanos = windowNanos;
+  }
+
+  private void addToBatch(Link link, Write write) {
+    List<Write> writes = openBatches.computeIfAbsent(link, unused -> new ArrayList<>());
+    writes.add(write);
+    Runnable submit =
+        () ->
+            writeBatch(
+                link.service,
+                Objects.requireNonNull(openBatches.remove(link)),
+                link.loop.getNanos());
+    if (batchWindowNanos == 0) {
+      submit.run();
+    } else if (writes.size() == 1) {
+      link.loop.schedule(batchWindowNanos, submit);
+    }
+  }
+
+  public static void writeBatch(DirectService service, List<Write> writes, long receivedNanos) {
+    var batch = new DirectWriteBatch(writes.size());
+    for (Write write : writes) {
+      WriteRequest request = write.request();
+      batch.addWrite(
+          request.key(),
+          request.value(),
+          Objects.requireNonNull(request.writer()),
+          request.epoch(),
+          request.sequence(),
+          request.ttlSeconds(),
+          write.time(),
+          write.recipients());
+    }
+    service.writeBatch(
+        batch,
+        receivedNanos,
+        () -> {
+          for (int index = 0; index < writes.size(); index++) {
+            ErrorCode code = batch.getErrorCode(index);
+            if (code == null) {
+              writes.get(index).callback().onSuccess(batch.getAck(index));
+            } else {
+              writes.get(index).callback().onFailure(code, batch.getErrorMessage(index));
+            }
+          }
+        });
   }
 
   public void pollClocks(List<SimulatedHost> hosts) {
@@ -90,8 +150,7 @@ public final class DirectClient {
     DirectTime time = NodeClock.computeWriteTime(clocks, simulator.getNanos());
     Call<Long> call =
         (link, role, onVote) ->
-            link.service.write(
-                request, time, recipients.selectForRole(role), link.loop.getNanos(), onVote);
+            addToBatch(link, new Write(request, time, recipients.selectForRole(role), onVote));
     var attempt = new Attempt<>(getLinks(replicas), fallback, call, DirectReply::ofWrite, callback);
     attempt.hintedResult = WriteOutcome.HINTED;
     attempt.start();

@@ -21,6 +21,8 @@ final class DirectRouting {
   private static final long MAX_USUAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long BATCH_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   final DirectClient client;
 
   private final SimulatedCluster cluster;
@@ -37,6 +39,7 @@ final class DirectRouting {
             cluster.getSimulator(),
             () ->
                 random.nextLong(random.nextInt(30) == 0 ? MAX_DELAY_NANOS : MAX_USUAL_DELAY_NANOS));
+    client.setBatchWindowNanos(BATCH_WINDOW_NANOS);
   }
 
   /** Returns no host if the request goes to a coordinator. */

@@ -15,6 +15,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.Recipients;
+import dev.weir.protocol.direct.ReplicaAck;
 import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +81,50 @@ class DirectRequestTest {
     cluster.runFor(Duration.ofMillis(20));
     assertThat(getState(first).isEmpty()).isTrue();
     assertThat(cluster.waitForResponse(writeWithTimeErrors(0, 0, 0)).getResult()).isNotZero();
+  }
+
+  @Test
+  void batchHasOneResultForEachRecord() {
+    WriteTime now = first.getNode().getContext().stamps().getWriteTime();
+    var time = new DirectTime(now.stampMs(), now.horizonMs(), now.wallMs());
+    var futureTime = new DirectTime(now.stampMs() + 1, now.horizonMs(), now.wallMs());
+    var recipients = new Recipients(Recipients.NO_FALLBACK, new long[0]);
+    List<Response<Long>> results = Stream.generate(Response<Long>::new).limit(5).toList();
+
+    DirectClient.writeBatch(
+        first.getNode().getDirect(),
+        List.of(
+            new DirectClient.Write(createRequest(5), time, recipients, results.get(0)),
+            new DirectClient.Write(createRequest(9), futureTime, recipients, results.get(1)),
+            new DirectClient.Write(createRequest(-1), time, recipients, results.get(2)),
+            new DirectClient.Write(createRequest(4), time, recipients, results.get(3)),
+            new DirectClient.Write(createRequest(6), time, recipients, results.get(4))),
+        first.getLoop().getNanos());
+    cluster.waitForResponse(results.get(4));
+
+    assertThat(ReplicaAck.isFull(results.get(0).getResult())).isTrue();
+    assertThat(results.get(1).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(results.get(2).getErrorMessage()).contains("sequence -1 is negative");
+    assertThat(results.get(3).getErrorMessage()).contains("replaced by sequence 5");
+    assertThat(ReplicaAck.isFull(results.get(4).getResult())).isTrue();
+    assertThat(getState(first).versions()).singleElement().matches(it -> it.dot().sequence() == 6);
+    assertThat(first.getNode().getDirect().getInFlightCount()).isZero();
+  }
+
+  @Test
+  void laterBatchWithEarlierDeadlineExpiresFirst() {
+    first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    Response<Long> earlierVote = writeWithTimeErrors(0, 0, 0);
+    queueWaitNanos = Duration.ofMillis(990).toNanos();
+    Response<Long> laterVote = writeWithTimeErrors(0, 0, 0);
+
+    cluster.runFor(Duration.ofMillis(520));
+    assertThat(laterVote.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(first.getNode().getDirect().getInFlightCount()).isEqualTo(1);
+    cluster.runFor(Duration.ofMillis(490));
+
+    assertThat(earlierVote.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(first.getNode().getDirect().getInFlightCount()).isZero();
   }
 
   @Test
@@ -296,15 +342,11 @@ class DirectRequestTest {
         new DirectTime(now.stampMs() + stampMs, now.horizonMs() + horizonMs, now.wallMs() + wallMs);
     var vote = new Response<Long>();
     long nowNanos = first.getLoop().getNanos();
-    first
-        .getNode()
-        .getDirect()
-        .write(
-            createRequest(1),
-            time,
-            new Recipients(Recipients.NO_FALLBACK, new long[0]),
-            nowNanos - queueWaitNanos,
-            vote);
+    var recipients = new Recipients(Recipients.NO_FALLBACK, new long[0]);
+    DirectClient.writeBatch(
+        first.getNode().getDirect(),
+        List.of(new DirectClient.Write(createRequest(1), time, recipients, vote)),
+        nowNanos - queueWaitNanos);
     return vote;
   }
 

@@ -228,12 +228,13 @@ class RefusedWriteTest extends SingleKeyScenario {
     byte[] writer = "writer".getBytes(StandardCharsets.UTF_8);
     var vote = new Response<Long>();
 
-    service.write(
-        new WriteRequest(Key.of(KEY), writer, writer, 50, null, 60),
-        cluster.waitForResponse(sample).getResult().time(),
-        Recipients.fromClocks(List.of(), null),
-        first.getLoop().getNanos(),
-        vote);
+    var write =
+        new DirectClient.Write(
+            new WriteRequest(Key.of(KEY), writer, writer, 50, null, 60),
+            cluster.waitForResponse(sample).getResult().time(),
+            Recipients.fromClocks(List.of(), null),
+            vote);
+    DirectClient.writeBatch(service, List.of(write), first.getLoop().getNanos());
 
     assertThat(cluster.waitForResponse(vote).getResult()).matches(ReplicaAck::isFull);
     assertThat(getState(first).versions()).anyMatch(version -> version.dot().sequence() == 50);

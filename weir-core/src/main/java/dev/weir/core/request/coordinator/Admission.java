@@ -44,12 +44,20 @@ final class Admission {
   }
 
   void acquire(int sizeBytes) {
-    activeCount++;
+    acquire(1, sizeBytes);
+  }
+
+  void acquire(int requestCount, long sizeBytes) {
+    activeCount += requestCount;
     activeBytes += sizeBytes;
   }
 
   void release(int sizeBytes) {
-    activeCount--;
+    release(1, sizeBytes);
+  }
+
+  void release(int requestCount, long sizeBytes) {
+    activeCount -= requestCount;
     activeBytes -= sizeBytes;
   }
 

@@ -338,6 +338,10 @@ public final class Coordinator {
 
   ClusterView getServingView(Key key) {
     DeltaFactory.checkLength("key", key.getBytes(), Limits.MAX_KEY_BYTES);
+    return getServingView();
+  }
+
+  ClusterView getServingView() {
     ClusterView view = topology.getView();
     if (view == null) {
       throw new RefusedException(

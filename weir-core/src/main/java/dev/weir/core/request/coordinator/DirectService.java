@@ -7,21 +7,16 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.request.replica.Replica;
 import dev.weir.core.request.replica.ReplicaAckIssuer;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
-import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.RetryAdvice;
-import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.NodeClock;
-import dev.weir.protocol.direct.Recipients;
 
 /**
  * Serves the requests that a client sends to each replica itself. A refusal makes the client use
@@ -43,6 +38,9 @@ public final class DirectService {
   final Coordinator coordinator;
   final Replica replica;
   final ReplicaAckIssuer votes;
+  final DirectDeadlines deadlines;
+  final ReplicaHashes replicaHashes = new ReplicaHashes();
+  final long selfHash;
 
   /** Separate from the coordinator's, whose requests must not wait for this node's disk. */
   final Admission writeAdmission;
@@ -52,7 +50,6 @@ public final class DirectService {
   private final NodeContext context;
   private final long requestTimeoutNanos;
   private final long timeoutNanos;
-  private final long selfHash;
 
   public DirectService(Coordinator coordinator, Replica replica) {
     this.coordinator = coordinator;
@@ -60,6 +57,7 @@ public final class DirectService {
     context = coordinator.dispatcher.context;
     selfHash = ReplicaAckIssuer.hashNode(context.self());
     votes = new ReplicaAckIssuer(context, coordinator.dispatcher.topology, replica);
+    deadlines = new DirectDeadlines(context.loop());
     int maxCount = context.settings().get(Coordinator.MAX_REQUEST_COUNT);
     long maxBytes = context.settings().get(Coordinator.MAX_WRITE_BYTES);
     writeAdmission = new Admission("direct writes", maxCount, maxBytes);
@@ -92,71 +90,19 @@ public final class DirectService {
 
   /** Stores {@code batch}, and runs {@code onCompletion} once, when every record has its result. */
   public void writeBatch(DirectWriteBatch batch, long receivedNanos, Runnable onCompletion) {
-    int[] pendingCount = {batch.getCount() + 1};
-    Runnable finishRecord =
-        () -> {
-          if (--pendingCount[0] == 0) {
-            onCompletion.run();
-          }
-        };
-    for (DirectWriteBatch.Entry entry : batch.entries) {
-      write(
-          entry.request,
-          entry.time,
-          entry.recipients,
-          receivedNanos,
-          new ResultCallback<>() {
-            @Override
-            public void onSuccess(Long ack) {
-              entry.ack = ack;
-              finishRecord.run();
-            }
-
-            @Override
-            public void onFailure(ErrorCode code, String message) {
-              entry.errorCode = code;
-              entry.errorMessage = message;
-              finishRecord.run();
-            }
-          });
-    }
-    finishRecord.run();
-  }
-
-  /** Stores a write that has a writer and no context. Gives its vote or receipt once durable. */
-  public void write(
-      WriteRequest request,
-      DirectTime time,
-      Recipients recipients,
-      long receivedNanos,
-      ResultCallback<Long> callback) {
-    boolean isFallback = recipients.fallbackHash() == selfHash;
-    int replicaCount = recipients.replicaHashes().length;
-    WriteOutcome outcome =
-        replicaCount < Placement.QUORUM_SIZE ? WriteOutcome.HINTED : WriteOutcome.OK;
-    ResultCallback<Long> metered =
-        isFallback || replicaCount == 0
-            ? callback
-            : coordinator.writeMetrics.wrapDirectCallback(callback, receivedNanos, outcome);
-    Operation.Start<Long> start;
-    KeyState delta;
+    ClusterView view;
     try {
-      start = admitRequest(request.key(), writeAdmission, receivedNanos, metered);
+      view = coordinator.getServingView();
+      checkAdmission(writeAdmission, receivedNanos);
       if (isCooledDown()) {
         throw createRefusal("its disk is slow");
       }
-      DeltaFactory.validateRequest(request);
-      delta = coordinator.deltaFactory.createDelta(request, VersionVector.EMPTY, acceptTime(time));
     } catch (RefusedException e) {
-      callback.onFailure(e.code, e.reason);
+      batch.entries.forEach(entry -> entry.setError(e.code, e.reason));
+      onCompletion.run();
       return;
     }
-    var write = new DirectWrite(this, start, delta, recipients.fallbackHash());
-    if (isFallback) {
-      write.startAsFallback(delta, /* isSpare= */ outcome == WriteOutcome.OK);
-    } else {
-      write.startAsReplica(delta, recipients.replicaHashes());
-    }
+    new DirectBatchOperation(this, view, batch, receivedNanos, onCompletion).start();
   }
 
   public void read(
@@ -170,7 +116,13 @@ public final class DirectService {
             : callback;
     Operation.Start<DirectReply<ReadResult>> start;
     try {
-      start = admitRequest(key, readAdmission, receivedNanos, metered);
+      ClusterView view = coordinator.getServingView(key);
+      checkAdmission(readAdmission, receivedNanos);
+      long nowNanos = context.loop().getNanos();
+      long deadlineNanos = computeDeadlineNanos(receivedNanos, nowNanos);
+      start =
+          new Operation.Start<>(
+              key, view, nowNanos, deadlineNanos, /* needsMargin= */ false, metered);
     } catch (RefusedException e) {
       callback.onFailure(e.code, e.reason);
       return;
@@ -186,19 +138,17 @@ public final class DirectService {
     return !coordinator.dispatcher.health.isUsable(context.selfId());
   }
 
-  private <T> Operation.Start<T> admitRequest(
-      Key key, Admission admission, long receivedNanos, ResultCallback<T> callback) {
-    ClusterView view = coordinator.getServingView(key);
+  private void checkAdmission(Admission admission, long receivedNanos) {
     checkClocks();
     admission.checkCapacity();
-    long nowNanos = context.loop().getNanos();
-    if (nowNanos - receivedNanos >= timeoutNanos) {
+    if (context.loop().getNanos() - receivedNanos >= timeoutNanos) {
       throw new RefusedException(
           ErrorCode.OVERLOADED, "the direct request waited too long to start");
     }
-    long remainingNanos = Math.min(timeoutNanos, receivedNanos + requestTimeoutNanos - nowNanos);
-    return new Operation.Start<>(
-        key, view, nowNanos, nowNanos + remainingNanos, /* needsMargin= */ false, callback);
+  }
+
+  long computeDeadlineNanos(long receivedNanos, long nowNanos) {
+    return nowNanos + Math.min(timeoutNanos, receivedNanos + requestTimeoutNanos - nowNanos);
   }
 
   /** An old disk that has heard from no peer would both give and accept a stamp that is too low. */
@@ -208,7 +158,7 @@ public final class DirectService {
     }
   }
 
-  private WriteTime acceptTime(DirectTime time) {
+  WriteTime acceptTime(DirectTime time) {
     WriteTime now = context.stamps().getWriteTime();
     boolean isAccepted =
         time.stampMs() <= now.stampMs()

@@ -1,6 +1,7 @@
 package dev.weir.core.request.coordinator;
 
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.Recipients;
@@ -18,9 +19,16 @@ import org.jspecify.annotations.Nullable;
 public final class DirectWriteBatch {
   /** One write, and its result. */
   static final class Entry {
+    static final int NOT_STORED = -1;
+
     final WriteRequest request;
     final DirectTime time;
     final Recipients recipients;
+    KeyState delta = KeyState.EMPTY;
+
+    /** The index in the batch of the store. */
+    int storedIndex = NOT_STORED;
+
     long ack = ReplicaAck.NONE;
     @Nullable ErrorCode errorCode;
     String errorMessage = "";
@@ -29,6 +37,11 @@ public final class DirectWriteBatch {
       this.request = request;
       this.time = time;
       this.recipients = recipients;
+    }
+
+    void setError(ErrorCode code, String message) {
+      errorCode = code;
+      errorMessage = message;
     }
   }
 

@@ -14,6 +14,7 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.store.ApplyResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +65,7 @@ final class Dispatcher {
   }
 
   void start() {
-    context.messenger().register(ReplicaProtocol.WRITE_REPLY, this::handleWriteReply);
+    context.messenger().register(ReplicaProtocol.WRITE_REPLY, this::handleWriteReplies);
     context
         .messenger()
         .register(ReplicaProtocol.READ_REPLY, this::handleReadReply, this::handleDroppedReadReply);
@@ -122,6 +123,12 @@ final class Dispatcher {
 
   long getHedgeCount() {
     return writeHedges.getHedgeCount() + readHedges.getHedgeCount();
+  }
+
+  private void handleWriteReplies(NodeId sender, List<WriteReply> replies) {
+    for (int i = 0; i < replies.size(); i++) {
+      handleWriteReply(sender, replies.get(i));
+    }
   }
 
   private void handleWriteReply(NodeId sender, WriteReply reply) {

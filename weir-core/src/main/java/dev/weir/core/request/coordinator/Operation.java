@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: a node has at most one attempt, so none counts twice. The callback runs once.
  */
-abstract sealed class Operation<T> permits WriteOperation, ReadOperation, DirectWrite, DirectRead {
+abstract sealed class Operation<T>
+    permits WriteOperation, ReadOperation, DirectForwarding, DirectRead {
   /**
    * What all operations have in common at their start.
    *

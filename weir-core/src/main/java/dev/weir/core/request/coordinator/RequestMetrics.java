@@ -76,8 +76,8 @@ public final class RequestMetrics {
       @Override
       public void onSuccess(T result) {
         unansweredCount--;
-        countOutcome(getOutcome.apply(result));
-        recordLatency(Math.max(0, loop.getNanos() - receivedNanos));
+        countOutcome(getOutcome.apply(result), 1);
+        recordLatency(loop.getNanos() - receivedNanos, 1);
         callback.onSuccess(result);
       }
 
@@ -98,7 +98,7 @@ public final class RequestMetrics {
       private void countFailure(ErrorCode code, Enum<?> outcome) {
         unansweredCount--;
         if (isCounted.test(code)) {
-          countOutcome(outcome);
+          countOutcome(outcome, 1);
         }
       }
 
@@ -121,16 +121,20 @@ public final class RequestMetrics {
         callback, receivedNanos, result -> outcome, code -> code == ErrorCode.SUPERSEDED);
   }
 
-  private void recordLatency(long latencyNanos) {
-    currentLatencies.recordValue(
-        Math.min(MAX_LATENCY_MICROS, TimeUnit.NANOSECONDS.toMicros(latencyNanos)));
+  void recordLatency(long elapsedNanos, int requestCount) {
+    if (requestCount == 0) {
+      return;
+    }
+    long latencyNanos = Math.max(0, elapsedNanos);
+    currentLatencies.recordValueWithCount(
+        Math.min(MAX_LATENCY_MICROS, TimeUnit.NANOSECONDS.toMicros(latencyNanos)), requestCount);
     double latencySeconds = latencyNanos / 1e9;
     int bucketIndex = 0;
     while (latencySeconds > BUCKET_BOUNDS_SECONDS.get(bucketIndex)) {
       bucketIndex++;
     }
-    bucketCounts[bucketIndex]++;
-    sumSeconds += latencySeconds;
+    bucketCounts[bucketIndex] += requestCount;
+    sumSeconds += requestCount * latencySeconds;
   }
 
   public int getUnansweredCount() {
@@ -163,7 +167,9 @@ public final class RequestMetrics {
         lastLatencies.getMaxValue() / 1e3);
   }
 
-  private void countOutcome(Enum<?> outcome) {
-    outcomeCounts.computeIfAbsent(outcome, unused -> new long[1])[0]++;
+  void countOutcome(Enum<?> outcome, int requestCount) {
+    if (requestCount > 0) {
+      outcomeCounts.computeIfAbsent(outcome, unused -> new long[1])[0] += requestCount;
+    }
   }
 }

@@ -333,12 +333,12 @@ public final class ReplicaProtocol {
           MessageSafety.CLIENT_REQUEST,
           Codec.of(Write::encode, Write::decode));
 
-  public static final MessageType<WriteReply> WRITE_REPLY =
+  public static final MessageType<List<WriteReply>> WRITE_REPLY =
       new MessageType<>(
           2,
           TrafficClass.FOREGROUND,
           MessageSafety.REPLICA_ACKNOWLEDGEMENT,
-          Codec.of(WriteReply::encode, WriteReply::decode));
+          Codec.listOf(Codec.of(WriteReply::encode, WriteReply::decode)));
 
   public static final MessageType<Read> READ =
       new MessageType<>(

@@ -5,22 +5,15 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.hint.Handoff;
 import dev.weir.core.replication.scheduler.Scheduler;
 import dev.weir.core.replication.scheduler.WorkClass;
-import dev.weir.core.request.replica.ReplicaProtocol.Write;
-import dev.weir.core.request.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
-import dev.weir.core.version.Dot;
-import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Version;
+import dev.weir.core.store.WriteBatch;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the writes of a {@link Replica}: for any partition, whatever the coordinator's epoch. In a
@@ -29,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class WriteService {
-  /** What the reply to a write needs. A stalled disk must not retain its value. */
-  private record WriteHeader(long requestId, int partitionIndex, long holderEpoch) {}
-
   private final NodeContext context;
   private final Topology topology;
   private final Replica replica;
@@ -55,7 +45,8 @@ public final class WriteService {
   }
 
   void start() {
-    context.messenger().register(ReplicaProtocol.WRITE, this::handleWrite);
+    var peerWrites = new PeerWrites(context, topology, replica, this);
+    context.messenger().register(ReplicaProtocol.WRITE, peerWrites::handleWrite);
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
     context.rpc().register(ReplicaProtocol.MERGE_MARKER, this::handleMarkerMerge);
     context.rpc().register(WriteBack.METHOD, this::handleMarkerMerge);
@@ -69,84 +60,23 @@ public final class WriteService {
     return hintWriteCount;
   }
 
-  private void handleWrite(NodeId coordinator, Write write) {
-    long requestId = write.requestId();
-    int partitionIndex = write.partitionIndex();
-    var header = new WriteHeader(requestId, partitionIndex, write.holderEpoch());
-    Placement placement = replica.findPlacement(coordinator, partitionIndex);
-    if (placement == null || (write.isSpare() && isDiskSpaceLow())) {
-      sendWriteReply(coordinator, header, ApplyResult.FAILED, PriorAttemptOutcome.NONE);
-      return;
-    }
-    boolean isOwner = placement.isOwner(context.selfId());
-    Version version = write.delta().versions().get(0);
-    // An old disk or a stopped clock would otherwise both stamp a write too low and accept it.
-    boolean isUnchecked =
-        coordinator.equals(context.selfId())
-            && !context.stamps().tryAcceptOwnStamp(version.timestampMs());
-    if (isUnchecked || replica.isUnrecorded() || (!isOwner && !isEligibleFallback())) {
-      sendWriteReply(coordinator, header, ApplyResult.NOT_ADMITTED, PriorAttemptOutcome.NONE);
-      return;
-    }
-    if (!context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
-      var reply =
-          new WriteReply(
-              requestId,
-              ReplicaProtocol.NO_EPOCH,
-              ApplyResult.FAILED,
-              PriorAttemptOutcome.NONE,
-              context.stamps().getState(),
-              /* fenceEpoch= */ 0,
-              /* holders= */ null);
-      context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
-      return;
-    }
-    Key key = write.key();
-    Dot dot = version.dot();
-    storeWrite(
-        placement,
-        key,
-        write.delta(),
-        write.isSpare(),
-        result -> {
-          sendWriteReply(coordinator, header, result, replica.assessCopies(key, dot, result));
-        });
-  }
-
-  /** Stores a direct write whose times the stamp clock has accepted. */
-  public void applyWrite(
-      Placement placement,
-      Key key,
-      KeyState delta,
-      boolean isSpare,
-      Consumer<ApplyResult> callback) {
-    storeWrite(placement, key, delta, isSpare, callback);
-  }
-
-  private void storeWrite(
-      Placement placement,
-      Key key,
-      KeyState delta,
-      boolean isSpare,
-      Consumer<ApplyResult> callback) {
-    int partitionIndex = placement.partitionIndex();
-    boolean isOwner = placement.isOwner(context.selfId());
-    writeCount++;
-    hintWriteCount += isOwner ? 0 : 1;
-    long valueBytes = delta.getValueBytes();
+  /** Stores {@code batch}, which is not empty, and runs {@code onCompletion} in a later task. */
+  public void storeBatch(ReplicaBatch batch, Runnable onCompletion) {
+    writeCount += batch.getCount();
+    hintWriteCount += batch.hintCount;
     long startNanos = context.loop().getNanos();
-
+    WriteBatch records = batch.records;
     context
         .store()
-        .apply(
-            partitionIndex,
-            key,
-            delta,
-            isOwner && !isSpare ? Origin.CLIENT : Origin.HINT,
-            result -> {
-              scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
-              handoff.recordHint(partitionIndex, isSpare);
-              callback.accept(result);
+        .applyBatch(
+            records,
+            () -> {
+              scheduler.recordForegroundWrite(
+                  batch.valueBytes, context.loop().getNanos() - startNanos);
+              for (int i = 0; i < records.getCount(); i++) {
+                handoff.recordHint(records.getPartitionIndex(i), batch.isSpare[i]);
+              }
+              onCompletion.run();
             });
   }
 
@@ -158,49 +88,14 @@ public final class WriteService {
         && !(isSpare && isDiskSpaceLow());
   }
 
-  private boolean isEligibleFallback() {
+  boolean isEligibleFallback() {
     ClusterView view = topology.getView();
     return view != null && view.acceptsHints(context.selfId());
   }
 
   /** Spare copies leave the last quarter of the disk to the hints that a write depends on. */
-  private boolean isDiskSpaceLow() {
+  boolean isDiskSpaceLow() {
     return context.store().getFreeDiskBytes() < context.store().getDiskBytes() / 3;
-  }
-
-  private void sendWriteReply(
-      NodeId coordinator, WriteHeader header, ApplyResult result, PriorAttemptOutcome effect) {
-    int partitionIndex = header.partitionIndex();
-
-    long epoch = replica.getQuorumEpoch(partitionIndex);
-    boolean mayCountAsCopy =
-        result.status() == ApplyResult.Status.DURABLE
-            || result.status() == ApplyResult.Status.SUPERSEDED;
-    var reply =
-        new WriteReply(
-            header.requestId(),
-            epoch,
-            result,
-            effect,
-            null,
-            getFenceEpoch(coordinator),
-            mayCountAsCopy ? findNewerHolders(header) : null);
-    context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
-  }
-
-  /** A displaced {@code coordinator} must learn of the move before it counts its own copy. */
-  private long getFenceEpoch(NodeId coordinator) {
-    ClusterView view = topology.getView();
-    return view != null && topology.isUnrecorded(coordinator) ? view.getEpoch() : 0;
-  }
-
-  private ReplicaProtocol.@Nullable NewerHolders findNewerHolders(WriteHeader header) {
-    ClusterView view = Objects.requireNonNull(topology.getView());
-    Placement placement = view.getPlacement(header.partitionIndex());
-    long holderEpoch = placement.formerHolders().viewEpoch();
-    return holderEpoch > header.holderEpoch()
-        ? new ReplicaProtocol.NewerHolders(holderEpoch, view.getHolders().listHolders(placement))
-        : null;
   }
 
   private CompletableFuture<Boolean> handleReadRepair(NodeId coordinator, KeyEntry entry) {
