@@ -52,9 +52,9 @@ final class ClientOperation<T> implements OutboundRequest.Encodable {
   /** Set once a refusal that covered no other attempt has started a last one. */
   boolean hasFinalAttempt;
 
-  boolean hasDirectAttempt;
+  int directAttemptCount;
 
-  /** The first direct attempt, which can hold a read's values. */
+  /** The latest direct attempt, which can hold a read's values. */
   @Nullable DirectAttempt<T> directAttempt;
 
   /** It was due for failover. A hedge is never refunded, because both of its attempts run. */
@@ -135,13 +135,6 @@ final class ClientOperation<T> implements OutboundRequest.Encodable {
     return weightBytes;
   }
 
-  /** Turns the unsent attempt on {@code node} into a direct one, which excludes no coordinator. */
-  void replaceWithDirectAttempt(ServerNode node) {
-    cancelAttempt(node);
-    activeAttemptCount++;
-    hasDirectAttempt = true;
-  }
-
   void recordCoordinatorSend(long nowNanos) {
     // This attempt is stamped after every answered one, so only its own refusal covers it.
     hasConcurrentAttempts = unansweredAttemptCount > 0;
@@ -193,9 +186,9 @@ final class ClientOperation<T> implements OutboundRequest.Encodable {
             || (quorumTerm == SupersededTerm.TEMPORARY && !hasConcurrentAttempts));
   }
 
-  /** Returns the number of sent attempts, including a direct one. */
+  /** Returns the number of sent attempts, including the direct ones. */
   int getSendCount() {
-    return sentAttemptCount + (hasDirectAttempt ? 1 : 0);
+    return sentAttemptCount + directAttemptCount;
   }
 
   boolean hasTried(ServerNode node) {

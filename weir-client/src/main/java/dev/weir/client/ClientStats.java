@@ -1,5 +1,7 @@
 package dev.weir.client;
 
+import java.util.Map;
+
 /**
  * Counters since the client was built.
  *
@@ -11,6 +13,8 @@ package dev.weir.client;
  * @param flushCount batches written to sockets
  * @param directCount operations that the replicas answered without a coordinator
  * @param sentBytes request bytes written to sockets
+ * @param shedCount direct operations that failed unsent, because their replicas had no room
+ * @param coordinatedCounts operations that went to a coordinator, with an entry for each reason
  */
 public record ClientStats(
     long hedgeCount,
@@ -19,4 +23,6 @@ public record ClientStats(
     long timeoutCount,
     long flushCount,
     long directCount,
-    long sentBytes) {}
+    long sentBytes,
+    long shedCount,
+    Map<CoordinationReason, Long> coordinatedCounts) {}

@@ -20,9 +20,16 @@ final class ClockPoller implements OutboundRequest.Encodable {
 
   private long nextPollNanos;
   private boolean isPending;
+  private boolean isRefused;
+  private boolean wasPreviousReplyLate;
 
   ClockPoller(long nowNanos) {
     nextPollNanos = nowNanos;
+  }
+
+  /** Returns whether the node is expected to give no sample, so that waiting for one is useless. */
+  boolean isRefused() {
+    return isRefused;
   }
 
   /** Returns whether the caller must send this request now. */
@@ -49,6 +56,10 @@ final class ClockPoller implements OutboundRequest.Encodable {
     isPending = false;
     if (reply instanceof Reply.Array) {
       clock.recordSample(COMMAND.parseReply(reply), sentNanos, nowNanos);
+      // One late reply shows a pause or a queue. The next poll is then already due.
+      boolean isLate = nowNanos - sentNanos > NodeClock.MAX_ROUND_TRIP_NANOS;
+      isRefused = isLate && wasPreviousReplyLate;
+      wasPreviousReplyLate = isLate;
       return true;
     }
     recordRefusal(nowNanos);
@@ -58,6 +69,7 @@ final class ClockPoller implements OutboundRequest.Encodable {
   /** Stops the direct requests to this node for at least one interval. */
   void recordRefusal(long nowNanos) {
     clock.discardSample();
+    isRefused = true;
     nextPollNanos = nowNanos + INTERVAL_NANOS;
   }
 

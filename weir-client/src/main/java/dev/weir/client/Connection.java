@@ -73,8 +73,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The next command index to consider for a hedge. */
   long hedgeCursor;
 
-  /** The same for the copies of direct attempts, which are hedged later. */
-  long directHedgeCursor;
+  /** The next command index at which to stop waiting for a direct request. */
+  long abandonCursor;
+
+  long lastDirectReplyNanos;
 
   /** The next command index to consider for failover. */
   long failoverCursor;
@@ -124,6 +126,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.dispatcher = dispatcher;
     openNanos = nowNanos - dispatcher.getBlockedNanos();
     lastResultNanos = nowNanos;
+    lastDirectReplyNanos = nowNanos;
     clockPoller = new ClockPoller(nowNanos);
     replyReader = new ReplyReader(inFlight, dispatcher.config.resultBudget());
     window = new SendWindow(inFlight, nowNanos);
@@ -209,6 +212,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return isWithinReply && !closed;
   }
 
+  boolean isEstablished() {
+    return isReady() && !closed;
+  }
+
   private boolean isReady() {
     return handshakeReplyCount == 0;
   }
@@ -246,7 +253,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void send(ClientOperation<?> operation, long nowNanos) {
     SendQueue queue = operation.command.getBatchKeyCount() == 0 ? unsentOperations : unsentBatches;
-    if (!trySend(operation, /* isNext= */ queue.isEmpty(), nowNanos)) {
+    if (!queue.isEmpty() || !trySend(operation, nowNanos)) {
       queue.add(operation, nowNanos);
       probeWindow(nowNanos);
     }
@@ -258,36 +265,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
       while (!closed
           && isReady()
           && (operation = queue.peek()) != null
-          && (operation.done || trySend(operation, /* isNext= */ true, nowNanos))) {
+          && (operation.done || trySend(operation, nowNanos))) {
         queue.poll();
       }
     }
-    probeWindow(nowNanos);
+    if (hasUnsentOperations()) {
+      probeWindow(nowNanos);
+    }
   }
 
-  /** An operation that is not the next in the queue can pass it only as a direct attempt. */
-  private boolean trySend(ClientOperation<?> operation, boolean isNext, long nowNanos) {
+  private boolean trySend(ClientOperation<?> operation, long nowNanos) {
     if (dispatcher.isExpired(operation, nowNanos)) {
       return false; // After a pause, input can precede the tick that fails the operation.
     }
-    if (operation.command instanceof WriteCommand write
-        && isStaleWrite(write.options().receivedNanos, operation.startNanos, nowNanos)) {
-      dispatcher.refuseUnsent(
-          operation,
-          new RefusedException(
-              ErrorCode.UNAVAILABLE,
-              "this write has waited for tombstone.grace_ms, or the client was paused or its clock was set"));
+    if (tryRefuseStaleWrite(operation, nowNanos)) {
       return true;
     }
-    if (mayHaveMissedHeartbeats()) {
-      return false;
-    }
     int batchKeyCount = inFlightBatchKeyCount + operation.command.getBatchKeyCount();
-    boolean mayUseWindow = isNext && isReady() && batchKeyCount <= MAX_BATCH_KEY_COUNT;
-    DirectRouter.Result result = dispatcher.directRouter.tryStartAttempt(operation, node, nowNanos);
-    if (result != DirectRouter.Result.NEEDS_COORDINATOR
-        || !(mayUseWindow && window.hasRoomForOperation())) {
-      return result == DirectRouter.Result.STARTED;
+    if (mayHaveMissedHeartbeats()
+        || !isReady()
+        || batchKeyCount > MAX_BATCH_KEY_COUNT
+        || !window.hasRoomForOperation()) {
+      return false;
     }
     inFlightBatchKeyCount = batchKeyCount;
     operation.recordCoordinatorSend(nowNanos);
@@ -297,6 +296,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
             ? Urgency.PREFERRED
             : Urgency.IMMEDIATE,
         nowNanos);
+    return true;
+  }
+
+  /**
+   * Ends the attempt of a write that is too old for this connection, and returns whether it did.
+   */
+  boolean tryRefuseStaleWrite(ClientOperation<?> operation, long nowNanos) {
+    if (!(operation.command instanceof WriteCommand write
+        && isStaleWrite(write.options().receivedNanos, operation.startNanos, nowNanos))) {
+      return false;
+    }
+    dispatcher.refuseAttempt(
+        operation,
+        new RefusedException(
+            ErrorCode.UNAVAILABLE,
+            "this write has waited for tombstone.grace_ms, or the client was paused or its clock was set"));
     return true;
   }
 
@@ -321,8 +336,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** A node answers a PING as soon as it reads it, however long the earlier requests take. */
-  private void probeWindow(long nowNanos) {
-    if (hasUnsentOperations() && window.needsReply()) {
+  void probeWindow(long nowNanos) {
+    if (window.needsReply()) {
       sendPing(nowNanos);
     }
   }
@@ -354,11 +369,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   boolean hasRoomForCopy() {
-    return window.hasRoomForCopy();
-  }
-
-  long getLagNanos(long nowNanos) {
-    return window.getLagNanos(nowNanos);
+    return window.isOpen();
   }
 
   long getUnreadAgeNanos(long nowNanos) {
@@ -370,7 +381,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         mayDelayRequest() || urgency == Urgency.DEFERRED ? urgency : Urgency.IMMEDIATE;
     if (closed) {
       copy.abandonReply(nowNanos);
-    } else if (copy.isRead()) {
+    } else if (copy.isRead) {
       pendingReadCount++;
       writeRequest(copy, actualUrgency, nowNanos);
     } else {
@@ -427,7 +438,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     for (SendQueue queue : sendQueues) {
       ClientOperation<?> expired;
       while ((expired = queue.pollExpired(maxWaitNanos, nowNanos)) != null) {
-        dispatcher.refuseUnsent(expired, node.overloadRefusal);
+        dispatcher.refuseAttempt(expired, node.overloadRefusal);
       }
     }
     ClientOperation<String> renewal =
@@ -461,8 +472,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean isNeeded = false;
     for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
       OutboundRequest request = inFlight.get(index);
-      ClientOperation<?> operation =
-          OperationDispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
+      ClientOperation<?> operation = OperationDispatcher.findOperation(request);
       isNeeded |= request instanceof PendingFrame;
       if (operation == null || operation == ping) {
         continue;
@@ -519,6 +529,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf input = (ByteBuf) message;
     try {
       long nowNanos = System.nanoTime();
+      boolean wasReady = hasRoomForCopy() && clockPoller.clock.isCurrent(nowNanos);
       Reply reply;
       lastReadNanos = nowNanos;
       replyStartNanos = isWithinReply ? replyStartNanos : nowNanos;
@@ -537,6 +548,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         node.health.recordBytesReceived();
         dispatcher.stallDetector.recordInput();
         sendQueued(nowNanos);
+        if (!wasReady) {
+          dispatcher.directRouter.sendWaitingOperations(node, nowNanos);
+        }
       }
     } finally {
       input.release();
@@ -622,8 +636,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     if (request instanceof PendingFrame frame) {
+      lastDirectReplyNanos = nowNanos;
       frame.handleReply(this, reply, nowNanos);
     } else if (request instanceof DirectAttempt.Copy copy) {
+      lastDirectReplyNanos = nowNanos;
       pendingReadCount--;
       copy.handleReply(this, reply, nowNanos);
     } else if (!(request instanceof ClientOperation<?> operation)) {
@@ -644,8 +660,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void handleClockReply(Reply reply, long latencyNanos, long nowNanos) {
     if (clockPoller.handleReply(reply, nowNanos - latencyNanos, nowNanos)) {
-      dispatcher.congestion.recordProbe(
-          latencyNanos - node.health.getRoundTripNanos(), Replies.parseClockWaitNanos(reply));
+      dispatcher.congestion.recordProbe(latencyNanos - node.health.getRoundTripNanos());
     }
   }
 

@@ -20,7 +20,7 @@ final class CoordinatorRouter {
   /** The values of {@code nodesByAddress}; appending is safe during an iteration by index. */
   private final List<ServerNode> nodes = new ArrayList<>();
 
-  private final ServerNode[][] replicasBySlot = new ServerNode[Slots.SLOT_COUNT][];
+  private final ReplicaGroup[] groupsBySlot = new ReplicaGroup[Slots.SLOT_COUNT];
   private ServerNode[] members = new ServerNode[0];
   private @Nullable ClientTopology topology;
 
@@ -33,11 +33,11 @@ final class CoordinatorRouter {
   }
 
   ServerNode[] getReplicas(int slot) {
-    return replicasBySlot[slot];
+    return groupsBySlot[slot].replicas;
   }
 
-  List<Endpoint> getFallbacks(int slot) {
-    return topology == null ? List.of() : topology.getFallbacks(slot);
+  ReplicaGroup getGroup(int slot) {
+    return groupsBySlot[slot];
   }
 
   /** Returns null for an address that is no replica of any slot. */
@@ -52,9 +52,11 @@ final class CoordinatorRouter {
       members = findNodes(newTopology.getNodes());
 
       for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-        List<Endpoint> replicas = newTopology.getReplicas(slot);
-        boolean sameRange = slot > 0 && replicas.equals(newTopology.getReplicas(slot - 1));
-        replicasBySlot[slot] = sameRange ? replicasBySlot[slot - 1] : findNodes(replicas);
+        boolean isSameGroup =
+            slot > 0
+                && newTopology.getReplicas(slot).equals(newTopology.getReplicas(slot - 1))
+                && newTopology.getFallbacks(slot).equals(newTopology.getFallbacks(slot - 1));
+        groupsBySlot[slot] = isSameGroup ? groupsBySlot[slot - 1] : createGroup(newTopology, slot);
       }
     }
     Set<ServerNode> memberSet = Set.of(members);
@@ -64,11 +66,23 @@ final class CoordinatorRouter {
     }
   }
 
+  /** The client has no connection to a fallback that is no replica of any slot. */
+  private ReplicaGroup createGroup(ClientTopology newTopology, int slot) {
+    List<ServerNode> memberList = List.of(members);
+    ServerNode[] fallbacks =
+        newTopology.getFallbacks(slot).stream()
+            .map(nodesByAddress::get)
+            .filter(node -> node != null && memberList.contains(node))
+            .toArray(ServerNode[]::new);
+    return new ReplicaGroup(
+        findNodes(newTopology.getReplicas(slot)), fallbacks, System.nanoTime() - 1);
+  }
+
   /** Returns the operation's replicas or explicit targets, in order of preference. */
   private ServerNode[] getCandidates(ClientOperation<?> operation) {
     return operation.slot == ClientOperation.NO_SLOT
         ? findNodes(operation.targets)
-        : replicasBySlot[operation.slot];
+        : getReplicas(operation.slot);
   }
 
   /**
@@ -110,7 +124,7 @@ final class CoordinatorRouter {
   @Nullable ServerNode findResponsiveReplica(
       int slot, Predicate<ServerNode> filter, long nowNanos) {
     ServerNode paused = null;
-    for (ServerNode node : replicasBySlot[slot]) {
+    for (ServerNode node : getReplicas(slot)) {
       if (node.canAccept(nowNanos) && filter.test(node)) {
         if (node.health.getState() != NodeHealth.State.UNRESPONSIVE) {
           return node;

@@ -3,6 +3,7 @@ package dev.weir.client;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.ReplyDecoder;
+import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.direct.DirectQuorum;
 import dev.weir.protocol.direct.DirectQuorum.Decision;
@@ -16,8 +17,8 @@ import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.ReplicaAck;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,25 +29,24 @@ import org.jspecify.annotations.Nullable;
  * outcome, which a coordinator cannot do once a higher sequence has arrived. Event loop only.
  */
 final class DirectAttempt<T> {
-  private static final long MAX_PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** A read's cost is in its result, so the smallest window holds 128 reads. */
+  private static final int READ_WEIGHT_BYTES = 2 << 10;
 
   /** The request to one node. */
   static final class Copy implements OutboundRequest.Encodable {
     private final DirectAttempt<?> attempt;
     private final DirectRole role;
+    final boolean isRead;
     private boolean isFinished;
 
     private Copy(DirectAttempt<?> attempt, DirectRole role) {
       this.attempt = attempt;
       this.role = role;
+      isRead = !attempt.isWrite();
     }
 
     ClientOperation<?> getOperation() {
       return attempt.operation;
-    }
-
-    boolean isRead() {
-      return attempt.operation.command instanceof GetCommand;
     }
 
     /** Returns whether the values in a read's reply can still complete the operation. */
@@ -58,14 +58,20 @@ final class DirectAttempt<T> {
       return role == DirectRole.PRIMARY;
     }
 
-    /** A prompt refusal stops the node's direct requests. A late one shows only a past queue. */
+    /**
+     * A refusal with {@link RetryAdvice#USE_ANOTHER_NODE} stops the node's direct requests, unless
+     * it is late: the write's times have then aged in a queue. Any other shows an overload.
+     */
     void handleReply(Connection connection, Reply reply, long nowNanos) {
       if (reply == ReplyDecoder.DISCARDED) {
         abandonReply(nowNanos);
       } else if (reply instanceof Reply.SimpleError error) {
         WeirException failure = WeirException.fromReply(error);
-        if (failure.isTemporary() && nowNanos - attempt.startNanos < MAX_PROMPT_NANOS) {
+        if (failure.hasAdvice(RetryAdvice.USE_ANOTHER_NODE)
+            && !connection.node.exceedsMaxLag(nowNanos - attempt.startNanos)) {
           connection.clockPoller.recordRefusal(nowNanos);
+        } else if (failure.getCode() == ErrorCode.OVERLOADED) {
+          attempt.overloadRefusal = failure;
         }
         attempt.handleError(this, failure, nowNanos);
       } else {
@@ -73,11 +79,7 @@ final class DirectAttempt<T> {
       }
     }
 
-    boolean tryRetryWithFallback(long nowNanos) {
-      return attempt.tryRetryWithFallback(nowNanos);
-    }
-
-    /** Stops waiting for the reply, because the node is silent or the connection is lost. */
+    /** Stops waiting for the reply, because the node has stalled or the connection is lost. */
     void abandonReply(long nowNanos) {
       if (!isFinished && attempt.tryFinishCopy(this)) {
         attempt.applyDecision(attempt.recordFailure(this, nowNanos), nowNanos);
@@ -92,12 +94,12 @@ final class DirectAttempt<T> {
 
     FrameRecord createRecord() {
       return ((WriteCommand) attempt.operation.command)
-          .createRecord(attempt.time, attempt.recipients.selectForRole(role));
+          .createRecord(attempt.time, attempt.selectRecipients(role));
     }
 
     @Override
     public int getWeightBytes() {
-      return attempt.operation.weightBytes;
+      return isRead ? READ_WEIGHT_BYTES : attempt.operation.weightBytes;
     }
   }
 
@@ -105,6 +107,7 @@ final class DirectAttempt<T> {
   private final ClientOperation<T> operation;
   private final List<Connection> replicas;
   private final @Nullable Connection fallback;
+  private final boolean needsSpareCopy;
   private final Recipients recipients;
   private final DirectTime time;
   private final DirectQuorum<Connection, T> quorum;
@@ -116,37 +119,50 @@ final class DirectAttempt<T> {
   private long reservedBytes;
 
   private boolean lacksVote;
-  private boolean hasError;
+
   private boolean isRequestInvalid;
   private boolean hasFallenBack;
   private boolean isSuperseded;
-  private boolean isRetry;
-  private boolean hasRetry;
+  private @Nullable WeirException overloadRefusal;
   private boolean areRefusalsPermanent = true;
 
   /** This attempt's part of {@link ClientOperation#possiblyStoredCount}. */
   private int possiblyStoredCount;
 
+  /**
+   * @param replicas the first is the primary
+   * @param lagging a replica that gets no copy, not from the primary either
+   * @param needsSpareCopy whether {@code fallback} gets its copy also if the quorum is in time
+   */
   DirectAttempt(
       OperationDispatcher dispatcher,
       ClientOperation<T> operation,
       List<Connection> replicas,
+      @Nullable Connection lagging,
       @Nullable Connection fallback,
+      boolean needsSpareCopy,
       long nowNanos) {
     this.dispatcher = dispatcher;
     this.operation = operation;
     this.replicas = replicas;
     this.fallback = fallback;
+    this.needsSpareCopy = needsSpareCopy;
     startNanos = nowNanos;
     List<NodeClock> clocks = new ArrayList<>(replicas.size() + 1);
+    long[] replicaHashes = new long[replicas.size() + (lagging == null ? 0 : 1)];
     for (int index = 0; index < replicas.size(); index++) {
       clocks.add(replicas.get(index).clockPoller.clock);
+      replicaHashes[index] = clocks.get(index).getNodeHash();
     }
-    NodeClock fallbackClock = fallback == null ? null : fallback.clockPoller.clock;
-    recipients = Recipients.fromClocks(clocks, fallbackClock);
-    if (fallbackClock != null) {
-      clocks.add(fallbackClock);
+    if (lagging != null) {
+      replicaHashes[replicas.size()] = lagging.clockPoller.clock.getNodeHash();
     }
+    long fallbackHash = Recipients.NO_FALLBACK;
+    if (fallback != null) {
+      clocks.add(fallback.clockPoller.clock);
+      fallbackHash = fallback.clockPoller.clock.getNodeHash();
+    }
+    recipients = new Recipients(fallbackHash, replicaHashes);
     time = NodeClock.computeWriteTime(clocks, nowNanos);
     quorum = new DirectQuorum<>(replicas.size(), fallback != null, nowNanos);
   }
@@ -175,44 +191,21 @@ final class DirectAttempt<T> {
     }
   }
 
-  /**
-   * Replaces a write that only one replica has stored with an attempt on that replica and a
-   * fallback. The replica gets it again, because its vote must approve the fallback.
-   *
-   * @return whether this attempt has been replaced, now or earlier
-   */
-  private boolean tryRetryWithFallback(long nowNanos) {
-    Connection holder = quorum.findSoleVoter();
-    if (holder == null
-        || fallback != null
-        || !isUndecided()
-        || !isWrite()
-        || operation.activeAttemptCount > 1
-        || operation.sentAttemptCount > 0) {
-      return hasRetry;
-    }
-    Connection newFallback = dispatcher.directRouter.findFallback(operation.slot, nowNanos);
-    if (newFallback == null || !holder.refreshClock(nowNanos)) {
-      return false;
-    }
-    hasFallenBack = true;
-    hasRetry = true;
-    dispatcher.counters.retries.increment();
-    var retry = new DirectAttempt<>(dispatcher, operation, List.of(holder), newFallback, nowNanos);
-    retry.isRetry = true;
-    // A primary would forward the write to the late replicas, which already have it in a queue.
-    retry.sendCopy(holder, DirectRole.SECONDARY, nowNanos);
-    return true;
+  /** A fallback that is told of one replica stores the second copy, and not a spare one. */
+  private Recipients selectRecipients(DirectRole role) {
+    return role == DirectRole.FALLBACK && quorum.needsFallback()
+        ? new Recipients(recipients.fallbackHash(), Arrays.copyOf(recipients.replicaHashes(), 1))
+        : recipients.selectForRole(role);
   }
 
-  /** Lets the fallback's copy count from now on. */
+  /** As {@link DirectQuorum#recordLateQuorum}, unless the result may be arriving. */
   void handleLateQuorum(long nowNanos) {
-    if (isUndecided()) {
+    if (isUndecided() && nowNanos - operation.replyTransferEndNanos >= 0) {
       applyDecision(quorum.recordLateQuorum(), nowNanos);
     }
   }
 
-  private boolean isUndecided() {
+  boolean isUndecided() {
     return !operation.done && !hasFallenBack && !isSuperseded;
   }
 
@@ -230,11 +223,11 @@ final class DirectAttempt<T> {
   }
 
   private Urgency getUrgency(DirectRole role) {
-    if (role == DirectRole.FETCH || isRetry) {
+    if (role == DirectRole.FETCH) {
       return Urgency.IMMEDIATE;
     }
     if (role == DirectRole.FALLBACK) {
-      return quorum.isLate() ? Urgency.PREFERRED : Urgency.DEFERRED;
+      return quorum.needsFallback() ? Urgency.PREFERRED : Urgency.DEFERRED;
     }
     return Urgency.BATCHED;
   }
@@ -280,9 +273,6 @@ final class DirectAttempt<T> {
       boolean hasRoom =
           decision == Decision.SUCCEED || dispatcher.config.resultBudget().canRetain(replyBytes);
       applyDecision(hasRoom ? decision : Decision.FALL_BACK, nowNanos);
-      if (fallback != null && isUndecided() && quorum.tryStartFallback()) {
-        sendCopy(fallback, DirectRole.FALLBACK, nowNanos);
-      }
     }
   }
 
@@ -292,7 +282,7 @@ final class DirectAttempt<T> {
       possiblyStoredCount--;
       operation.possiblyStoredCount--;
     }
-    hasError = true;
+
     isRequestInvalid |= failure instanceof RefusedException && !failure.isTemporary();
     if (!tryFinishCopy(copy)) {
       return;
@@ -328,7 +318,13 @@ final class DirectAttempt<T> {
     if (hasFallenBack && decision != Decision.SUCCEED) {
       return;
     }
-    if (decision == Decision.SUCCEED) {
+    if (decision == Decision.WAIT) {
+      if (fallback != null
+          && (needsSpareCopy || quorum.needsFallback())
+          && quorum.tryStartFallback()) {
+        sendCopy(fallback, DirectRole.FALLBACK, nowNanos);
+      }
+    } else if (decision == Decision.SUCCEED) {
       dispatcher.directRouter.recordLatency(nowNanos - startNanos);
       dispatcher.completeDirectly(operation, quorum.getResult());
     } else if (decision == Decision.HINTED) {
@@ -336,17 +332,34 @@ final class DirectAttempt<T> {
       dispatcher.completeDirectly(operation, getCommand().getHintedResult());
     } else if (decision == Decision.FETCH) {
       sendCopy(quorum.getSource(), DirectRole.FETCH, nowNanos);
-    } else if (decision == Decision.FALL_BACK && (!isRequestInvalid || unfinishedCount == 0)) {
-      // An invalid request waits for all refusals, so that it is not reported as possibly stored.
-      if (!lacksVote && !hasError && tryRetryWithFallback(nowNanos)) {
-        return;
-      }
-      hasFallenBack = true;
-      releaseResults();
-      if (lacksVote) {
-        dispatcher.directRouter.suspendRange(operation, nowNanos);
-      }
-      dispatcher.fallBack(operation, nowNanos);
+    } else if (decision == Decision.FALL_BACK) {
+      handleMissingQuorum(nowNanos);
     }
+  }
+
+  /** An operation that will fail waits for all refusals, so that it is not reported as stored. */
+  private void handleMissingQuorum(long nowNanos) {
+    if (overloadRefusal != null && !lacksVote) {
+      if (dispatcher.directRouter.tryRetry(operation)) {
+        endAttempt();
+      } else if (unfinishedCount == 0) {
+        endAttempt();
+        dispatcher.refuseAttempt(operation, overloadRefusal);
+      }
+    } else if (!isRequestInvalid || unfinishedCount == 0) {
+      endAttempt();
+      if (lacksVote) {
+        dispatcher.directRouter.suspendGroup(operation.slot, nowNanos);
+      }
+      dispatcher.fallBack(
+          operation,
+          lacksVote ? CoordinationReason.NO_VOTES : CoordinationReason.UNDECIDED,
+          nowNanos);
+    }
+  }
+
+  private void endAttempt() {
+    hasFallenBack = true;
+    releaseResults();
   }
 }

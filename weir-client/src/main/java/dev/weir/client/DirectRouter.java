@@ -1,65 +1,56 @@
 package dev.weir.client;
 
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.direct.NodeClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether an operation is sent to its replicas directly, and to which. Event loop only. */
+/**
+ * Sends the operations that have a direct form to their replicas.
+ *
+ * <p>Invariant: load never selects a coordinator, which costs the nodes more. An operation whose
+ * replicas are busy waits in the {@link Backlog}, or is shed there. It goes to a coordinator only
+ * for a {@link CoordinationReason} (journal/client-overload.md).
+ *
+ * <p>Event loop only.
+ */
 final class DirectRouter {
-  enum Result {
-    STARTED,
-    NEEDS_ROOM,
-    NEEDS_COORDINATOR
-  }
+  static final int REPLICA_COUNT = 3;
 
-  /** After a fallback, the cause usually lasts: a fenced transfer, a ban or a catch-up. */
+  /** The cause of a missing vote usually lasts: a fenced transfer, a ban or a catch-up. */
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** Long, because the requests of the first round trips after it may all be sent twice again. */
-  private static final long BUDGET_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Copies pass a closed window up to this lag, half of that at which a node refuses them. */
-  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /** Beyond this, a coordinator is faster if it can replace the node with a fallback. */
-  private static final long MAX_REQUIRED_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   // A quorum is late after twice the average latency, within these limits.
   private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int SMOOTHING_SAMPLE_COUNT = 1024;
 
-  /** A replica has stalled after this multiple of that time. */
-  private static final int STALL_MULTIPLE = 3;
+  /** Applies except to a write that lacks a replica, so that a healthy cluster gives no HINTED. */
+  private static final long MIN_HEALTHY_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-  static final int REPLICA_COUNT = 3;
+  /** The order of magnitude of a read that misses the caches. */
+  private static final long NANOS_PER_READ = TimeUnit.MICROSECONDS.toNanos(100);
 
-  /**
-   * Only failed direct attempts spend this. A suspension doubles the nodes' packets, so resends of
-   * coordinated requests would otherwise renew it indefinitely (journal/unsharded-clients.md).
-   */
-  final ResendBudget fallBackBudget = new ResendBudget();
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** Shared, because an overload sheds hundreds of thousands of operations per second. */
+  private final RefusedException shedRefusal =
+      new RefusedException(ErrorCode.OVERLOADED, "the replicas of this key have no room for it");
 
   private final OperationDispatcher dispatcher;
   private final CoordinatorRouter router;
+  private final Backlog backlog;
+  private final ReplicaState[] states = new ReplicaState[REPLICA_COUNT];
 
-  /** By the replicas of a slot range, the time until which its writes use coordinators. */
-  private final IdentityHashMap<ServerNode[], Long> writeSuspensionEndNanos =
-      new IdentityHashMap<>();
+  // The attempts in the order of their start, until they are late.
+  private final ArrayDeque<DirectAttempt<?>> degradedWrites = new ArrayDeque<>();
+  private final ArrayDeque<DirectAttempt<?>> otherAttempts = new ArrayDeque<>();
 
-  /** The same for reads, which need caught-up replicas. */
-  private final IdentityHashMap<ServerNode[], Long> readSuspensionEndNanos =
-      new IdentityHashMap<>();
-
-  /** In the order of their start, until their quorum is late. */
-  private final ArrayDeque<DirectAttempt<?>> attemptsWithFallback = new ArrayDeque<>();
-
-  private long budgetSuspensionEndNanos = System.nanoTime();
   private int sampleCount;
   private long smoothedLatencyNanos = MIN_LATE_NANOS;
   private long lateNanos = MAX_LATE_NANOS;
@@ -67,124 +58,197 @@ final class DirectRouter {
   DirectRouter(OperationDispatcher dispatcher, CoordinatorRouter router) {
     this.dispatcher = dispatcher;
     this.router = router;
+    backlog = new Backlog(dispatcher.config.timeoutNanos() / 2, this::trySend, this::shedOperation);
   }
 
-  /**
-   * Replaces the first attempt of {@code operation} on {@code selected} with a direct one if
-   * possible. It waits for room on any two recipients, which need not include {@code selected}.
-   */
-  <T> Result tryStartAttempt(ClientOperation<T> operation, ServerNode selected, long nowNanos) {
-    if (!isEligible(operation, selected, nowNanos)) {
-      return Result.NEEDS_COORDINATOR;
+  boolean isEligible(ClientOperation<?> operation) {
+    return dispatcher.config.directRequests()
+        && operation.command instanceof DirectCommand<?> command
+        && command.allowsDirect();
+  }
+
+  /** Starts an attempt, which is active also while it waits. */
+  void submitOperation(ClientOperation<?> operation, long nowNanos) {
+    operation.activeAttemptCount++;
+    backlog.submitOperation(router.getGroup(operation.slot), operation, nowNanos);
+  }
+
+  /** Replaces an attempt that overloaded nodes have refused, if the budget allows it. */
+  boolean tryRetry(ClientOperation<?> operation) {
+    if (operation.directAttemptCount >= MAX_ATTEMPT_COUNT
+        || !dispatcher.hedgedResends.tryReserveAttempt(operation)) {
+      return false;
+    }
+    dispatcher.counters.retries.increment();
+    backlog.addRetry(router.getGroup(operation.slot), operation);
+    return true;
+  }
+
+  /** Call after input that may have made {@code node} ready. */
+  void sendWaitingOperations(ServerNode node, long nowNanos) {
+    backlog.sendOperations(group -> group.hasReplica(node), nowNanos);
+  }
+
+  private void shedOperation(ClientOperation<?> operation) {
+    dispatcher.counters.shedOperations.increment();
+    dispatcher.refuseAttempt(operation, shedRefusal);
+  }
+
+  private boolean trySend(ClientOperation<?> operation, long nowNanos) {
+    if (dispatcher.isExpired(operation, nowNanos)) {
+      return false; // After a pause, input can precede the tick that fails the operation.
+    }
+    ReplicaGroup group = router.getGroup(operation.slot);
+    if (nowNanos - group.suspensionEndNanos < 0) {
+      return trySendToCoordinator(operation, CoordinationReason.NO_VOTES, nowNanos);
     }
     boolean isWrite = operation.command instanceof WriteCommand;
-    ServerNode[] replicas = router.getReplicas(operation.slot);
-    List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
-    int reliableCount = 0;
-    int storingCount = 0;
-    int slowCount = 0;
-    // Before the first topology, the replicas of every slot are the seeds.
-    for (int index = 0; index < Math.min(REPLICA_COUNT, replicas.length); index++) {
-      Connection connection = findAvailable(replicas[index], nowNanos);
-      if (isWrite
-          && (connection == null
-              ? isStalled(replicas[index], nowNanos)
-              : connection.clockPoller.clock.isDiskSlow())) {
-        slowCount++;
-      } else if (connection != null) {
-        recipients.add(connection);
-        storingCount += connection.isStoringCopies ? 1 : 0;
-        reliableCount += isReliable(connection, nowNanos) ? 1 : 0;
+    int delayedCount = 0;
+    boolean hasBusyReplica = false;
+    for (int index = 0; index < REPLICA_COUNT; index++) {
+      states[index] =
+          index < group.replicas.length
+              ? ReplicaState.assessNode(group.replicas[index], isWrite, nowNanos)
+              : ReplicaState.UNSUPPORTED;
+      if (states[index].isDelayed()) {
+        delayedCount++;
+        hasBusyReplica |= !group.replicas[index].isSilent();
       }
     }
-    // With two replicas out of its reach, the client may be cut off where a coordinator is not.
-    if (recipients.isEmpty() || recipients.size() + slowCount < 2) {
-      return Result.NEEDS_COORDINATOR;
+    int unreachableCount = countReplicas(ReplicaState.UNREACHABLE);
+    if (unreachableCount + countReplicas(ReplicaState.UNSUPPORTED) >= 2) {
+      return trySendToCoordinator(
+          operation,
+          unreachableCount >= 2 ? CoordinationReason.UNREACHABLE : CoordinationReason.UNSUPPORTED,
+          nowNanos);
     }
-    if (!isWrite
-        && !NodeClock.haveEqualStamps(
-            recipients.stream().map(it -> it.clockPoller.clock).toList())) {
-      return Result.NEEDS_COORDINATOR;
+    int readyCount = countReplicas(ReplicaState.READY);
+    Connection fallback = isWrite ? findFallback(group, operation.slot, nowNanos) : null;
+    // A fallback replaces a replica that has failed or paused, but not one that is busy.
+    if (readyCount >= 2 || (readyCount == 1 && fallback != null && !hasBusyReplica)) {
+      return trySendToReplicas(operation, group, fallback, nowNanos);
     }
-    if (isWrite) {
-      movePrimaryFirst(recipients, selected, nowNanos);
-    } else {
-      ReadRecipients.removeBacklogged(recipients);
-      movePrimaryFirst(
-          recipients, ReadRecipients.findFastest(recipients, selected, nowNanos), nowNanos);
+    if (readyCount + delayedCount < (fallback == null ? 2 : 1)) {
+      return trySendToCoordinator(operation, CoordinationReason.STALLED, nowNanos);
     }
-    // While three replicas store copies, only the retry of a late write has a fallback.
-    Connection fallback =
-        isWrite && reliableCount > 0 && storingCount < REPLICA_COUNT
-            ? findFallback(operation.slot, nowNanos)
-            : null;
-    if (fallback == null && !hasPromptQuorum(recipients, nowNanos)) {
-      return Result.NEEDS_COORDINATOR;
+    for (int index = 0; isWrite && index < REPLICA_COUNT; index++) {
+      if (states[index].isDelayed()) {
+        getConnection(group, index).probeWindow(nowNanos);
+      }
     }
-    if (countWithRoom(recipients) + (fallback == null ? 0 : 1) < 2) {
-      return Result.NEEDS_ROOM;
+    return false;
+  }
+
+  private int countReplicas(ReplicaState state) {
+    int count = 0;
+    for (ReplicaState each : states) {
+      count += each == state ? 1 : 0;
     }
-    if (!dispatcher.congestion.tryReserveDirectRequest(isWrite)) {
-      return Result.NEEDS_COORDINATOR;
+    return count;
+  }
+
+  private static Connection getConnection(ReplicaGroup group, int index) {
+    return Objects.requireNonNull(group.replicas[index].getConnection());
+  }
+
+  /**
+   * A stall is often short, so its operations leave the backlog only when a coordinator has room.
+   * They would otherwise still be in the coordinator's queue when the replicas are back.
+   */
+  private boolean trySendToCoordinator(
+      ClientOperation<?> operation, CoordinationReason reason, long nowNanos) {
+    ServerNode node = router.selectNode(operation, nowNanos);
+    boolean isStall =
+        reason == CoordinationReason.STALLED || reason == CoordinationReason.UNREACHABLE;
+    if (isStall && node != null && node.isBacklogged()) {
+      node.ensureConnection(nowNanos).probeWindow(nowNanos);
+      return false;
     }
-    operation.replaceWithDirectAttempt(selected);
-    var attempt = new DirectAttempt<>(dispatcher, operation, recipients, fallback, nowNanos);
+    operation.activeAttemptCount--;
+    dispatcher.startCoordinated(operation, node, reason, nowNanos);
+    return true;
+  }
+
+  /** Uses the {@link #states} of the replicas of {@code group}. */
+  private <T> boolean trySendToReplicas(
+      ClientOperation<T> operation,
+      ReplicaGroup group,
+      @Nullable Connection fallback,
+      long nowNanos) {
+    boolean isWrite = operation.command instanceof WriteCommand;
+    List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
+    Connection lagging = null;
+    int storingCount = 0;
+    int promptCount = 0;
+    for (int index = 0; index < REPLICA_COUNT; index++) {
+      ReplicaState state = states[index];
+      if (state != ReplicaState.READY && !state.isDelayed()) {
+        continue;
+      }
+      Connection connection = getConnection(group, index);
+      storingCount += connection.isStoringCopies ? 1 : 0;
+      if (state == ReplicaState.READY || (state == ReplicaState.FULL && isWrite)) {
+        if (connection.tryRefuseStaleWrite(operation, nowNanos)) {
+          return true;
+        }
+        recipients.add(connection);
+        promptCount += connection.isStoringCopies && !connection.node.isSilent() ? 1 : 0;
+      } else if (state == ReplicaState.LAGGING) {
+        lagging = connection;
+      }
+    }
+    if (!isWrite && !haveEqualStamps(recipients)) {
+      return trySendToCoordinator(operation, CoordinationReason.UNSUPPORTED, nowNanos);
+    }
+    Collections.swap(recipients, 0, findPrimaryIndex(recipients, isWrite, nowNanos));
+    boolean needsSpareCopy = storingCount < REPLICA_COUNT;
+    var attempt =
+        new DirectAttempt<>(
+            dispatcher, operation, recipients, lagging, fallback, needsSpareCopy, nowNanos);
     operation.directAttempt = attempt;
+    operation.directAttemptCount++;
     attempt.sendCopies(nowNanos);
-    if (fallback != null && reliableCount < 2) {
+    if (isWrite && promptCount < 2) {
       attempt.handleLateQuorum(nowNanos);
-    } else if (fallback != null) {
-      attemptsWithFallback.add(attempt);
+    } else {
+      (isWrite && needsSpareCopy ? degradedWrites : otherAttempts).add(attempt);
     }
-    return Result.STARTED;
+    return true;
+  }
+
+  private static boolean haveEqualStamps(List<Connection> recipients) {
+    return NodeClock.haveEqualStamps(recipients.stream().map(it -> it.clockPoller.clock).toList());
   }
 
   /**
-   * In a sustained overload, direct attempts turn refusals into unknown outcomes, and gain no
-   * throughput (journal/client-stalls.md).
+   * A write's primary is the first that is likely to store it soon. A read's is the one that will
+   * probably answer first, since its values are fetched again if it answers last.
    */
-  private boolean isEligible(ClientOperation<?> operation, ServerNode selected, long nowNanos) {
-    return dispatcher.config.directRequests()
-        && operation.getSendCount() == 0
-        && nowNanos - budgetSuspensionEndNanos >= 0
-        && !selected.isOverloaded(nowNanos)
-        && operation.command instanceof DirectCommand<?> command
-        && command.allowsDirect()
-        && !getSuspensions(operation).containsKey(router.getReplicas(operation.slot));
+  private int findPrimaryIndex(List<Connection> recipients, boolean isWrite, long nowNanos) {
+    int primaryIndex = 0;
+    long minDelayNanos = Long.MAX_VALUE;
+    for (int index = 0; index < recipients.size() && minDelayNanos > 0; index++) {
+      Connection connection = recipients.get(index);
+      long delayNanos =
+          isWrite
+              ? 0
+              : connection.getFlushDelayNanos(nowNanos)
+                  + connection.getPendingReadCount() * NANOS_PER_READ;
+      if (connection.node.health.getState() != NodeHealth.State.HEALTHY) {
+        delayNanos += lateNanos;
+      }
+      if (delayNanos < minDelayNanos && isPrompt(connection, nowNanos)) {
+        primaryIndex = index;
+        minDelayNanos = delayNanos;
+      }
+    }
+    return primaryIndex;
   }
 
-  /** Includes a cooling node, since a late third reply delays nothing. */
-  private static @Nullable Connection findAvailable(ServerNode node, long nowNanos) {
-    Connection connection = node.getConnection();
-    return connection != null
-            && node.health.getState() != NodeHealth.State.UNRESPONSIVE
-            && connection.refreshClock(nowNanos)
-            && connection.getLagNanos(nowNanos) < MAX_LAG_NANOS
-        ? connection
-        : null;
-  }
-
-  /** Returns whether a coordinator would probably wait for {@code node} too. */
-  private static boolean isStalled(ServerNode node, long nowNanos) {
-    Connection connection = node.getConnection();
-    return connection != null
-        && (node.health.getState() == NodeHealth.State.UNRESPONSIVE
-            ? node.health.mayBePaused() && !connection.inFlight.isEmpty()
-            : connection.getLagNanos(nowNanos) >= MAX_LAG_NANOS);
-  }
-
-  /** Returns whether the node is likely to vote in time. */
-  private boolean isReliable(Connection connection, long nowNanos) {
-    return connection.isStoringCopies
-        && connection.getUnreadAgeNanos(nowNanos) < getHedgeDelayNanos();
-  }
-
-  /**
-   * A coordinator would ask the same replicas, so it helps only if two of them have stalled. The
-   * delay follows the latency, so that a load that slows all nodes causes no hedges.
-   */
-  long getHedgeDelayNanos() {
-    return STALL_MULTIPLE * lateNanos;
+  private boolean isPrompt(Connection connection, long nowNanos) {
+    return connection.isVoting
+        && !connection.clockPoller.clock.isDiskSlow()
+        && !isPaused(connection, nowNanos);
   }
 
   /** Returns whether the node has left a request unread for longer than a quorum should take. */
@@ -192,49 +256,14 @@ final class DirectRouter {
     return connection.getUnreadAgeNanos(nowNanos) >= lateNanos;
   }
 
-  private boolean isPrompt(Connection connection, long nowNanos) {
-    return connection.node.health.getState() == NodeHealth.State.HEALTHY
-        && !connection.clockPoller.clock.isDiskSlow()
-        && !isPaused(connection, nowNanos);
-  }
-
-  private static boolean hasPromptQuorum(List<Connection> recipients, long nowNanos) {
-    return recipients.size() == REPLICA_COUNT
-        || (recipients.size() == 2
-            && recipients.get(0).getLagNanos(nowNanos) < MAX_REQUIRED_LAG_NANOS
-            && recipients.get(1).getLagNanos(nowNanos) < MAX_REQUIRED_LAG_NANOS);
-  }
-
-  private static int countWithRoom(List<Connection> recipients) {
-    int roomCount = 0;
-    for (int index = 0; index < recipients.size(); index++) {
-      roomCount += recipients.get(index).hasRoomForCopy() ? 1 : 0;
-    }
-    return roomCount;
-  }
-
-  /** The primary is {@code selected} if that node is likely to give a result. */
-  private void movePrimaryFirst(List<Connection> recipients, ServerNode selected, long nowNanos) {
-    for (int index = 1; index < recipients.size(); index++) {
-      Connection connection = recipients.get(index);
-      if (canBePrimary(connection, nowNanos)
-          && (connection.node == selected || !canBePrimary(recipients.get(0), nowNanos))) {
-        Collections.swap(recipients, 0, index);
-      }
-    }
-  }
-
-  private boolean canBePrimary(Connection connection, long nowNanos) {
-    return connection.isVoting && isPrompt(connection, nowNanos);
-  }
-
   /** The slot selects among the fallbacks, so that the hints of one key merge. */
-  @Nullable Connection findFallback(int slot, long nowNanos) {
-    List<Endpoint> fallbacks = router.getFallbacks(slot);
-    for (int offset = 0; offset < fallbacks.size(); offset++) {
-      ServerNode node = router.findNode(fallbacks.get((slot + offset) % fallbacks.size()));
-      Connection connection = node == null ? null : findAvailable(node, nowNanos);
-      if (connection != null && connection.hasRoomForCopy() && canBePrimary(connection, nowNanos)) {
+  private @Nullable Connection findFallback(ReplicaGroup group, int slot, long nowNanos) {
+    for (int offset = 0; offset < group.fallbacks.length; offset++) {
+      ServerNode node = group.fallbacks[(slot + offset) % group.fallbacks.length];
+      Connection connection = node.getConnection();
+      if (connection != null
+          && ReplicaState.assessNode(node, /* isWrite= */ true, nowNanos) == ReplicaState.READY
+          && isPrompt(connection, nowNanos)) {
         return connection;
       }
     }
@@ -247,41 +276,30 @@ final class DirectRouter {
         (Math.min(latencyNanos, MAX_LATE_NANOS) - smoothedLatencyNanos) / sampleCount;
   }
 
-  /** Stops all direct attempts if too many of them are repeated through a coordinator. */
-  void recordFallBack(ClientOperation<?> operation, long nowNanos) {
-    if (!fallBackBudget.tryReserveFailover(operation)) {
-      budgetSuspensionEndNanos = nowNanos + BUDGET_SUSPENSION_NANOS;
-    }
-  }
-
   /** A missing vote may also mean that the partition has moved. */
-  void suspendRange(ClientOperation<?> operation, long nowNanos) {
+  void suspendGroup(int slot, long nowNanos) {
     dispatcher.refreshRequester.run();
-    getSuspensions(operation).put(router.getReplicas(operation.slot), nowNanos + SUSPENSION_NANOS);
-  }
-
-  private IdentityHashMap<ServerNode[], Long> getSuspensions(ClientOperation<?> operation) {
-    return operation.command instanceof WriteCommand
-        ? writeSuspensionEndNanos
-        : readSuspensionEndNanos;
+    router.getGroup(slot).suspensionEndNanos = nowNanos + SUSPENSION_NANOS;
   }
 
   void runTick(long nowNanos) {
     lateNanos =
         dispatcher.congestion.getFlushIntervalNanos()
             + Math.max(MIN_LATE_NANOS, Math.min(MAX_LATE_NANOS, 2 * smoothedLatencyNanos));
-    while (!attemptsWithFallback.isEmpty()
-        && nowNanos - attemptsWithFallback.element().startNanos >= lateNanos) {
-      attemptsWithFallback.remove().handleLateQuorum(nowNanos);
-    }
-    endSuspensions(writeSuspensionEndNanos, nowNanos);
-    endSuspensions(readSuspensionEndNanos, nowNanos);
+    // That clock stops with the client or its network path, whose stall delays every reply.
+    long resendClockNanos = dispatcher.stallDetector.getResendClockNanos();
+    handleLateAttempts(degradedWrites, resendClockNanos - lateNanos, nowNanos);
+    handleLateAttempts(
+        otherAttempts, resendClockNanos - Math.max(MIN_HEALTHY_LATE_NANOS, lateNanos), nowNanos);
+    backlog.runTick(nowNanos);
   }
 
-  private static void endSuspensions(
-      IdentityHashMap<ServerNode[], Long> suspensionEndNanos, long nowNanos) {
-    if (!suspensionEndNanos.isEmpty()) {
-      suspensionEndNanos.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
+  private static void handleLateAttempts(
+      ArrayDeque<DirectAttempt<?>> attempts, long maxStartNanos, long nowNanos) {
+    while (!attempts.isEmpty()
+        && (!attempts.element().isUndecided()
+            || maxStartNanos - attempts.element().startNanos >= 0)) {
+      attempts.remove().handleLateQuorum(nowNanos);
     }
   }
 }

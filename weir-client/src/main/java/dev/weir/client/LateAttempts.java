@@ -27,45 +27,56 @@ final class LateAttempts {
               && connection.hasLostRequest(nowNanos))) {
         failOver(node, connection, nowNanos);
       }
-      connection.hedgeCursor =
-          sendHedges(connection.inFlight, connection.hedgeCursor, /* isDirect= */ false, nowNanos);
-      connection.directHedgeCursor =
-          sendHedges(
-              connection.inFlight, connection.directHedgeCursor, /* isDirect= */ true, nowNanos);
+      connection.hedgeCursor = sendHedges(connection.inFlight, connection.hedgeCursor, nowNanos);
+      if (healthiest != null && !healthiest.isSilent()) {
+        abandonStalledCopies(node, connection, nowNanos);
+      }
     }
   }
 
   /**
-   * Hedges the late direct or coordinated attempts from {@code cursor} on, and returns its next
-   * value.
+   * Stops waiting for the direct requests of a node that has answered none for {@link
+   * ReplicaState#MAX_LAG_NANOS}. A node that is only overloaded answers some.
    */
-  private long sendHedges(InFlightTable inFlight, long cursor, boolean isDirect, long nowNanos) {
+  private void abandonStalledCopies(ServerNode node, Connection connection, long nowNanos) {
+    long resendClockNanos = dispatcher.stallDetector.getResendClockNanos();
+    if (!node.exceedsMaxLag(resendClockNanos - connection.lastDirectReplyNanos)) {
+      return;
+    }
+    InFlightTable inFlight = connection.inFlight;
+    long index = Math.max(connection.abandonCursor, inFlight.getOldestIndex());
+    for (;
+        index < inFlight.getNextIndex()
+            && node.exceedsMaxLag(resendClockNanos - inFlight.getSendNanos(index));
+        index++) {
+      if (inFlight.get(index) instanceof PendingFrame frame) {
+        frame.abandonReplies(nowNanos);
+      } else if (inFlight.get(index) instanceof DirectAttempt.Copy copy) {
+        if (mayBeReceivingReply(copy.getOperation(), nowNanos)) {
+          break;
+        }
+        copy.abandonReply(nowNanos);
+      }
+    }
+    connection.abandonCursor = index;
+  }
+
+  /** Hedges the late coordinated attempts from {@code cursor} on, and returns its next value. */
+  private long sendHedges(InFlightTable inFlight, long cursor, long nowNanos) {
     long delayNanos =
-        isDirect
-            ? dispatcher.directRouter.getHedgeDelayNanos()
-            : dispatcher.hedgePolicy.getDelayNanos()
-                + dispatcher.congestion.getFlushIntervalNanos();
+        dispatcher.hedgePolicy.getDelayNanos() + dispatcher.congestion.getFlushIntervalNanos();
     long maxSendNanos = dispatcher.stallDetector.getResendClockNanos() - delayNanos;
     long index = Math.max(cursor, inFlight.getOldestIndex());
     long firstDeferredIndex = Long.MAX_VALUE;
     for (;
         index < inFlight.getNextIndex() && maxSendNanos - inFlight.getSendNanos(index) >= 0;
         index++) {
-      if (isDirect && inFlight.get(index) instanceof PendingFrame frame) {
-        for (DirectAttempt.Copy copy : List.copyOf(frame.getCopies())) {
-          ClientOperation<?> write = copy.getOperation();
-          if (write.activeAttemptCount <= 1 && !copy.tryRetryWithFallback(nowNanos)) {
-            tryHedge(write, nowNanos);
-          }
-        }
-      }
-      ClientOperation<?> operation =
-          OperationDispatcher.findOperation(inFlight.get(index), isDirect);
-      if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
+      if (!(inFlight.get(index) instanceof ClientOperation<?> operation)
+          || operation.activeAttemptCount > 1
+          || !operation.command.isHedged()) {
         continue;
       }
-      if (mayBeReceivingReply(operation, nowNanos)
-          || (!isDirect && mayBeInTransit(operation, nowNanos))) {
+      if (mayBeReceivingReply(operation, nowNanos) || mayBeInTransit(operation, nowNanos)) {
         firstDeferredIndex = Math.min(firstDeferredIndex, index);
         continue;
       }
@@ -114,27 +125,13 @@ final class LateAttempts {
     for (long index = Math.max(connection.failoverCursor, inFlight.getOldestIndex());
         index < inFlight.getNextIndex();
         index++) {
-      OutboundRequest request = inFlight.get(index);
-      if (request instanceof PendingFrame frame && frame.hasUnfinishedOperation()) {
-        firstPendingIndex = Math.min(firstPendingIndex, index);
-        if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
-          frame.abandonReplies(nowNanos);
-        }
-      }
-      ClientOperation<?> operation =
-          OperationDispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
-      if (operation == null || operation.done) {
+      if (!(inFlight.get(index) instanceof ClientOperation<?> operation) || operation.done) {
         continue;
       }
       firstPendingIndex = Math.min(firstPendingIndex, index);
-      if (mayBeReceivingReply(operation, nowNanos)) {
-        continue;
-      }
-      if (request instanceof DirectAttempt.Copy copy) {
-        if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
-          copy.abandonReply(nowNanos);
-        }
-      } else if (!operation.hasLaterAttempt(node) && !mayBeInTransit(operation, nowNanos)) {
+      if (!mayBeReceivingReply(operation, nowNanos)
+          && !operation.hasLaterAttempt(node)
+          && !mayBeInTransit(operation, nowNanos)) {
         boolean isLost = connection.isRequestLost(index, nowNanos);
         ServerNode next = selectHealthierNode(operation, node, nowNanos);
         if (next == null && isLost && operation.command.isHedged()) {

@@ -70,7 +70,7 @@ final class OperationDispatcher {
 
   final CoordinatorRouter router = new CoordinatorRouter(address -> new ServerNode(address, this));
 
-  final DirectRouter directRouter = new DirectRouter(this, router);
+  final DirectRouter directRouter;
 
   /** The other dispatcher of this event loop: one runs the writes, and one the reads. */
   private @Nullable OperationDispatcher sibling;
@@ -92,6 +92,7 @@ final class OperationDispatcher {
     this.slowReplies = slowReplies;
     this.refreshRequester = refreshRequester;
     this.congestion = new CongestionControl(config.maxBatchDelayNanos(), System.nanoTime());
+    this.directRouter = new DirectRouter(this, router);
     this.congestionSampler = new CongestionSampler(congestion);
     this.submissions = new SubmissionQueue(eventLoop, admission, config, this::startOperation);
   }
@@ -180,17 +181,30 @@ final class OperationDispatcher {
     detectPause(nowNanos);
     pending.add(operation);
     getBudget(operation).recordOperation(operation);
-    directRouter.fallBackBudget.recordOperation(operation);
     if (isExpired(operation, nowNanos)) {
       failWithTimeout(operation);
-      return;
+    } else if (directRouter.isEligible(operation)) {
+      directRouter.submitOperation(operation, nowNanos);
+    } else {
+      ServerNode node = router.selectNode(operation, nowNanos);
+      startCoordinated(operation, node, CoordinationReason.INELIGIBLE, nowNanos);
     }
-    ServerNode node = router.selectNode(operation, nowNanos);
+  }
+
+  /** Starts the first coordinated attempt, or fails {@code operation} if {@code node} is null. */
+  void startCoordinated(
+      ClientOperation<?> operation,
+      @Nullable ServerNode node,
+      CoordinationReason reason,
+      long nowNanos) {
     if (node == null) {
       failOperation(operation, router.getRefusal(operation, nowNanos));
-    } else {
-      startAttempt(operation, node, nowNanos);
+      return;
     }
+    if (operation.slot != ClientOperation.NO_SLOT) {
+      counters.recordCoordination(reason);
+    }
+    startAttempt(operation, node, nowNanos);
   }
 
   ResendBudget getBudget(ClientOperation<?> operation) {
@@ -247,14 +261,12 @@ final class OperationDispatcher {
       recordLatency(operation, node, latencyNanos, nowNanos);
     }
     boolean isResend =
-        operation.getSendCount() > 1 && (operation.hasDirectAttempt || node != operation.firstNode);
+        operation.getSendCount() > 1
+            && (operation.directAttemptCount > 0 || node != operation.firstNode);
     if (isResend
         && operation.isRefundable
         && latencyNanos < hedgePolicy.getDelayNanos() + getTransferNanos(operation)) {
       getBudget(operation).refundAttempt(operation);
-      if (operation.hasDirectAttempt) {
-        directRouter.fallBackBudget.refundAttempt(operation);
-      }
     }
     if (result instanceof MultiGetBatch.Results results) {
       retryKeys(operation, node, results, nowNanos);
@@ -279,8 +291,9 @@ final class OperationDispatcher {
     finishOperation(operation).complete(result);
   }
 
-  /** Ends a direct attempt. A coordinator takes over, unless a hedge has already reached one. */
-  void fallBack(ClientOperation<?> operation, long nowNanos) {
+  /** Replaces a direct attempt with a coordinated one. */
+  void fallBack(ClientOperation<?> operation, CoordinationReason reason, long nowNanos) {
+    counters.recordCoordination(reason);
     handleLostAttempt(operation, fallBackRefusal, nowNanos);
   }
 
@@ -461,8 +474,8 @@ final class OperationDispatcher {
     }
   }
 
-  /** Ends an attempt that has waited too long to be sent. */
-  void refuseUnsent(ClientOperation<?> operation, RefusedException refusal) {
+  /** Ends an attempt that no other replaces. */
+  void refuseAttempt(ClientOperation<?> operation, WeirException refusal) {
     if (!operation.done && --operation.activeAttemptCount == 0) {
       failOperation(operation, refusal);
     }
@@ -481,9 +494,6 @@ final class OperationDispatcher {
     }
     if (operation.getSendCount() > 0) {
       getBudget(operation).tryReserveFailover(operation);
-      if (operation.sentAttemptCount == 0) {
-        directRouter.recordFallBack(operation, nowNanos);
-      }
     }
     startRetry(operation, next, nowNanos);
   }
@@ -534,10 +544,9 @@ final class OperationDispatcher {
         / Limits.MAX_VALUE_BYTES;
   }
 
-  static @Nullable ClientOperation<?> findOperation(
-      @Nullable OutboundRequest request, boolean isDirect) {
-    if (isDirect) {
-      return request instanceof DirectAttempt.Copy copy ? copy.getOperation() : null;
+  static @Nullable ClientOperation<?> findOperation(@Nullable OutboundRequest request) {
+    if (request instanceof DirectAttempt.Copy copy) {
+      return copy.getOperation();
     }
     return request instanceof ClientOperation<?> operation ? operation : null;
   }

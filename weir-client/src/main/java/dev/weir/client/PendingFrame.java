@@ -52,20 +52,12 @@ final class PendingFrame implements OutboundRequest {
     return WriteFrameReply.decodeResults(Replies.getBytes(reply), copies.size());
   }
 
-  /** Stops waiting for the reply, because the node is silent or the connection is lost. */
+  /** Stops waiting for the reply, because the node has stalled or the connection is lost. */
   void abandonReplies(long nowNanos) {
     // By index, because the next attempt of an abandoned write can join this frame.
     int copyCount = copies.size();
     for (int index = 0; index < copyCount; index++) {
       copies.get(index).abandonReply(nowNanos);
     }
-  }
-
-  boolean hasUnfinishedOperation() {
-    return copies.stream().anyMatch(copy -> !copy.getOperation().done);
-  }
-
-  List<DirectAttempt.Copy> getCopies() {
-    return copies;
   }
 }

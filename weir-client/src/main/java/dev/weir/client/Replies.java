@@ -11,7 +11,6 @@ import dev.weir.protocol.direct.StateSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** Converts replies to Java types. An unexpected shape throws a {@link RuntimeException}. */
 final class Replies {
@@ -71,12 +70,6 @@ final class Replies {
     long[] fields = getElements(reply).stream().mapToLong(Replies::getInteger).toArray();
     var time = new DirectTime(fields[1], fields[2], fields[3]);
     return new ClockSample(fields[0], time, fields[4] != 0);
-  }
-
-  /** Returns how long the {@code DIRECT.CLOCK} of {@code reply} waited inside the node. */
-  static long parseClockWaitNanos(Reply reply) {
-    List<Reply> fields = getElements(reply);
-    return TimeUnit.MICROSECONDS.toNanos(getInteger(fields.get(fields.size() - 1)));
   }
 
   static RangePage parseRangePage(Reply reply) {

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  * certain and costs the node nothing (journal/overload.md).
  *
  * <p>A node reads in order, so any reply releases all earlier requests. Requests that wait for a
- * disk or a quorum therefore take no room. Event loop only.
+ * commit or a quorum therefore take no room. A direct read takes room until its own reply, because
+ * it waits only for this node, which queues reads without a limit. Event loop only.
  */
 final class SendWindow {
   static final long MIN_LIMIT_BYTES = 256 << 10;
@@ -19,7 +20,8 @@ final class SendWindow {
   private long limitBytes = MIN_LIMIT_BYTES;
   private long firstUnreadIndex;
   private long unreadBytes;
-  private long unreadCopyBytes;
+  private long unreadFrameBytes;
+  private long pendingReadBytes;
   private long intervalStartNanos;
   private long servedBytes;
 
@@ -32,31 +34,23 @@ final class SendWindow {
   }
 
   boolean isOpen() {
-    return unreadBytes + refusedBytes < limitBytes;
+    return unreadBytes + pendingReadBytes + refusedBytes < limitBytes;
   }
 
-  /** Copies do not count here: they pass a closed window, and would keep it closed. */
+  /** Direct requests do not count here, or they would take all room as soon as it is free. */
   boolean hasRoomForOperation() {
-    return unreadBytes - unreadCopyBytes + refusedBytes < limitBytes;
-  }
-
-  /** A direct write takes room in the windows of three nodes instead of one. */
-  boolean hasRoomForCopy() {
-    return unreadBytes + refusedBytes < 3 * limitBytes;
-  }
-
-  /** Returns the age of the oldest unread request, or 0 while the window is open. */
-  long getLagNanos(long nowNanos) {
-    return isOpen() ? 0 : getUnreadAgeNanos(nowNanos);
+    return unreadBytes - unreadFrameBytes + refusedBytes < limitBytes;
   }
 
   long getUnreadAgeNanos(long nowNanos) {
-    return unreadBytes == 0 ? 0 : nowNanos - inFlight.getSendNanos(firstUnreadIndex);
+    return firstUnreadIndex == inFlight.getNextIndex()
+        ? 0
+        : nowNanos - inFlight.getSendNanos(firstUnreadIndex);
   }
 
   /** Returns whether a reply to one more request, such as a PING, would open the window. */
   boolean needsReply() {
-    return !isOpen() && refusedBytes < limitBytes;
+    return unreadBytes + refusedBytes >= limitBytes && refusedBytes < limitBytes;
   }
 
   long getLimitBytes() {
@@ -64,13 +58,20 @@ final class SendWindow {
   }
 
   void recordSend(OutboundRequest request) {
+    pendingReadBytes += isDirectRead(request) ? request.getWeightBytes() : 0;
     addUnreadBytes(request, request.getWeightBytes());
   }
 
+  private static boolean isDirectRead(OutboundRequest request) {
+    return request instanceof DirectAttempt.Copy copy && copy.isRead;
+  }
+
   private void addUnreadBytes(OutboundRequest request, int deltaBytes) {
-    unreadBytes += deltaBytes;
-    unreadCopyBytes +=
-        request instanceof DirectAttempt.Copy || request instanceof PendingFrame ? deltaBytes : 0;
+    if (!isDirectRead(request)) {
+      unreadBytes += deltaBytes;
+      unreadFrameBytes +=
+          request instanceof DirectAttempt.Copy || request instanceof PendingFrame ? deltaBytes : 0;
+    }
   }
 
   /** Call before {@code index} is removed from the in-flight table. */
@@ -79,6 +80,7 @@ final class SendWindow {
       OutboundRequest unread = Objects.requireNonNull(inFlight.get(firstUnreadIndex));
       addUnreadBytes(unread, -unread.getWeightBytes());
     }
+    pendingReadBytes -= isDirectRead(request) ? request.getWeightBytes() : 0;
     if (isOverloaded) {
       refusedBytes += request.getWeightBytes();
     } else {

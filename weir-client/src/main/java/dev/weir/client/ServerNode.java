@@ -48,8 +48,13 @@ final class ServerNode {
     return connection != null && connection.isFull(nowNanos);
   }
 
-  boolean isOverloaded(long nowNanos) {
-    return connection != null && connection.unsentOperations.isOverloaded(nowNanos);
+  boolean isSilent() {
+    return health.getState() == NodeHealth.State.UNRESPONSIVE;
+  }
+
+  /** Returns whether a request of this age is {@link ReplicaState#MAX_LAG_NANOS} late. */
+  boolean exceedsMaxLag(long ageNanos) {
+    return ageNanos >= ReplicaState.MAX_LAG_NANOS + health.getRoundTripNanos();
   }
 
   /** Returns whether the latest handshake of any event loop showed a release after 0.4.0. */

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.ReplicaAck;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators answer {@code HINTED} here, so an {@code OK} is a direct result. */
 class ClientDirectTest extends ClientTestBase {
@@ -70,9 +72,32 @@ class ClientDirectTest extends ClientTestBase {
     assertThat(firstNode.frameCount.get() - initialFrameCount).isBetween(2L, 10L);
   }
 
-  /** The load is above the coordinators' capacity and below that of the direct path. */
   @Test
-  @ExpectedToFail("TI-17: after an overflow, a client uses coordinators, which keeps it overloaded")
+  void shedsWhatTheReplicasHaveNoRoomForAndAsksNoCoordinator() {
+    client.close();
+    connectClient(builder -> builder.eventLoopThreadCount(1).timeout(Duration.ofSeconds(2)));
+    waitUntilReadsAreDirect();
+    cluster.nodes.forEach(node -> node.commands.clear());
+    // A read takes room until its reply, so this is a capacity of a few thousand per second.
+    replicas.forEach(node -> node.replyDelayMs = 80);
+
+    List<CompletableFuture<ReadResult>> reads =
+        Stream.generate(() -> client.get(key)).limit(20_000).toList();
+
+    List<Throwable> failures =
+        reads.stream()
+            .map(read -> read.handle((result, failure) -> failure).join())
+            .filter(Objects::nonNull)
+            .toList();
+    assertThat(failures)
+        .hasSizeBetween(10_000, 19_900)
+        .allMatch(failure -> failure.getMessage().startsWith("OVERLOADED"));
+    assertThat(client.getStats().shedCount()).isPositive();
+    assertThat(client.getStats().timeoutCount()).isZero();
+    assertThat(getAllCommands()).noneMatch(command -> command.startsWith("KV.GET"));
+  }
+
+  @Test
   void writesDirectlyAfterAnOverflowWhileCoordinatorsAreOverloaded() {
     cluster.nodes.forEach(node -> node.fixedReply = "-OVERLOADED short of CPU\r\n");
     client.eventLoops.submit(this::recordLastingOverflow).syncUninterruptibly();
@@ -80,7 +105,7 @@ class ClientDirectTest extends ClientTestBase {
     assertAcknowledged(putMany(10, WRITER));
   }
 
-  /** A time in the future stands for the further overflows that such a load causes. */
+  /** A time in the future stands for the further overflows of a flood of coordinated writes. */
   private void recordLastingOverflow() {
     long overflowNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
     for (ServerNode node : client.writeDispatchers[0].router.getNodes()) {
@@ -89,6 +114,33 @@ class ClientDirectTest extends ClientTestBase {
           new ClientOperation<>(new WriteCommand(key, VALUE, WRITER), 0, List.of()), overflowNanos);
       queue.pollExpired(/* maxAgeNanos= */ 0, overflowNanos);
     }
+  }
+
+  @Test
+  void repeatsAWriteThatOverloadedReplicasRefuseWithoutACoordinator() {
+    replicas.forEach(node -> node.directReply = "-OVERLOADED short of CPU\r\n");
+
+    assertFailure(
+        client.put(key, VALUE, LATE_WRITER), RefusedException.class, ErrorCode.OVERLOADED);
+
+    assertThat(firstNode.commands).filteredOn(it -> it.endsWith(" late")).hasSize(3);
+    assertThat(countCoordinatedLateWrites()).isZero();
+  }
+
+  @Test
+  void usesACoordinatorIfReplicasRefuseForAnotherReasonThanLoad() {
+    String refusal = "-OVERLOADED its clock differs" + RetryAdvice.USE_ANOTHER_NODE + "\r\n";
+    replicas.forEach(node -> node.directReply = refusal);
+
+    waitUntil(
+        () ->
+            client.put(key, VALUE, WRITER).exceptionally(unused -> null).join()
+                    == WriteOutcome.HINTED
+                && countCoordinations(CoordinationReason.UNSUPPORTED) > 0);
+  }
+
+  private long countCoordinations(CoordinationReason reason) {
+    return client.getStats().coordinatedCounts().get(reason);
   }
 
   /** The connections for reads have their own clock samples. */
@@ -120,13 +172,13 @@ class ClientDirectTest extends ClientTestBase {
     cluster.nodes.forEach(node -> node.fixedReply = null);
     firstNode.dropFilter = arguments -> true;
 
-    for (int index = 0; index < 3 * ReadRecipients.MAX_EXCESS_READ_COUNT; index++) {
+    for (int index = 0; index < 400; index++) {
       assertThat(client.get(key).join().siblings()).hasSize(1);
     }
 
     assertThat(firstNode.commands)
         .filteredOn(command -> command.startsWith("DIRECT.READ"))
-        .hasSizeLessThan(2 * ReadRecipients.MAX_EXCESS_READ_COUNT);
+        .hasSizeLessThan(200);
     assertThat(getAllCommands())
         .filteredOn(command -> command.endsWith("FETCH"))
         .hasSizeLessThan(10);
@@ -144,28 +196,21 @@ class ClientDirectTest extends ClientTestBase {
         });
   }
 
+  /** On a busy host a round can outlast the lag at which the replica is skipped. */
   @Test
-  void sendsCopiesBeyondTheWindowsThatOtherCopiesHaveClosed() throws Exception {
+  void pausedReplicaMissesNoWriteBeyondItsWindow() {
     byte[] value = new byte[WriteCommand.MAX_DIRECT_VALUE_BYTES];
     int writeCount = (int) (2 * SendWindow.MIN_LIMIT_BYTES / value.length);
-    replicas.forEach(node -> node.setFrozen(true));
-    long initialBytes = client.getStats().sentBytes();
-
-    // In one task, so that no tick finds the replicas silent between the calls.
-    var writes =
-        client
-            .eventLoops
-            .submit(
-                () ->
-                    Stream.generate(() -> client.put(key, value, WRITER))
-                        .limit(writeCount)
-                        .toList())
-            .get();
-
-    waitUntil(() -> client.getStats().sentBytes() - initialBytes >= 3L * writeCount * value.length);
-    replicas.forEach(node -> node.setFrozen(false));
-    writes.forEach(CompletableFuture::join);
-    waitUntil(() -> replicas.stream().allMatch(node -> countDirectWrites(node) > writeCount));
+    waitUntil(
+        () -> {
+          firstNode.setFrozen(true);
+          long initialBytes = client.getStats().sentBytes();
+          assertAcknowledged(
+              Stream.generate(() -> client.put(key, value, WRITER)).limit(writeCount).toList());
+          waitForTicks(2);
+          firstNode.setFrozen(false);
+          return client.getStats().sentBytes() - initialBytes >= 3L * writeCount * value.length;
+        });
   }
 
   @Test
@@ -193,34 +238,25 @@ class ClientDirectTest extends ClientTestBase {
   }
 
   @Test
-  void usesCoordinatorsWhileItsEventLoopIsShortOfTime() {
-    var delay =
-        client.eventLoops.scheduleWithFixedDelay(
-            () -> LockSupport.parkNanos(30_000_000), 0, 1, TimeUnit.MILLISECONDS);
-    cluster.nodes.forEach(node -> node.fixedReply = MockNode.OK);
-    waitUntil(
-        () -> {
-          ClientStats before = client.getStats();
-          assertAcknowledged(putMany(20, WRITER));
-          ClientStats after = client.getStats();
-          return after.directCount() == before.directCount()
-              && after.hedgeCount() == before.hedgeCount()
-              && after.retryCount() == before.retryCount();
-        });
+  void staysDirectWhileItsEventLoopIsShortOfTime() {
+    client.eventLoops.scheduleWithFixedDelay(
+        () -> LockSupport.parkNanos(30_000_000), 0, 1, TimeUnit.MILLISECONDS);
 
-    delay.cancel(false);
-    cluster.nodes.forEach(node -> node.fixedReply = "+HINTED\r\n");
-    waitUntil(() -> putValue() == WriteOutcome.OK);
+    for (int roundIndex = 0; roundIndex < 20; roundIndex++) {
+      assertAcknowledged(putMany(20, WRITER));
+    }
   }
 
   @Test
   void writesThatNeedACoordinatorGetOne() {
+    long initialCount = countCoordinations(CoordinationReason.INELIGIBLE);
     byte[] largeValue = new byte[WriteCommand.MAX_DIRECT_VALUE_BYTES + 1];
 
     assertThat(client.put(key, VALUE, WriteOptions.NONE).join()).isEqualTo(WriteOutcome.HINTED);
     assertThat(client.put(key, VALUE, WRITER.withContext("c")).join())
         .isEqualTo(WriteOutcome.HINTED);
     assertThat(client.put(key, largeValue, WRITER).join()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(countCoordinations(CoordinationReason.INELIGIBLE)).isEqualTo(initialCount + 3);
   }
 
   @Test
@@ -275,7 +311,7 @@ class ClientDirectTest extends ClientTestBase {
   }
 
   @Test
-  void usesACoordinatorIfTheFallbackOfARetryRefuses() {
+  void usesACoordinatorIfTwoReplicasStallAndTheFallbackRefuses() {
     cluster.nodes.get(3).directReply = ":0\r\n";
     sampleAllClocks();
     cluster.nodes.forEach(node -> node.fixedReply = MockNode.OK);
@@ -546,22 +582,14 @@ class ClientDirectTest extends ClientTestBase {
         .isGreaterThan(previousCount);
   }
 
-  /** Each replica refuses for another reason than overload, which alone stops no direct request. */
   @Test
-  void stopsDirectAttemptsWhoseFallbacksExceedTheBudget() {
+  void undecidedWritesStopNoDirectAttempt() {
     replicas.forEach(node -> node.directReply = "-SIBLINGS too many\r\n");
-    // On a slow host, hedges take over up to a burst of writes before they can fall back.
     int writeCount = 4 * ResendBudget.MAX_BURST_ATTEMPT_COUNT;
-    for (int roundIndex = 0; roundIndex < 2; roundIndex++) {
-      // Late replies of the coordinators refund nothing.
-      cluster.nodes.forEach(node -> node.replyDelayMs = 60);
-      assertThat(putMany(writeCount, LATE_WRITER))
-          .extracting(CompletableFuture::join)
-          .containsOnly(WriteOutcome.HINTED);
-    }
+    assertThat(putMany(writeCount, LATE_WRITER))
+        .extracting(CompletableFuture::join)
+        .containsOnly(WriteOutcome.HINTED);
 
-    assertThat(firstNode.commands)
-        .filteredOn(command -> command.startsWith("DIRECT.WRITE") && command.contains("late"))
-        .hasSizeBetween(1, writeCount);
+    assertThat(countCoordinations(CoordinationReason.UNDECIDED)).isGreaterThanOrEqualTo(writeCount);
   }
 }

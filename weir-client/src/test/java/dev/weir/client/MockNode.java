@@ -234,7 +234,7 @@ final class MockNode {
         if (name.equals("CLUSTER")) {
           cluster.writeSlots(output);
         } else if (name.equals("DIRECT.CLOCK") && directReply != null) {
-          output.writeCharSequence("*6\r\n:0\r\n:" + stampMs + "\r\n" + ":0\r\n".repeat(4), UTF_8);
+          output.writeCharSequence("*5\r\n:0\r\n:" + stampMs + "\r\n" + ":0\r\n".repeat(3), UTF_8);
         } else {
           RespWriter.writeBulkString(output, name);
         }

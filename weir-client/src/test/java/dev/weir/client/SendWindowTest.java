@@ -37,9 +37,9 @@ class SendWindowTest {
       inFlight.add(operation, sendNanos);
       window.recordSend(operation);
     }
-    assertThat(window.getLagNanos(100)).isEqualTo(90);
+    assertThat(window.getUnreadAgeNanos(100)).isEqualTo(90);
     window.recordReply(1, operation, true);
-    assertThat(window.getLagNanos(100)).isZero();
+    assertThat(window.getUnreadAgeNanos(100)).isZero();
   }
 
   @Test

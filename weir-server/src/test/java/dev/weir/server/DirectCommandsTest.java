@@ -19,8 +19,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,18 +135,6 @@ class DirectCommandsTest extends SharedCluster {
         .startsWith("-SUPERSEDED");
     assertThat(writeRecord(createRecord("direct", 6, null))).isEqualTo(vote);
     assertThat(client.callForList("KV.LOCAL", "direct").get(1)).isEqualTo(List.of());
-  }
-
-  @Test
-  void clockSampleReportsItsWaitInTheSocket() throws IOException {
-    var freezeEnd = new CompletableFuture<Void>();
-    cluster.freezeNodeUntil(0, freezeEnd);
-    client.appendCommand("DIRECT.CLOCK", WriteFrame.PROTOCOL_VERSION).flush();
-    freezeEnd.completeOnTimeout(null, 100, TimeUnit.MILLISECONDS).join();
-
-    long waitMicros = (Long) ((List<?>) client.readReply()).get(5);
-
-    assertThat(waitMicros).isGreaterThanOrEqualTo(100_000);
   }
 
   @Test

@@ -46,6 +46,10 @@ public final class DirectQuorum<N, T> {
   private final List<Long> refusalVotes = new ArrayList<>();
   private final List<Counted<N, T>> counted = new ArrayList<>(4);
   private @Nullable Counted<N, T> confirmed;
+
+  /** Set until the reply to a fetch, which lacks values that are large. */
+  private @Nullable N fetchSource;
+
   private int pendingCount;
   private int fullVoteCount;
   private boolean hasFetched;
@@ -68,6 +72,7 @@ public final class DirectQuorum<N, T> {
     if (reply.vote() == ReplicaAck.NONE || isExpired(nowNanos)) {
       return recordFailure();
     }
+    fetchSource = node.equals(fetchSource) ? null : fetchSource;
     var latest = new Counted<>(node, reply);
     for (int index = 0; index < counted.size(); index++) {
       tryConfirm(counted.get(index), latest);
@@ -101,6 +106,13 @@ public final class DirectQuorum<N, T> {
     return true;
   }
 
+  /**
+   * Returns whether two full votes are late or impossible, so that a fallback's copy would count.
+   */
+  public boolean needsFallback() {
+    return isLate || !expectsQuorum();
+  }
+
   /** Records any other error, or that the caller has stopped waiting for one reply. */
   public Decision recordFailure() {
     return finishRequest();
@@ -118,7 +130,10 @@ public final class DirectQuorum<N, T> {
     return decideWithoutQuorum();
   }
 
-  /** Records that a write prefers {@code HINTED} to a further wait for two votes. */
+  /**
+   * Records that the last replica is not worth waiting for. A write then prefers {@code HINTED},
+   * and a request that two replicas have answered without a result prefers a coordinator.
+   */
   public Decision recordLateQuorum() {
     isLate = true;
     return decideWithoutQuorum();
@@ -127,15 +142,6 @@ public final class DirectQuorum<N, T> {
   /** Returns whether {@link Decision#SUPERSEDED} rests on a quorum with a higher sequence. */
   public boolean isReplacedOnQuorum() {
     return isReplacedOnQuorum;
-  }
-
-  public boolean isLate() {
-    return isLate;
-  }
-
-  /** Returns the replica that has voted, if it is the only one and none has refused. */
-  public @Nullable N findSoleVoter() {
-    return counted.size() == 1 && refusalVotes.isEmpty() ? counted.get(0).node() : null;
   }
 
   public N getSource() {
@@ -165,23 +171,31 @@ public final class DirectQuorum<N, T> {
     }
     if (confirmed != null && !hasFetched) {
       hasFetched = true;
+      fetchSource = confirmed.node();
       return Decision.FETCH;
     }
     pendingCount--;
     return decideWithoutQuorum();
   }
 
+  private boolean expectsQuorum() {
+    return pendingCount > 0 && Math.max(fullVoteCount, refusalVotes.size()) + pendingCount >= 2;
+  }
+
   private Decision decideWithoutQuorum() {
-    boolean expectsQuorum =
-        pendingCount > 0 && Math.max(fullVoteCount, refusalVotes.size()) + pendingCount >= 2;
+    boolean expectsQuorum = expectsQuorum();
     if (!refusalVotes.isEmpty()) {
-      return expectsQuorum ? Decision.WAIT : Decision.FALL_BACK;
+      boolean hasTwoAnswers = counted.size() + refusalVotes.size() >= 2;
+      return expectsQuorum && !(isLate && hasTwoAnswers) ? Decision.WAIT : Decision.FALL_BACK;
     }
     // Two full votes without a quorum are those of a read whose states differ.
     boolean hasProvisionalPair = hasTwoCopies && fullVoteCount < counted.size();
     if ((isLate || !expectsQuorum)
         && (hasProvisionalPair || (receipt != ReplicaAck.NONE && hasApprovedReceipt()))) {
       return Decision.HINTED;
+    }
+    if (isLate && fullVoteCount >= 2 && fetchSource == null) {
+      return Decision.FALL_BACK;
     }
     boolean expectsHint =
         isFallbackPending

@@ -61,6 +61,42 @@ class DirectQuorumTest {
   }
 
   @Test
+  void needsTheFallbackOnlyOnceTwoVotesAreImpossible() {
+    var threeReplicas = new DirectQuorum<Integer, String>(3, true, 0);
+    threeReplicas.recordReply(0, createReply(APPROVAL), 0);
+    threeReplicas.recordFailure();
+    assertThat(threeReplicas.needsFallback()).isFalse();
+
+    assertThat(threeReplicas.recordFailure()).isEqualTo(Decision.WAIT);
+    assertThat(threeReplicas.needsFallback()).isTrue();
+    assertThat(threeReplicas.recordReceipt(RECEIPT, 0)).isEqualTo(Decision.HINTED);
+  }
+
+  @Test
+  void lateReadWhoseTwoStatesDifferDoesNotWaitForTheThird() {
+    quorum.recordReply(0, createSummary(0, 1), 0);
+    assertThat(quorum.recordReply(1, createSummary(1, 2), 0)).isEqualTo(Decision.WAIT);
+
+    assertThat(quorum.recordLateQuorum()).isEqualTo(Decision.FALL_BACK);
+  }
+
+  @Test
+  void lateReadWaitsForItsFetchButNotForThePrimary() {
+    quorum.recordReply(1, createSummary(1, 1), 0);
+    assertThat(quorum.recordReply(2, createSummary(2, 1), 0)).isEqualTo(Decision.FETCH);
+    assertThat(quorum.recordLateQuorum()).isEqualTo(Decision.WAIT);
+
+    int source = quorum.getSource();
+    assertThat(quorum.recordReply(source, createSummary(source, 1), 0))
+        .isEqualTo(Decision.FALL_BACK);
+  }
+
+  private static DirectReply<String> createSummary(int replicaIndex, long digest) {
+    long vote = ReplicaAck.createVote(1000, 7, 1 << replicaIndex);
+    return new DirectReply<>(vote, new StateSummary(digest, 0, 0, 0), null);
+  }
+
+  @Test
   void fallsBackOnceNoQuorumIsPossible() {
     assertThat(quorum.recordFailure()).isEqualTo(Decision.WAIT);
     assertThat(quorum.recordFailure()).isEqualTo(Decision.FALL_BACK);

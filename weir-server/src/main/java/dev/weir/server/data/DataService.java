@@ -68,11 +68,6 @@ public final class DataService implements DataBackend {
     }
   }
 
-  /** Returns how long a request has waited on this node, including its time in the socket. */
-  public long estimateWaitNanos(long receivedNanos) {
-    return loop.getSocketWaitNanos() + System.nanoTime() - receivedNanos;
-  }
-
   public HotKeys getHotKeys() {
     return hotKeys;
   }

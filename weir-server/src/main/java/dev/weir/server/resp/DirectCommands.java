@@ -1,7 +1,5 @@
 package dev.weir.server.resp;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.weir.core.request.coordinator.DirectWriteBatch;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
@@ -43,10 +41,8 @@ record DirectCommands(DataCommands data, DataService service) {
               + Arguments.quoteArgument(version));
     }
     service.checkNotDraining();
-    long waitMicros = NANOSECONDS.toMicros(service.estimateWaitNanos(call.receipt.receivedNanos()));
-    service
-        .getDirect()
-        .sampleClock(new Finisher<>(session, call, sample -> describeSample(sample, waitMicros)));
+
+    service.getDirect().sampleClock(new Finisher<>(session, call, DirectCommands::describeSample));
     return null;
   }
 
@@ -140,14 +136,13 @@ record DirectCommands(DataCommands data, DataService service) {
         "expected one of " + ROLES + ", but found " + Arguments.quoteArgument(argument));
   }
 
-  private static ReplyWriter describeSample(ClockSample sample, long waitMicros) {
+  private static ReplyWriter describeSample(ClockSample sample) {
     return ReplyWriter.ofArray(
         ReplyWriter.ofInteger(sample.nodeHash()),
         ReplyWriter.ofInteger(sample.time().stampMs()),
         ReplyWriter.ofInteger(sample.time().horizonMs()),
         ReplyWriter.ofInteger(sample.time().wallMs()),
-        ReplyWriter.ofInteger(sample.isDiskSlow() ? 1 : 0),
-        ReplyWriter.ofInteger(waitMicros));
+        ReplyWriter.ofInteger(sample.isDiskSlow() ? 1 : 0));
   }
 
   private static CompositeReply describeReadReply(DirectReply<ReadResult> reply) {
