@@ -12,12 +12,14 @@ import java.util.function.Predicate;
  * turns, so a flooded partition loses only its own operations.
  *
  * <p>An operation may wait for {@code maxWaitNanos}, which covers a burst, a pause or a cold node.
- * Once one has waited that long, the overload is sustained, and a longer queue adds latency and no
- * throughput. The limit is then {@link #MAX_OVERLOAD_WAIT_NANOS} until the queue is empty.
+ * A queue is overloaded once an operation has waited that long, or if it is among the longer ones
+ * while all together exceed {@link #MAX_BURST_BYTES}. More waiting then adds latency and no
+ * throughput, so its limit is {@link #MAX_OVERLOAD_WAIT_NANOS} until it is empty.
  *
  * <p>{@link ClientAdmission} bounds the memory. Event loop only.
  */
 final class Backlog {
+  static final long MAX_BURST_BYTES = 64 << 20;
   static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Sends an operation, or returns false if it must wait. */
@@ -29,6 +31,7 @@ final class Backlog {
   static final class Queue {
     private final ReplicaGroup group;
     private final ArrayDeque<ClientOperation<?>> operations = new ArrayDeque<>();
+    private long sizeBytes;
     private boolean isOverloaded;
 
     private Queue(ReplicaGroup group) {
@@ -55,20 +58,21 @@ final class Backlog {
   /** Sends {@code operation} at once unless it has to wait, or others of its group do. */
   void submitOperation(ReplicaGroup group, ClientOperation<?> operation, long nowNanos) {
     if (group.queue != null || !sender.trySend(operation, nowNanos)) {
-      ensureQueue(group).operations.addLast(operation);
+      reserveBytes(group, operation).operations.addLast(operation);
     }
   }
 
   /** Queues an operation that has been sent before. It is never shed, since it may be stored. */
   void addRetry(ReplicaGroup group, ClientOperation<?> operation) {
-    ensureQueue(group).operations.addFirst(operation);
+    reserveBytes(group, operation).operations.addFirst(operation);
   }
 
-  private Queue ensureQueue(ReplicaGroup group) {
+  private Queue reserveBytes(ReplicaGroup group, ClientOperation<?> operation) {
     if (group.queue == null) {
       group.queue = new Queue(group);
       queues.add(group.queue);
     }
+    group.queue.sizeBytes += operation.weightBytes;
     return group.queue;
   }
 
@@ -83,6 +87,7 @@ final class Backlog {
       if (operation == null) {
         queue.group.queue = null;
       } else if (operation.done || sender.trySend(operation, nowNanos)) {
+        queue.sizeBytes -= operation.weightBytes;
         sendingQueues.add(queue);
       } else {
         queue.operations.addFirst(operation);
@@ -92,7 +97,10 @@ final class Backlog {
   }
 
   void runTick(long nowNanos) {
+    long totalBytes = queues.stream().mapToLong(queue -> queue.sizeBytes).sum();
     for (Queue queue : queues) {
+      queue.isOverloaded |=
+          totalBytes > MAX_BURST_BYTES && queue.sizeBytes * queues.size() >= totalBytes;
       shedExpiredOperations(queue, nowNanos);
     }
     sendOperations(group -> true, nowNanos);
@@ -111,6 +119,7 @@ final class Backlog {
         return;
       }
       queue.isOverloaded = true;
+      queue.sizeBytes -= operation.weightBytes;
       iterator.remove();
       shedder.accept(operation);
     }

@@ -22,7 +22,7 @@ final class SubmissionQueue {
 
   private final SingleThreadEventLoop eventLoop;
   private final ClientAdmission admission;
-  private final ClientConfig config;
+
   private final ObjLongConsumer<ClientOperation<?>> consumer;
 
   /** Bounded by {@link ClientAdmission}. */
@@ -37,8 +37,10 @@ final class SubmissionQueue {
       new RefusedException(
           ErrorCode.OVERLOADED, "the client's event loop is short of CPU, or a callback blocks it");
 
-  /** Callers then refuse on their own threads, since even a refusal would wait for the loop. */
-  private volatile boolean isLagging;
+  private final long maxLagNanos;
+
+  /** The time up to which the loop has taken all operations. */
+  private volatile long drainedUntilNanos = System.nanoTime();
 
   /** {@code consumer} gets each admitted operation, with the time of its drain in nanoseconds. */
   SubmissionQueue(
@@ -48,20 +50,33 @@ final class SubmissionQueue {
       ObjLongConsumer<ClientOperation<?>> consumer) {
     this.eventLoop = eventLoop;
     this.admission = admission;
-    this.config = config;
+    maxLagNanos = config.timeoutNanos() / MAX_LAG_DIVISOR;
     this.consumer = consumer;
   }
 
   <T> CompletableFuture<T> submit(ClientOperation<T> operation) {
     RefusedException refusal =
-        isLagging ? lagRefusal : admission.reserve(operation.command.getSizeBytes());
+        isLagging(operation.startNanos)
+            ? lagRefusal
+            : admission.reserve(operation.command.getSizeBytes());
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
     CompletableFuture<T> future = operation.getFuture();
     submitted.add(operation);
+    if (!drainQueued.get()) {
+      drainedUntilNanos = operation.startNanos;
+    }
     queueDrain();
     return future;
+  }
+
+  /**
+   * Callers decide this, because a loop that is blocked can neither report it nor refuse anything.
+   * An idle loop, and one that was paused together with its callers, has few operations to take.
+   */
+  private boolean isLagging(long nowNanos) {
+    return nowNanos - drainedUntilNanos > maxLagNanos && submitted.size() >= MAX_DRAIN_COUNT;
   }
 
   private void queueDrain() {
@@ -84,8 +99,7 @@ final class SubmissionQueue {
       consumer.accept(operation, nowNanos);
     }
     ClientOperation<?> oldest = submitted.peek();
-    isLagging =
-        oldest != null && nowNanos - oldest.startNanos > config.timeoutNanos() / MAX_LAG_DIVISOR;
+    drainedUntilNanos = oldest == null ? nowNanos : oldest.startNanos;
   }
 
   private void endDrain() {

@@ -75,6 +75,17 @@ class BacklogTest {
   }
 
   @Test
+  void shedsOnlyTheLongQueuesOnceAllExceedTheBurstSize() {
+    var small = submitOperation(other, 0);
+    int floodCount = (int) (Backlog.MAX_BURST_BYTES / small.weightBytes);
+    var flood = Stream.generate(() -> submitOperation(flooded, 0)).limit(floodCount).toList();
+
+    backlog.runTick(SHORT_WAIT_NANOS);
+
+    assertThat(shed).hasSameSizeAs(flood).doesNotContain(small);
+  }
+
+  @Test
   void retryGoesFirstAndIsNeverShed() {
     var unsent = submitOperation(flooded, 0);
     ClientOperation<?> retry = createOperation(0);
