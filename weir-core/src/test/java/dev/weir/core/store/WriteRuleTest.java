@@ -229,7 +229,7 @@ class WriteRuleTest {
   }
 
   @Test
-  void siblingLimitIgnoresValuesThatOnlyTheStampClockShowsAsExpired() {
+  void siblingLimitIgnoresAValueOnceBothClocksHavePassedItsExpiry() {
     KeyState state = KeyState.EMPTY;
     for (int writer = 0; writer < TINY_LIMITS.maxSiblingCount(); writer++) {
       Dot dot = createWrite(writer, 1).versions().get(0).dot();
@@ -238,9 +238,11 @@ class WriteRuleTest {
     }
     KeyState early = createWrite(9, 1);
     Version late =
-        Version.ofValue(early.versions().get(0).dot(), 10_000, Version.NEVER_EXPIRES, new byte[1]);
+        Version.ofValue(
+            early.versions().get(0).dot(), 3_610_000, Version.NEVER_EXPIRES, new byte[1]);
+    KeyState lateByStamp = early.mapVersions(it -> it.withStamp(10_000, 10_000));
 
-    assertThat(decideWithTinyLimits(state, early).result())
+    assertThat(decideWithTinyLimits(state, lateByStamp).result())
         .isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
     assertThat(decideWithTinyLimits(state, KeyState.ofWrite(late, VersionVector.EMPTY)).result())
         .isEqualTo(ApplyResult.DURABLE);
