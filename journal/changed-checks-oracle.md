@@ -27,7 +27,7 @@ Each row gives a check of release 0.4.1 and its successor. "Looser" always names
 | Two disks hold each acknowledged write until its TTL has passed. | `checkDurability` | Stricter: also for the TTL of each retry. |
 | A value is hidden at most 5 s early. | `ExpiryRule.mayBeHidden` | Stricter: 1 s. |
 | Wall-clock errors across an outage, or an ambiguous pause, may hide it earlier. | `SLOW_CLOCKS_AT_WRITE`, `FAST_CLOCKS_AT_READ` | Stricter: both clocks must gain that much. Looser by the fourth cost: any pause by a hypervisor counts, not only an ambiguous one, if wall time was slow at the write or is fast at the read. |
-| A value is hidden at most 5 s late; under wrong wall time an eighth of its TTL later; without limit after a standstill. | `ExpiryRule.mustBeHidden` | Stricter: 1 s, and a standstill excuses only its length. Looser by rules 5 and 6: with an unconfirmed or wrong clock, the limit is the measured age. That is the TTL plus later downtime for an `OK` write, and otherwise the TTL plus 12 s in a healthy cluster. |
+| A value is hidden at most 5 s late; under wrong wall time an eighth of its TTL later; without limit after a standstill. | `ExpiryRule.mustBeHidden` | Stricter: 1 s, and a standstill excuses only its length. Looser by rules 5 and 6: a confirmed value lasts until both clocks have passed, and an unconfirmed one with `OK` for its TTL plus later downtime. Whatever the clocks do, the limit is the TTL plus 12 s in a healthy cluster. |
 | An old disk may return an unacknowledged value whose successor is forgotten (ME-1). | `OLD_DIRECTORY` | Equal. It applies per attempt, since a retry now outlasts the entry of an earlier attempt. |
 | A purge may return a value without `OK` (VE-56). | `PURGE` | The same |
 | A preserved copy needs a late sequence (`checkPreservedValue`), and weakens `mustReplace`. | None | The mechanism is gone. Such a sibling now fails `findInvalidValue`. |

@@ -81,11 +81,18 @@ final class ExpiryRule {
     if (ttlNanos == 0 || read.startNanos - timed.interval.endNanos < ttlNanos + TOLERANCE_NANOS) {
       return false;
     }
-    return !relaxations.contains(Relaxation.EXPIRY_BY_MEASURED_AGE)
-        || computeMinClockAgeNanos(timed, read) >= ttlNanos
-        || computeMinMeasuredAgeNanos(timed, read, isQuorum) >= ttlNanos;
+    if (!relaxations.contains(Relaxation.EXPIRY_BY_MEASURED_AGE)) {
+      return true;
+    }
+    long healthyNanos =
+        read.startNanos - Math.max(timed.interval.endNanos, read.clusterHealthySinceNanos);
+    return healthyNanos >= ttlNanos + DELIVERY_NANOS
+        || (computeMinClockAgeNanos(timed, read) >= ttlNanos
+            && (!timed.interval.clocks.mayBeUnconfirmed()
+                || (isQuorum && computeMinCopyAgeNanos(timed, read) >= ttlNanos)));
   }
 
+  /** The lesser of the two clocks' advances hides a confirmed value. */
   private long computeMinClockAgeNanos(WriteAttempt attempt, RequestInterval read) {
     RequestInterval write = attempt.interval;
     long wallAgeNanos =
@@ -94,23 +101,19 @@ final class ExpiryRule {
             - write.clocks.fastWallNanos()
             - read.clocks.slowWallNanos()
             - TOLERANCE_NANOS;
-    return write.clocks.mayBeUnconfirmed()
-        ? 0
-        : Math.min(wallAgeNanos, stamps.computeMinAdvanceNanos(attempt, read));
+    return Math.min(wallAgeNanos, stamps.computeMinAdvanceNanos(attempt, read));
   }
 
-  /** A replica measures the age of its copy from the arrival, and not while it is down. */
-  private static long computeMinMeasuredAgeNanos(
-      WriteAttempt attempt, RequestInterval read, boolean isQuorum) {
+  /**
+   * A replica measures the age of an unconfirmed copy from its arrival, but not while it is down.
+   */
+  private static long computeMinCopyAgeNanos(WriteAttempt attempt, RequestInterval read) {
     RequestInterval write = attempt.interval;
-    long healthyNanos = read.startNanos - Math.max(write.endNanos, read.clusterHealthySinceNanos);
-    long ageNanos = Math.max(0, healthyNanos) - DELIVERY_NANOS;
-    if (isQuorum
-        && attempt.outcome == WriteOutcome.OK
-        && read.replicasUnchangedSinceNanos < write.startNanos) {
-      long downtimeNanos = read.clocks.unmeasuredNanos() - write.initialClocks.unmeasuredNanos();
-      return Math.max(ageNanos, read.startNanos - write.endNanos - downtimeNanos - TOLERANCE_NANOS);
+    if (attempt.outcome != WriteOutcome.OK
+        || read.replicasUnchangedSinceNanos >= write.startNanos) {
+      return 0;
     }
-    return ageNanos;
+    long downtimeNanos = read.clocks.unmeasuredNanos() - write.initialClocks.unmeasuredNanos();
+    return read.startNanos - write.endNanos - downtimeNanos - TOLERANCE_NANOS;
   }
 }

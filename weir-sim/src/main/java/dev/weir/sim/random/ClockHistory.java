@@ -39,6 +39,11 @@ final class ClockHistory {
   /** A total that stands for any larger one, so that sums of totals do not overflow. */
   private static final long MAX_JUMP_STEP_NANOS = SECONDS.toNanos(1_000_000);
 
+  /** In a larger cluster no node samples all others, and the saved floors confirm the clocks. */
+  private static final int MAX_SAMPLED_HOST_COUNT = 9;
+
+  private static final long CONFIRMATION_NANOS = SECONDS.toNanos(8);
+
   private static final class HostClock {
     long lagNanos;
 
@@ -60,7 +65,7 @@ final class ClockHistory {
     /** It has lost its monotonic clock, and has not yet met a host that kept one. */
     boolean isStarting;
 
-    boolean isUnconfirmed;
+    boolean isUnconfirmed = true;
   }
 
   private final SimulatedCluster cluster;
@@ -268,10 +273,13 @@ final class ClockHistory {
     missedNanos += clocks.stream().mapToLong(clock -> clock.lagNanos).min().orElse(0);
     sharedJumpNanos = jumpNanos;
     pausedNanos = 0;
+    boolean isConfirmed =
+        clocks.size() <= MAX_SAMPLED_HOST_COUNT
+            || updateNanos - health.getClusterHealthySinceNanos() >= CONFIRMATION_NANOS;
     for (HostClock clock : clocks) {
       clock.lagNanos = 0;
       clock.isStarting = false;
-      clock.isUnconfirmed = false;
+      clock.isUnconfirmed &= !isConfirmed;
     }
   }
 
