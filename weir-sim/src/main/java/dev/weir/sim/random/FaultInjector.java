@@ -33,6 +33,7 @@ final class FaultInjector {
 
   final HealthHistory health;
   final ClockHistory clocks;
+  final LossReports lossReports;
   final DataLossLog dataLosses = new DataLossLog();
 
   private final SimulatedCluster cluster;
@@ -70,7 +71,8 @@ final class FaultInjector {
     simulator = cluster.getSimulator();
     random = simulator.getRandom().split();
     undos = new UndoSchedule(simulator, random, hasLongRounds, this::handleUndo);
-    operator = new Operator(cluster, faults.counters());
+    lossReports = new LossReports(cluster);
+    operator = new Operator(cluster, faults.counters(), lossReports);
     networkFaults = new NetworkFaults(cluster);
     health = new HealthHistory(cluster, networkFaults);
     clocks = new ClockHistory(cluster, health, dataLosses, countsDowntime);

@@ -35,10 +35,14 @@ final class FeedConsumer {
   private final RequestSender sender;
   private final Counters counters;
   private final DataLossLog dataLosses;
+  private final LossReports lossReports;
   private final List<Workload> workloads;
   private final long maxPauseMs;
   private final Map<Key, List<Version>> siblingsByKey = new HashMap<>();
   private @Nullable ChangeCursor cursor;
+
+  /** The start of the request that created {@link #cursor}'s first predecessor. */
+  private long firstPageNanos;
 
   /** For each host with a sole copy in {@link #cursor}, the start of the request that added it. */
   private final Map<SimulatedHost, Long> soleCopyNanos = new HashMap<>();
@@ -54,6 +58,7 @@ final class FeedConsumer {
       RequestSender sender,
       Counters counters,
       DataLossLog dataLosses,
+      LossReports lossReports,
       List<Workload> workloads,
       long maxPauseMs) {
     this.cluster = cluster;
@@ -62,6 +67,7 @@ final class FeedConsumer {
     this.sender = sender;
     this.counters = counters;
     this.dataLosses = dataLosses;
+    this.lossReports = lossReports;
     this.workloads = workloads;
     this.maxPauseMs = maxPauseMs;
   }
@@ -122,7 +128,7 @@ final class FeedConsumer {
     if (response.isSuccess()) {
       applyPage(request, startNanos, response.getResult());
     } else if (response.getErrorCode() == ErrorCode.CURSOREXPIRED
-        && (hasLostSoleCopy() || hasLateRollback())) {
+        && (hasLostSoleCopy() || lossReports.hasWarnedSince(firstPageNanos))) {
       counters.increment(
           hasLostSoleCopy()
               ? "feed restart after the loss of a sole copy"
@@ -147,29 +153,6 @@ final class FeedConsumer {
                     || (isClone(entry.getKey()) && !entry.getKey().isRunning())
                     || (!entry.getKey().hasOriginalDisk()
                         && dataLosses.getLastLossNanos(entry.getKey()) >= entry.getValue()));
-  }
-
-  /** Returns whether a node warns of a member that has really lost its disk or been cloned. */
-  private boolean hasLateRollback() {
-    return cluster.getHostsAndClones().stream()
-        .filter(SimulatedHost::isRunning)
-        .flatMap(
-            host ->
-                host
-                    .getNode()
-                    .getRepair()
-                    .getLossDetection()
-                    .getRecords()
-                    .listPossibleLosses()
-                    .stream())
-        .flatMap(loss -> loss.nodes().stream())
-        .anyMatch(
-            node ->
-                cluster.getHostsAndClones().stream()
-                    .anyMatch(
-                        host ->
-                            host.getId().equals(node)
-                                && (isClone(host) || !host.hasOriginalDisk())));
   }
 
   /** A sole copy excuses an expiry only if another disk had refused writes before its delivery. */
@@ -218,6 +201,7 @@ final class FeedConsumer {
     ChangeCursor next =
         ChangeCursor.parseToken(page.cursor().encodeToken().getBytes(US_ASCII), ALL_KEYS);
     recordSoleCopies(cursor, next, startNanos);
+    firstPageNanos = cursor == null ? startNanos : firstPageNanos;
     cursor = next;
     counters.add("feed entries", page.entries().size());
     if (next.components().values().stream().anyMatch(it -> it.gapStampMs() >= 0)) {

@@ -40,14 +40,16 @@ final class Operator {
   private final Simulator simulator;
   private final SplittableRandom random;
   private final Counters counters;
+  private final LossReports lossReports;
   private final List<Goal> goals = new ArrayList<>();
   private boolean isHangExpected;
 
-  Operator(SimulatedCluster cluster, Counters counters) {
+  Operator(SimulatedCluster cluster, Counters counters, LossReports lossReports) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom().split();
     this.counters = counters;
+    this.lossReports = lossReports;
     simulator.scheduleMillis(RETRY_INTERVAL_MS, this::healUnexpectedHangs);
   }
 
@@ -166,6 +168,10 @@ final class Operator {
               .toList();
       if (checks.isEmpty()) {
         return members;
+      }
+      if (checks.stream().allMatch(check -> check.code() == HealthCode.POSSIBLE_DATA_LOSS)) {
+        lossReports.checkReports();
+        sendCommand("acknowledge loss", target -> target.getAdmin().acknowledgeDataLoss());
       }
       if (simulator.getNanos() > deadlineNanos) {
         throw new AssertionError("status is not healthy 60 s after healing: " + checks);

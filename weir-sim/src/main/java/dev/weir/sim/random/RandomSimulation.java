@@ -1,9 +1,7 @@
 package dev.weir.sim.random;
 
-import dev.weir.core.replication.catchup.DataLoss;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.SimulatedCluster;
-import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -122,6 +120,7 @@ public final class RandomSimulation {
                 sender,
                 counters,
                 injector.dataLosses,
+                injector.lossReports,
                 List.of(workload, healingWorkload),
                 maxPauseMs));
       }
@@ -197,14 +196,7 @@ public final class RandomSimulation {
     workload.checkConvergedState();
     healingWorkload.checkConvergedState();
     consumers.forEach(FeedConsumer::checkConvergedState);
-    cluster.getHosts().stream().filter(SimulatedHost::isRunning).forEach(this::checkReportedLosses);
-  }
-
-  private void checkReportedLosses(SimulatedHost host) {
-    List<DataLoss> losses = host.getNode().getRepair().getCatchUp().getLossRecords().listLosses();
-    if (!losses.isEmpty()) {
-      cluster.getSimulator().fail("node " + host + " reports a false DATA_LOSS: " + losses, null);
-    }
+    injector.lossReports.checkReports();
   }
 
   /** With all faults at once the cluster is mostly down, and deep interleavings never occur. */

@@ -42,6 +42,7 @@ final class Workload {
   private static final int HOT_KEY_COUNT = 8;
   private static final int TAG_COUNT = 12;
   private static final int MAX_RETRY_COUNT = 2;
+  private static final int MAX_WRITE_BURST_SIZE = 8;
   private static final int RESTARTED_WRITE_COUNT = 60;
 
   /** With this many reads in flight, a coordinator asks replicas to omit a large value. */
@@ -357,6 +358,8 @@ final class Workload {
     TrackedKey tracked = pickHotKey();
     if (random.nextInt(16) == 0) {
       sender.openRequest().ifPresent(request -> sendRangeRead(tracked.key, request));
+    } else if (random.nextInt(40) == 0) {
+      sendWriteBurst(tracked);
     } else if (random.nextBoolean()) {
       sendRead(tracked);
     } else {
@@ -390,6 +393,18 @@ final class Workload {
       }
     } else if (faults.drawFault(Fault.LARGE_VALUE, 0.02)) {
       sender.openRequest().ifPresent(request -> sendReadBurst(tracked, request));
+    }
+  }
+
+  /** Writes of one instant share batches, in which a key can occur several times. */
+  private void sendWriteBurst(TrackedKey first) {
+    for (int i = random.nextInt(2, MAX_WRITE_BURST_SIZE + 1); i > 0; i--) {
+      TrackedKey tracked = random.nextBoolean() ? first : pickHotKey();
+      boolean isRetry = random.nextInt(4) == 0;
+      sendWrite(
+          tracked,
+          isRetry ? tracked.clients.pickEarlierWrite() : tracked.clients.createWrite(),
+          MAX_RETRY_COUNT);
     }
   }
 
