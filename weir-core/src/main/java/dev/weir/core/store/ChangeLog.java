@@ -237,8 +237,18 @@ public final class ChangeLog {
    * clock of an earlier process may have passed the stamp in a lost block, or during the downtime.
    *
    * @param isKnown whether {@link #readEntries} has found {@code position}
+   * @param skippedMs the downtime that the clock has estimated since. A jump by that much proves
+   *     nothing, so the same must hold for a stamp that is that much later.
    */
-  public boolean hasOtherHistory(ChangePosition position, boolean isKnown, long resolvedMs) {
+  public boolean hasOtherHistory(
+      ChangePosition position, boolean isKnown, long resolvedMs, long skippedMs) {
+    return hasRunThrough(position, isKnown, resolvedMs)
+        || (skippedMs > MIN_JUMP_MS
+            && resolvedMs > 0
+            && hasRunThrough(position, isKnown, resolvedMs + skippedMs));
+  }
+
+  private boolean hasRunThrough(ChangePosition position, boolean isKnown, long resolvedMs) {
     ChangePosition crossing = findPositionBefore(resolvedMs);
     if (crossing == null
         || (isKnown

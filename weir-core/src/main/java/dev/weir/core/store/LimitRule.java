@@ -67,10 +67,11 @@ record LimitRule(
   }
 
   /**
-   * Counts what reads show, because no context covers a value that they hide. The clocks stand in
-   * for the measured age of an unconfirmed version.
+   * Counts no value that reads hide, because no context covers it. A value whose measured age has
+   * reached its TTL has expired on the stamp clock too.
    */
   private boolean isSibling(Version version) {
-    return readTime.withTimesOf(write).isLive(version.withUnconfirmed(false));
+    return version.kind() == Version.Kind.VALUE
+        && readTime.getExpiryStampMs(version) > write.timestampMs();
   }
 }

@@ -58,15 +58,23 @@ public record ReadTime(
 
   /**
    * Returns the wall time from which reads hide {@code version}, which must be live, if all clocks
-   * run on. That is its own expiry time unless the stamp clock is later by more than the skew.
+   * run on. That is its own expiry time unless the two differ by more than the clock skew.
    */
   public long estimateExpiryMs(Version version) {
     long expiresAtMs = version.expiresAtMs();
     if (expiresAtMs == Version.NEVER_EXPIRES || stampMs == NO_STAMP || stampMs == 0) {
       return expiresAtMs;
     }
-    long byStampMs = wallMs + getExpiryStampMs(version) - (stampMs + assumedDowntimeMs);
-    return byStampMs - expiresAtMs > Version.MAX_CLOCK_SKEW_MS ? byStampMs : expiresAtMs;
+    long estimateMs = wallMs + getExpiryStampMs(version) - (stampMs + assumedDowntimeMs);
+    if (version.isUnconfirmed()) {
+      estimateMs = wallMs + version.getTtlMs() + Math.min(0, version.copyAge());
+    } else if (version.writtenAtMs() <= wallMs || version.arrivalDelayMs() != 0) {
+      // Unless wall time has been set back, an earlier expiry stamp may be that of a lagging clock.
+      estimateMs = Math.max(estimateMs, expiresAtMs);
+    }
+    return Math.abs(estimateMs - expiresAtMs) > Version.MAX_CLOCK_SKEW_MS
+        ? estimateMs
+        : expiresAtMs;
   }
 
   /** Returns whether only the assumed downtime hides {@code version}. */

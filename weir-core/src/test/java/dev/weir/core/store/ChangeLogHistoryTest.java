@@ -42,7 +42,7 @@ class ChangeLogHistoryTest implements ChangeBlockStore {
   }
 
   private boolean hasOtherHistory() {
-    return log.hasOtherHistory(LOST_POSITION, /* isKnown= */ true, RESOLVED_MS);
+    return log.hasOtherHistory(LOST_POSITION, /* isKnown= */ true, RESOLVED_MS, /* skippedMs= */ 0);
   }
 
   @Test

@@ -233,7 +233,9 @@ class WriteRuleTest {
     KeyState state = KeyState.EMPTY;
     for (int writer = 0; writer < TINY_LIMITS.maxSiblingCount(); writer++) {
       Dot dot = createWrite(writer, 1).versions().get(0).dot();
-      Version fast = Version.ofValue(dot, 3_600_000, 3_601_000, new byte[1]).withStamp(0, 0);
+      Version fast =
+          Version.ofValue(dot, 3_600_000, 3_601_000, new byte[1])
+              .withStamp(TIMESTAMP_MS, TIMESTAMP_MS);
       state = state.merge(KeyState.ofWrite(fast, VersionVector.EMPTY));
     }
     KeyState early = createWrite(9, 1);

@@ -105,14 +105,17 @@ final class MemoryPartition {
     return new ScanPage(entries, null);
   }
 
-  KeyPage readRange(KeyRange range, PageLimit limit) {
+  KeyPage readRange(KeyRange range, PageLimit limit, ExpiryTime time) {
     var selected = new TreeMap<Key, KeyState>(range.getScanOrder());
     states.forEach(
         (key, state) -> {
           if (range.contains(key)) {
             selected.put(
                 key,
-                limit.isOversized(state) ? state.toMetadata() : limit.dropExpiredValues(state));
+                limit.isOversized(state)
+                    ? state.toMetadata()
+                    : limit.dropExpiredValues(
+                        time.dropExpiredValues(state, getStoredUptimes(key))));
           }
         });
     return limit.cutPage(selected, null);

@@ -233,7 +233,8 @@ public final class MemoryStore implements Store {
 
   @Override
   public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
-    return readKeys(() -> range.filterPage(getPartition(partitionIndex).readRange(range, limit)));
+    return readKeys(
+        () -> range.filterPage(getPartition(partitionIndex).readRange(range, limit, expiryTime)));
   }
 
   @Override

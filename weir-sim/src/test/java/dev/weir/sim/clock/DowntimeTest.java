@@ -476,7 +476,7 @@ class DowntimeTest {
   }
 
   @Test
-  void retryAfterPowerLossOfAllHostsRevivesNoExpiredValue() {
+  void retryAfterPowerLossOfAllHostsGetsItsWholeTtl() {
     // One of these delays puts the write long after the last save of the stamp clocks.
     for (int delaySeconds = 1; delaySeconds < 12; delaySeconds += 2) {
       startCluster(true, 600_000);
@@ -490,13 +490,15 @@ class DowntimeTest {
 
       cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
 
-      // A revived value would expire again before the replicas count for quorum reads.
+      // The value expires again before the replicas count for quorum reads.
+      cluster.runFor(Duration.ofMillis(1_900));
       for (SimulatedHost host : cluster.getReplicas(KEY)) {
         assertThat(
                 ConvergenceChecker.getLiveVersions(host, host.getStore().getState(0, Key.of(KEY))))
             .as("delaySeconds=%d", delaySeconds)
-            .isEmpty();
+            .hasSize(1);
       }
+      cluster.runFor(Duration.ofSeconds(1));
       cluster.waitUntilConverged();
 
       assertThat(readValues()).as("delaySeconds=%d", delaySeconds).isEmpty();

@@ -112,7 +112,11 @@ class HiddenPauseExpiryTest extends SingleKeyScenario {
     fixture.waitUntil(
         () ->
             replicas.stream()
-                .allMatch(host -> cluster.getDurableValues(host, findKey("lagging")).isEmpty()),
+                .allMatch(
+                    host ->
+                        host.getStore()
+                            .getState(fixture.getPartitionIndex(KEY), Key.of(findKey("lagging")))
+                            .isEmpty()),
         TIMEOUT);
   }
 

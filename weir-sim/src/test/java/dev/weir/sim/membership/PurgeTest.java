@@ -168,10 +168,6 @@ class PurgeTest {
     assertThat(cluster.readValues(coordinator, KEY)).containsExactly("1");
   }
 
-  /**
-   * The bound of sequence 2 is below the purge time, and below the horizon of sequence 1. That
-   * looks like a restart of the sequence, so both stay.
-   */
   @Test
   void valueOfARebootedZoneLastsItsTtl() {
     fixture.isolateHosts(zone);
@@ -184,7 +180,7 @@ class PurgeTest {
 
     cluster.getNetwork().heal();
     cluster.runFor(Duration.ofSeconds(50));
-    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("2", "1");
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("2");
     cluster.runFor(Duration.ofSeconds(15));
     assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
   }

@@ -49,7 +49,9 @@ class WriteHorizonTest extends SingleKeyScenario {
 
     cluster.getNetwork().heal();
 
-    assertReplicasHold("writer:1", "writer:2");
+    cluster.waitUntilConverged();
+    // Both clocks of the other hosts have passed the expiry of the higher sequence.
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
     putSequence(third, 3, 0).getResult();
     assertReplicasHold("writer:3");
   }

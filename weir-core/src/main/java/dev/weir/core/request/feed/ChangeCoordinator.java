@@ -213,7 +213,8 @@ public final class ChangeCoordinator {
         return new ChangePoll(dependencies, page).readPage();
       }
       var history =
-          new HistoryCheck(dependencies, page.filter(), new CursorRule(view, page.filter()));
+          new HistoryCheck(
+              dependencies, page.filter(), new CursorRule(view, page.filter(), context.stamps()));
       return history
           .checkFormerReplicas(cursor)
           .thenCompose(

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a write that is still to be delivered has a stamp of at least {@code resolvedMs}.
  * Each node that holds it lists it after its position, unless that node's gap covers the stamp.
  *
+ * @param skippedMs the time that the stamp clock had skipped when the cursor was issued
  * @param lossStampMs the latest data loss that preceded the first cursor, or 0
  * @param components by {@link #hashNode}
  * @param witnesses by {@link #hashNode}; empty before protocol 7
@@ -36,6 +37,7 @@ public record ChangeCursor(
     long clusterId,
     ScanFilter filter,
     long resolvedMs,
+    long skippedMs,
     long lossStampMs,
     SortedMap<Long, Component> components,
     SortedMap<Long, CursorLogPosition> witnesses,
@@ -50,7 +52,10 @@ public record ChangeCursor(
    */
   private static final int WITNESS_MARKER = 0xFFFF_0101;
 
-  /** Stands for {@code lossStampMs} among the components. Release 0.4.0 ignores it. */
+  /**
+   * Stands for {@code lossStampMs} and {@code skippedMs} among the components. Release 0.4.0
+   * ignores it.
+   */
   private static final long LOSS_HASH = 0;
 
   /** Enough for 2,000 nodes. */
@@ -89,6 +94,7 @@ public record ChangeCursor(
         clusterId,
         filter,
         resolvedMs,
+        skippedMs,
         lossStampMs,
         components,
         witnesses,
@@ -116,6 +122,7 @@ public record ChangeCursor(
         clusterId,
         filter,
         resolvedMs,
+        skippedMs,
         lossStampMs,
         components,
         nextWitnesses,
@@ -129,9 +136,10 @@ public record ChangeCursor(
     ByteBuf content = Wire.createBuffer(256).writeByte(prefix);
     Wire.writeVarLong(content, resolvedMs);
     SortedMap<Long, Component> encoded = new TreeMap<>(components);
-    if (lossStampMs > resolvedMs) {
+    if (lossStampMs > resolvedMs || skippedMs != 0) {
       encoded.put(
-          LOSS_HASH, new Component(new ChangePosition(lossStampMs, 0, 0, 0), ChangeLog.NO_STAMP));
+          LOSS_HASH,
+          new Component(new ChangePosition(lossStampMs, skippedMs, 0, 0), ChangeLog.NO_STAMP));
     }
     Wire.writeVarLong(content, encoded.size());
     encoded.forEach(
@@ -210,6 +218,7 @@ public record ChangeCursor(
     }
     Component loss = components.remove(LOSS_HASH);
     long lossStampMs = loss == null ? 0 : loss.position.runId();
+    long skippedMs = loss == null ? 0 : loss.position.blockNumber();
     boolean hasWitnesses =
         input.isReadable(Integer.BYTES) && input.getInt(input.readerIndex()) == WITNESS_MARKER;
     SortedMap<Long, CursorLogPosition> witnesses =
@@ -226,6 +235,7 @@ public record ChangeCursor(
         token.clusterId(),
         filter,
         resolvedMs,
+        skippedMs,
         lossStampMs,
         components,
         witnesses,

@@ -44,7 +44,9 @@ final class ChangePoll {
   ChangePoll(PageReads.Dependencies dependencies, ChangeQuery query) {
     this.dependencies = dependencies;
     this.query = query;
-    rule = new CursorRule(dependencies.view(), query.filter());
+    rule =
+        new CursorRule(
+            dependencies.view(), query.filter(), dependencies.scope().context().stamps());
     history = new HistoryCheck(dependencies, query.filter(), rule);
   }
 
@@ -103,6 +105,7 @@ final class ChangePoll {
         query.filter(),
         component == null ? null : component.position(),
         cursor == null ? 0 : cursor.resolvedMs(),
+        cursor == null ? 0 : cursor.skippedMs(),
         component == null ? ChangeLog.NO_STAMP : component.gapStampMs(),
         Math.max(MIN_LISTED_COUNT, (int) (share * query.maxKeyCount())),
         history.findWitnessPosition(cursor, node));

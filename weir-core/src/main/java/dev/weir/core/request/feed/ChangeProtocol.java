@@ -28,6 +28,7 @@ final class ChangeProtocol {
       ScanFilter filter,
       @Nullable ChangePosition position,
       long resolvedMs,
+      long skippedMs,
       long gapStampMs,
       int maxKeyCount,
       @Nullable LogPosition witnessPosition) {}
@@ -176,7 +177,10 @@ final class ChangeProtocol {
               (request, output) -> {
                 ScanFilter.CODEC.encode(request.filter(), output);
                 ChangePosition.CODEC.encodeNullable(request.position(), output);
-                output.writeLong(request.resolvedMs()).writeLong(request.gapStampMs());
+                output
+                    .writeLong(request.resolvedMs())
+                    .writeLong(request.skippedMs())
+                    .writeLong(request.gapStampMs());
                 output.writeInt(request.maxKeyCount());
                 CursorLogPosition.POSITION_CODEC.encodeNullable(request.witnessPosition(), output);
               },
@@ -184,6 +188,7 @@ final class ChangeProtocol {
                   new ListRequest(
                       ScanFilter.CODEC.decode(input),
                       ChangePosition.CODEC.decodeNullable(input),
+                      input.readLong(),
                       input.readLong(),
                       input.readLong(),
                       input.readInt(),

@@ -118,6 +118,7 @@ public final class ChangeSource {
             log,
             requireView(sender),
             request,
+            context.stamps().getSkippedMs(),
             hasDiverged -> getStatus(requireView(sender), request, hasDiverged))
         .listChanges();
   }

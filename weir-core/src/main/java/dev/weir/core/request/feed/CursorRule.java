@@ -1,5 +1,6 @@
 package dev.weir.core.request.feed;
 
+import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.request.feed.ChangeCursor.Component;
 import dev.weir.core.request.feed.ChangeProtocol.Listing;
@@ -28,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class CursorRule {
   private final ClusterView view;
   private final ScanFilter filter;
+  private final ClusterMonotonicClock stamps;
   private final List<Placement> placements;
   private final Set<NodeId> owners = new LinkedHashSet<>();
 
-  CursorRule(ClusterView view, ScanFilter filter) {
+  CursorRule(ClusterView view, ScanFilter filter, ClusterMonotonicClock stamps) {
+    this.stamps = stamps;
     this.view = view;
     this.filter = filter;
     placements =
@@ -117,6 +120,7 @@ final class CursorRule {
         view.getClusterId(),
         filter,
         resolvedMs,
+        stamps.getSkippedMs(),
         listings.values().stream().mapToLong(it -> it.status().lossStampMs()).max().orElse(0),
         components,
         /* witnesses= */ new TreeMap<>(),
@@ -199,6 +203,7 @@ final class CursorRule {
         cursor.clusterId(),
         filter,
         resolvedMs,
+        stamps.getSkippedMs(),
         cursor.lossStampMs(),
         hashedComponents,
         witnesses,

@@ -251,7 +251,7 @@ final class HistoryCheck {
   private ListRequest createHistoryRequest(
       ScanFilter slots, @Nullable ChangeCursor cursor, NodeId node) {
     return new ListRequest(
-        slots, null, 0, ChangeLog.NO_STAMP, 0, findWitnessPosition(cursor, node));
+        slots, null, 0, 0, ChangeLog.NO_STAMP, 0, findWitnessPosition(cursor, node));
   }
 
   /** A ring keeps the id of every node that has ever been a member. */

@@ -43,11 +43,21 @@ final class LogListing {
   private final Set<Key> listedKeys = new HashSet<>();
   private @Nullable Key firstLargeKey;
   private int blockCount;
+
+  /** What the stamp clock has skipped since the cursor was issued. */
+  private final long skippedSinceMs;
+
   private int examinedCount;
   private int matchedBytes;
   private boolean hasDiverged;
 
-  LogListing(ChangeLog log, ClusterView view, ListRequest request, StatusSource statusSource) {
+  LogListing(
+      ChangeLog log,
+      ClusterView view,
+      ListRequest request,
+      long skippedMs,
+      StatusSource statusSource) {
+    this.skippedSinceMs = skippedMs - request.skippedMs();
     this.log = log;
     this.request = request;
     this.statusSource = statusSource;
@@ -65,7 +75,8 @@ final class LogListing {
             block -> {
               hasDiverged = block.isEmpty() && log.hasDivergedInMemory(position);
               boolean isOther =
-                  log.hasOtherHistory(position, block.isPresent(), request.resolvedMs());
+                  log.hasOtherHistory(
+                      position, block.isPresent(), request.resolvedMs(), skippedSinceMs);
               if (!isOther && block.isPresent()) {
                 return addBlock(block);
               }

@@ -43,6 +43,7 @@ public final class ProbeCursors {
             probe.clusterId(),
             probe.filter(),
             Math.max(probe.resolvedMs(), stampMs - MAX_STAMP_REGRESSION_MS),
+            probe.skippedMs(),
             probe.lossStampMs(),
             probe.components(),
             probe.witnesses(),

@@ -36,7 +36,10 @@ final class ScanPoll {
     this.listing = listing;
     this.maxKeyCount = maxKeyCount;
     history =
-        new HistoryCheck(dependencies, cursor.filter(), new CursorRule(view, cursor.filter()));
+        new HistoryCheck(
+            dependencies,
+            cursor.filter(),
+            new CursorRule(view, cursor.filter(), dependencies.scope().context().stamps()));
     reads = new PageReads(dependencies, history, Map.of(), Set.of(), this::createCursorAfter);
   }
 
