@@ -22,7 +22,6 @@ import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentFiles;
 import dev.weir.storage.maintenance.SegmentScan;
-import dev.weir.storage.state.RecordFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -47,8 +46,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorruptionTest extends StoreTestBase {
   private record ValuePosition(Path file, int offset) {}
-
-  private long refusedAddress;
 
   /** Finds the stored value of a key that {@link #createFirstPut} wrote. */
   private ValuePosition findValue(int keyNumber) throws IOException {
@@ -122,71 +119,50 @@ class CorruptionTest extends StoreTestBase {
     }
   }
 
-  @Test
-  void refusedWriteRemovesNoSiblingIfItsRefusalIsCorrupt() throws IOException {
-    KeyState expected = logRefusedDelete(/* isRepairedDuringLookup= */ false);
-    fixture.apply(getKey(1), createFirstPut(1));
-
-    corruptRefusalAndRestart();
-
-    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
-    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "ST-51: the replay cannot tell that commit from a torn tail",
-      withExceptions = AssertionError.class)
-  void refusedWriteRemovesNoSiblingIfItsRefusalIsCorruptInTheLastCommit() throws IOException {
-    KeyState expected = logRefusedDelete(/* isRepairedDuringLookup= */ false);
-
-    corruptRefusalAndRestart();
-
-    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "ST-51: the replay accepts the write, which precedes the repair in the log",
-      withExceptions = AssertionError.class)
-  void refusedWriteRemovesNoSiblingIfItsRefusalIsCorruptAndFollowsARepair() throws IOException {
-    KeyState expected = logRefusedDelete(/* isRepairedDuringLookup= */ true);
-    fixture.apply(getKey(1), createFirstPut(1));
-
-    corruptRefusalAndRestart();
-
-    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
-  }
-
-  /** Returns the key's state: a higher sequence, and a sibling that the delete's context covers. */
-  private KeyState logRefusedDelete(boolean isRepairedDuringLookup) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contextOfARefusedWriteIsNeverLogged(boolean isRepairedDuringLookup) throws IOException {
     KeyState sibling = Writes.createPut("other", 1);
     KeyState higher = Writes.createPut("writer", 2);
-    KeyState delete =
-        Writes.createDelete(Writes.createDot("writer", 1), Writes.START_MS, sibling.vector());
     fixture.apply(KEY, sibling);
     if (!isRepairedDuringLookup) {
       fixture.apply(KEY, higher);
     }
     emptyCaches();
+    KeyState context = Writes.createPut("only-in-the-context", 1).merge(sibling);
+    KeyState delete =
+        Writes.createDelete(Writes.createDot("writer", 1), Writes.START_MS, context.vector());
+
     var release = blockThreads(fixture.store.resources.lookupThread);
     var result = fixture.startApply(0, KEY, delete, Origin.CLIENT);
-    waitUntilUnmergedWritesAreDurable(1);
-    refusedAddress = fixture.loop.get(fixture.store.clientWrites::listUnmergedAddresses).get(0);
     if (isRepairedDuringLookup) {
       fixture.loop.await(fixture.startApply(0, KEY, higher, Origin.REPAIR));
     }
     release.complete(null);
+
     assertThat(fixture.loop.await(result).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
-    return sibling.merge(higher);
+    fixture.apply(getKey(1), createFirstPut(1));
+    assertThatThrownBy(() -> findLoggedText("only-in-the-context"))
+        .hasMessageContaining("no log segment holds the text");
+    fixture.restart();
+    assertThat(fixture.read(0, KEY)).isEqualTo(sibling.merge(higher));
   }
 
-  private void corruptRefusalAndRestart() throws IOException {
-    ByteBuffer payload = ByteBuffer.allocate(13).put(RecordFormat.REFUSAL).putInt(0);
-    String refusal = new String(payload.putLong(refusedAddress).array(), ISO_8859_1);
-    ValuePosition position = findLoggedText(refusal);
-    flipBit(position.file(), position.offset() + 10);
+  @Test
+  void writeWithAContextToAnUncachedKeyIsLoggedAfterItsLookup() throws IOException {
+    KeyState sibling = Writes.createPut("other", 1);
+    fixture.apply(KEY, sibling);
+    emptyCaches();
+    KeyState context = Writes.createPut("only-in-the-context", 1).merge(sibling);
+    KeyState delete =
+        Writes.createDelete(Writes.createDot("writer", 1), Writes.START_MS, context.vector());
+
+    var result = fixture.startApply(0, KEY, delete, Origin.CLIENT);
+
+    assertThat(fixture.loop.await(result).status()).isEqualTo(ApplyResult.Status.DURABLE);
+    assertThat(findLoggedText("only-in-the-context").offset()).isPositive();
     fixture.restart();
+    assertThat(fixture.read(0, KEY)).isEqualTo(sibling.merge(delete));
   }
 
   @Test

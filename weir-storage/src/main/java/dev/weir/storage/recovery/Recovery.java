@@ -5,7 +5,6 @@ import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.migration.Format1Replay;
 import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.migration.Format4Replay;
-import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
@@ -532,9 +531,8 @@ public final class Recovery {
     if (logged.delta().versions().size() == 1) {
       WriteRule.Decision decision =
           index.errors.decideWrite(logged.key(), current, logged.delta(), Origin.CLIENT, 0);
-      ApplyResult.Status status = decision.result().status();
-      if (decision.loggedDelta() != null
-          || (refusals.hasLostCommit() && status == ApplyResult.Status.SUPERSEDED)) {
+
+      if (decision.loggedDelta() != null || refusals.hasLostCommit()) {
         return decision.state();
       }
     }

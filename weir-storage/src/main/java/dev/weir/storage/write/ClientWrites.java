@@ -4,6 +4,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.ReplayPosition;
@@ -21,15 +22,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The foreground write path. A write to a cached key, or to one that the filter proves new, is
  * decided and then logged. A write to any other key is logged at once, and its index lookup runs
- * beside the commit. No write is answered before {@link WriteRule} has decided it. Event loop only.
+ * beside the commit. One with a context waits for the lookup, so the log has no context of a
+ * refused write. No write is answered before {@link WriteRule} has decided it. Event loop only.
  */
 public final class ClientWrites {
   private static final int LOOKUP_BATCH_SIZE = 128;
   private static final long LOOKUP_RETRY_DELAY_MS = 100;
   private static final long MAX_UNMERGED_BYTES = 32 << 20;
   private static final int WRITE_OVERHEAD_BYTES = 512;
+  private static final long NOT_LOGGED = -1;
 
-  /** A write that is in the log but not yet in the index. */
+  /** A write that is not yet in the index. */
   private static final class Write extends OperationQueue.Operation {
     final PartitionKey key;
     final KeyState delta;
@@ -37,7 +40,7 @@ public final class ClientWrites {
     final ReplayPosition position;
     final BatchCompletion completion;
     final int recordIndex;
-    long deltaAddress;
+    long deltaAddress = NOT_LOGGED;
     @Nullable Write nextOfKey;
     Write lastOfKey = this;
 
@@ -54,6 +57,10 @@ public final class ClientWrites {
       this.position = position;
       this.completion = completion;
       this.recordIndex = recordIndex;
+    }
+
+    boolean isLogged() {
+      return deltaAddress != NOT_LOGGED;
     }
 
     long getHeapBytes() {
@@ -112,9 +119,14 @@ public final class ClientWrites {
       completion.refuseRecord(recordIndex, ApplyResult.FAILED);
       return;
     }
-    KeyState located = writer.appendUndecidedWrite(key, delta);
+    // A replay that has lost the record of a refusal would apply the context, and remove siblings.
+    boolean isLogged =
+        !hasContext(delta) && (firstWrite == null || firstWrite.lastOfKey.isLogged());
+    KeyState located = isLogged ? writer.appendUndecidedWrite(key, delta) : delta;
     var write = new Write(key, located, origin, log.getPosition(), completion, recordIndex);
-    write.deltaAddress = resources.records.getLastDeltaAddress();
+    if (isLogged) {
+      write.deltaAddress = resources.records.getLastDeltaAddress();
+    }
     unmergedWrites.addOperation(write);
     unmergedBytes += write.getHeapBytes();
     if (firstWrite != null) {
@@ -122,7 +134,7 @@ public final class ClientWrites {
       firstWrite.lastOfKey = write;
     } else {
       firstWriteByKey.put(key, write);
-      if (nextBatch.isEmpty()) {
+      if (nextBatch.isEmpty() && isLogged) {
         // Behind a failing commit, the next one is not sealed and would start no lookup.
         resources.logWriter.awaitDurable(
             write.position.sequence(),
@@ -134,9 +146,14 @@ public final class ClientWrites {
       }
       nextBatch.add(key);
     }
-    if (nextBatch.size() >= LOOKUP_BATCH_SIZE) {
+    if (!isLogged || nextBatch.size() >= LOOKUP_BATCH_SIZE) {
       submitLookups();
     }
+  }
+
+  private static boolean hasContext(KeyState write) {
+    VersionVector vector = write.vector();
+    return !vector.equals(VersionVector.of(vector.isolateEntry(write.versions().get(0))));
   }
 
   /** Starts the waiting lookups. Called once per commit, so they share its wake-up of the loop. */
@@ -208,7 +225,9 @@ public final class ClientWrites {
 
   private void mergeWrite(Write write, @Nullable KeyState storedState) {
     if (storedState == null || !tryDecideWithinBudget(write, storedState)) {
-      resources.records.appendRefusal(log, write.deltaAddress);
+      if (write.isLogged()) {
+        resources.records.appendRefusal(log, write.deltaAddress);
+      }
       // A replay has no budget and may store it, so its outcome is unknown.
       write.completion.finishRecord(
           write.recordIndex, ApplyResult.FAILED, resources.logWriter.getLastSequence());
@@ -226,9 +245,23 @@ public final class ClientWrites {
     if (!metadataBudget.tryStartWrite(write.key, chargedCount)) {
       return false;
     }
-    decideLoggedWrite(write, current);
+    if (write.isLogged()) {
+      decideLoggedWrite(write, current);
+    } else {
+      decideUnloggedWrite(write, current);
+    }
     metadataBudget.finishWrite(chargedCount);
     return true;
+  }
+
+  private void decideUnloggedWrite(Write write, KeyState current) {
+    index.cacheLoadedState(write.key, current);
+    ApplyResult result =
+        writer.canAccept(write.key, write.delta, write.origin)
+            ? writer.storeDelta(
+                write.key, current, /* isNewKey= */ false, write.delta, write.origin)
+            : ApplyResult.FAILED;
+    write.completion.finishRecord(write.recordIndex, result, resources.logWriter.getLastSequence());
   }
 
   private void decideLoggedWrite(Write write, KeyState current) {
@@ -268,7 +301,9 @@ public final class ClientWrites {
     var addresses = new ArrayList<Long>();
     for (Write firstWrite : firstWriteByKey.values()) {
       for (Write write = firstWrite; write != null; write = write.nextOfKey) {
-        addresses.add(write.deltaAddress);
+        if (write.isLogged()) {
+          addresses.add(write.deltaAddress);
+        }
       }
     }
     return addresses;
