@@ -17,10 +17,11 @@ class HostCluster(Cluster):
     def get_config_path(self, host):
         return self.directory / f"{host}.conf"
 
-    def start_node(self, node, settings=(), **_options):
+    def start_node(self, node, settings=(), zone="", **_options):
         self.get_config_path(node).touch()
         command = [self.launcher, "host", "run", "--data-dir", self.directory / node, "--host-id", node, "--nodes", "1"]
         command += ["--listen", f"{HOST}:{self.ports[node]}", "--seeds", self.get_seeds()]
+        command += ["--zone", zone] if zone else []
         command += ["--config", self.get_config_path(node), *(f"--set={it}" for it in settings)]
         environment = {**os.environ, "WEIR_FOOTPRINT": self.footprint, **self.environments[node]}
         with open(self.directory / f"{node}.log", "ab") as log_file:

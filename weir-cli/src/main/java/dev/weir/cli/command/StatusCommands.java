@@ -148,12 +148,13 @@ public final class StatusCommands {
           status.path("nodes").size(),
           status.path("partition_count").asInt(),
           status.path("transfer_count").asInt());
-      for (JsonNode check : health) {
-        out.println("  " + check.path("code").asText() + ": " + check.path("message").asText());
-      }
       if (status.hasNonNull("upgrade")) {
         out.println("  " + describeUpgrade(status));
       }
+      for (JsonNode check : health) {
+        out.println("  " + check.path("code").asText() + ": " + check.path("message").asText());
+      }
+
       out.println();
       TaskTable.printTasks(out, status.path("tasks"));
       List<JsonNode> rows = new ArrayList<>();
@@ -220,12 +221,9 @@ public final class StatusCommands {
       return status.hasNonNull("upgrade") && status.at("/upgrade/pending_nodes").isEmpty();
     }
 
+    /** A node of release 0.4.1 sends no message. */
     private static String describeUpgrade(JsonNode status) {
-      return "The upgrade is unfinished, so this release's new features are off. "
-          + (isFinishingUpgrade(status)
-              ? "Every member is upgraded, and the metadata log is recording that"
-              : "Next: start this release on "
-                  + Table.formatCell(status.at("/upgrade/pending_nodes")));
+      return status.at("/upgrade/message").asText("An upgrade is under way.");
     }
 
     private static JsonNode flattenRow(ObjectNode node) {

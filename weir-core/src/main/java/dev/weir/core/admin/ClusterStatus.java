@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     copies; null if the reports prove no such time
  * @param unjoinedNodes started nodes that are not members
  * @param dataLosses one per partition, until an operator acknowledges them
- * @param upgrade null unless a rolling upgrade is unfinished
+ * @param upgrade null unless an upgrade is unfinished
  */
 public record ClusterStatus(
     String address,

@@ -187,6 +187,13 @@ final class HealthRules {
     } else if (report == null && !isDown(member.id())) {
       state = NodeState.UNKNOWN;
       unknownNodes.add(member.id());
+    } else if (report == null && !view.getControl().protocol().isCurrent()) {
+      state = NodeState.DOWN;
+      addCheck(
+          HealthCode.NODE_DOWN,
+          "%s (%s) runs the previous release or is down. Next: start this release on it",
+          member.id(),
+          formatAddress(member.descriptor()));
     } else if (report == null) {
       state = NodeState.DOWN;
       addCheck(

@@ -3,11 +3,15 @@ package dev.weir.sim.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.admin.ClusterStatus;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Absence;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.ProtocolState;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +67,65 @@ class ProtocolUpgradeTest {
     cluster.runFor(SETTLE_TIME);
 
     assertThat(getProtocol()).isEqualTo(ProtocolState.CURRENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 9})
+  void zonesKeepTheirCopiesAndWritesDuringLongPauses(int nodeCount) {
+    SimulatedCluster zoned =
+        SimulatedCluster.builder()
+            .nodeCount(nodeCount)
+            .zoneCount(3)
+            .partitionCount(8)
+            .setting("node.absence_timeout_ms", "15000")
+            .previousRelease()
+            .build();
+    List<String> zones =
+        zoned.getHosts().stream().map(host -> host.getDescriptor().zone()).distinct().toList();
+    List<List<NodeId>> replicas =
+        zoned.getView().getPlacements().stream().map(Placement::replicas).toList();
+
+    for (String zone : zones) {
+      zoned.getHosts().stream()
+          .filter(host -> host.getDescriptor().zone().equals(zone))
+          .forEach(SimulatedHost::upgrade);
+      zoned.runFor(Duration.ofSeconds(90));
+      zoned.getHosts().forEach(host -> zoned.writeValue(host, zone + host.getId(), "value"));
+      if (zone.equals(zones.get(1))) {
+        assertThat(
+                zoned
+                    .callNode(zoned.getHost(0), node -> node.getAdmin().getClusterStatus())
+                    .upgrade()
+                    .message())
+            .endsWith("Next: upgrade all nodes of zone '" + zones.get(2) + "' together.");
+      }
+    }
+    zoned.waitUntilConverged();
+
+    assertThat(zoned.getView().getControl().protocol()).isEqualTo(ProtocolState.CURRENT);
+    assertThat(zoned.getView().getPlacements()).extracting(Placement::replicas).isEqualTo(replicas);
+    for (String zone : zones) {
+      for (SimulatedHost host : zoned.getHosts()) {
+        assertThat(zoned.readValues(host, zone + host.getId())).containsExactly("value");
+      }
+    }
+  }
+
+  @Test
+  void nodeOfThePreviousReleaseNeverBecomesOverdue() {
+    SimulatedCluster mixed =
+        SimulatedCluster.builder()
+            .nodeCount(5)
+            .setting("node.absence_timeout_ms", "15000")
+            .previousRelease()
+            .build();
+
+    mixed.getHosts().subList(0, 4).forEach(SimulatedHost::upgrade);
+    mixed.runFor(Duration.ofSeconds(120));
+
+    assertThat(mixed.getView().getControl().absence().absences())
+        .singleElement()
+        .matches(absence -> absence.phase() == Absence.Phase.WAITING && !absence.withdrawn());
   }
 
   @ParameterizedTest

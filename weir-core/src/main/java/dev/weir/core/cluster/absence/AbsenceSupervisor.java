@@ -181,7 +181,14 @@ public final class AbsenceSupervisor {
     }
 
     private boolean isDue(Absence absence) {
-      return nowMs - absence.sinceMs() >= timeoutMs && presence.hasFailed(absence.node());
+      return isUpgradeFinished()
+          && nowMs - absence.sinceMs() >= timeoutMs
+          && presence.hasFailed(absence.node());
+    }
+
+    /** Until then, a silent member may run the previous release, and accept writes. */
+    private boolean isUpgradeFinished() {
+      return view.getControl().protocol().isCurrent();
     }
 
     /** Returns the member list of the view itself if no member is selected. */
@@ -266,6 +273,7 @@ public final class AbsenceSupervisor {
       return (report == null || !report.working())
           && (absence.withdrawn()
               || (view.getHolders().areBounded()
+                  && isUpgradeFinished()
                   && (outage == null || outage == Obstacle.RECENT_OUTAGE)));
     }
 
