@@ -228,8 +228,9 @@ class WriteRuleTest {
     assertThat(state.vector().countMarkers()).isEqualTo(2 * TINY_LIMITS.getMaxMarkerCount());
   }
 
+  /** A measured age hides these values, although wall time has not reached their expiry. */
   @Test
-  void siblingLimitIgnoresAValueOnceBothClocksHavePassedItsExpiry() {
+  void siblingLimitIgnoresAValueOnceTheStampClockHasPassedItsExpiry() {
     KeyState state = KeyState.EMPTY;
     for (int writer = 0; writer < TINY_LIMITS.maxSiblingCount(); writer++) {
       Dot dot = createWrite(writer, 1).versions().get(0).dot();
@@ -239,15 +240,11 @@ class WriteRuleTest {
       state = state.merge(KeyState.ofWrite(fast, VersionVector.EMPTY));
     }
     KeyState early = createWrite(9, 1);
-    Version late =
-        Version.ofValue(
-            early.versions().get(0).dot(), 3_610_000, Version.NEVER_EXPIRES, new byte[1]);
-    KeyState lateByStamp = early.mapVersions(it -> it.withStamp(10_000, 10_000));
+    KeyState late = early.mapVersions(it -> it.withStamp(TIMESTAMP_MS + 1_000, TIMESTAMP_MS));
 
-    assertThat(decideWithTinyLimits(state, lateByStamp).result())
+    assertThat(decideWithTinyLimits(state, early).result())
         .isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
-    assertThat(decideWithTinyLimits(state, KeyState.ofWrite(late, VersionVector.EMPTY)).result())
-        .isEqualTo(ApplyResult.DURABLE);
+    assertThat(decideWithTinyLimits(state, late).result()).isEqualTo(ApplyResult.DURABLE);
   }
 
   @Test
