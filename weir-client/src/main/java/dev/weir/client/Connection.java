@@ -93,6 +93,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final OverdueDetector overdueDetector;
   private final Channel channel;
   private final WriteBatcher batcher;
+  private final DictionaryOffer dictionaryOffer = new DictionaryOffer();
 
   /** On a clock that stops while the event loop is blocked, since a handshake needs the loop. */
   private final long openNanos;
@@ -390,6 +391,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void writeRecord(DirectAttempt.Copy copy, Urgency urgency, long nowNanos) {
+    byte[] compressedValue = selectCompressedValue(copy, nowNanos);
     PendingFrame frame = batcher.findOpenFrame();
     if (frame == null) {
       frame = new PendingFrame();
@@ -398,10 +400,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
     frame.addCopy(copy);
     recordSend(copy, nowNanos);
     try {
-      batcher.appendCopy(frame, copy, urgency, nowNanos);
+      batcher.appendCopy(frame, copy, compressedValue, urgency, nowNanos);
     } catch (RuntimeException | OutOfMemoryError failure) {
       close(failure.toString());
     }
+  }
+
+  /** Returns null unless the node has the value's dictionary, and offers one that it lacks. */
+  private byte @Nullable [] selectCompressedValue(DirectAttempt.Copy copy, long nowNanos) {
+    DictionaryTrainer.CompressedValue value = copy.getCompressedValue();
+    if (value == null) {
+      return null;
+    }
+    if (dictionaryOffer.tryStartOffer(value.compressor(), nowNanos)) {
+      writeRequest(dictionaryOffer, Urgency.BATCHED, nowNanos);
+    }
+    return dictionaryOffer.isConfirmed(value.compressor()) ? value.bytes() : null;
   }
 
   private void writeRequest(OutboundRequest.Encodable request, Urgency urgency, long nowNanos) {
@@ -642,6 +656,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       lastDirectReplyNanos = nowNanos;
       pendingReadCount--;
       copy.handleReply(this, reply, nowNanos);
+    } else if (request == dictionaryOffer) {
+      dictionaryOffer.handleReply(reply);
     } else if (!(request instanceof ClientOperation<?> operation)) {
       handleClockReply(reply, latencyNanos, nowNanos);
     } else if (operation == fingerprintQuery) {

@@ -92,6 +92,10 @@ final class DirectAttempt<T> {
       ((GetCommand) attempt.operation.command).encodeDirect(output, role);
     }
 
+    DictionaryTrainer.@Nullable CompressedValue getCompressedValue() {
+      return attempt.compressedValue;
+    }
+
     FrameRecord createRecord() {
       return ((WriteCommand) attempt.operation.command)
           .createRecord(attempt.time, attempt.selectRecipients(role));
@@ -110,6 +114,7 @@ final class DirectAttempt<T> {
   private final boolean needsSpareCopy;
   private final Recipients recipients;
   private final DirectTime time;
+  private final DictionaryTrainer.@Nullable CompressedValue compressedValue;
   private final DirectQuorum<Connection, T> quorum;
 
   final long startNanos;
@@ -164,6 +169,8 @@ final class DirectAttempt<T> {
     }
     recipients = new Recipients(fallbackHash, replicaHashes);
     time = NodeClock.computeWriteTime(clocks, nowNanos);
+    byte[] value = operation.command instanceof WriteCommand write ? write.value() : null;
+    compressedValue = value == null ? null : dispatcher.dictionaries.compressValue(value);
     quorum = new DirectQuorum<>(replicas.size(), fallback != null, nowNanos);
   }
 

@@ -61,6 +61,7 @@ final class OperationDispatcher {
 
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
+  final DictionaryTrainer dictionaries = new DictionaryTrainer();
   final HedgePolicy hedgePolicy = new HedgePolicy();
   final ResendBudget hedgedResends = new ResendBudget();
   private final LateAttempts lateAttempts = new LateAttempts(this);

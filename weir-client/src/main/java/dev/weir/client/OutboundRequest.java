@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 sealed interface OutboundRequest permits OutboundRequest.Encodable, PendingFrame {
   /** A request that is complete when it is sent. */
   sealed interface Encodable extends OutboundRequest
-      permits ClientOperation, DirectAttempt.Copy, ClockPoller {
+      permits ClientOperation, DirectAttempt.Copy, ClockPoller, DictionaryOffer {
     void encode(ByteBuf output);
   }
 

@@ -11,11 +11,14 @@ final class PendingFrame implements OutboundRequest {
   /** A node stores a frame without serving others, and this many records take about 1 ms. */
   private static final int MAX_COPY_COUNT = 128;
 
+  /** The same for large values, which can compress to almost nothing. */
+  private static final int MAX_WEIGHT_BYTES = 256 << 10;
+
   private final List<DirectAttempt.Copy> copies = new ArrayList<>();
   private int weightBytes;
 
   boolean isFull() {
-    return copies.size() >= MAX_COPY_COUNT;
+    return copies.size() >= MAX_COPY_COUNT || weightBytes >= MAX_WEIGHT_BYTES;
   }
 
   void addCopy(DirectAttempt.Copy copy) {

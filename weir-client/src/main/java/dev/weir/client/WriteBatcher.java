@@ -62,12 +62,17 @@ final class WriteBatcher {
   }
 
   /** {@code frame} is either the result of {@link #findOpenFrame}, or new. */
-  void appendCopy(PendingFrame frame, DirectAttempt.Copy copy, Urgency urgency, long nowNanos) {
+  void appendCopy(
+      PendingFrame frame,
+      DirectAttempt.Copy copy,
+      byte @Nullable [] compressedValue,
+      Urgency urgency,
+      long nowNanos) {
     if (frame != openFrame) {
       frameEncoder.startFrame(startCommand(copy.getWeightBytes()));
       openFrame = frame;
     }
-    frameEncoder.appendRecord(Objects.requireNonNull(batch), copy.createRecord());
+    frameEncoder.appendRecord(Objects.requireNonNull(batch), copy.createRecord(), compressedValue);
     scheduleFlush(urgency, nowNanos);
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.ErrorCode;
@@ -12,12 +13,16 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +75,47 @@ class ClientDirectTest extends ClientTestBase {
     assertFailure(writes.get(7), RefusedException.class, ErrorCode.OVERLOADED);
     assertAcknowledged(writes.stream().filter(write -> write != writes.get(7)).toList());
     assertThat(firstNode.frameCount.get() - initialFrameCount).isBetween(2L, 10L);
+  }
+
+  private static byte[] createReport(long sequence) {
+    return ("{\"speed\":88,\"fuel\":42}".repeat(40) + sequence).getBytes(UTF_8);
+  }
+
+  /** 14,000 values span two trainings, so the dictionary is also replaced. */
+  @Test
+  void compressesOnlyForReplicasThatHaveConfirmedTheDictionary() {
+    firstNode.acceptsDictionaries = false;
+    Set<Long> wrongSequences = ConcurrentHashMap.newKeySet();
+    Set<MockNode> compressedNodes = ConcurrentHashMap.newKeySet();
+    for (MockNode node : replicas) {
+      node.recording = false;
+      node.recordListener =
+          (record, isCompressed) -> {
+            if (record.sequence() > 100
+                && !Arrays.equals(record.value(), createReport(record.sequence()))) {
+              wrongSequences.add(record.sequence());
+            }
+            if (isCompressed) {
+              compressedNodes.add(node);
+            }
+          };
+    }
+    var sequence = new AtomicLong(100);
+
+    waitUntil(
+        () -> {
+          assertAcknowledged(
+              LongStream.generate(sequence::incrementAndGet)
+                  .limit(1_000)
+                  .mapToObj(
+                      next -> client.put(key, createReport(next), WriteOptions.ofWriter("w", next)))
+                  .toList());
+          return sequence.get() > 14_000 && compressedNodes.size() >= 2;
+        });
+
+    assertThat(wrongSequences).isEmpty();
+    assertThat(compressedNodes).hasSize(2).doesNotContain(firstNode);
+    assertThat(replicas).allMatch(node -> node.resetCount.get() == 0);
   }
 
   @Test

@@ -9,6 +9,8 @@ import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.direct.FrameRecord;
+import dev.weir.protocol.direct.ValueDecompressor;
+import dev.weir.protocol.direct.WriteFrame;
 import dev.weir.protocol.direct.WriteFrameDecoder;
 import dev.weir.protocol.direct.WriteFrameReply;
 import io.netty.bootstrap.ServerBootstrap;
@@ -69,6 +71,11 @@ final class MockNode {
   volatile long replyDelayMs;
 
   final AtomicLong otherCommandCount = new AtomicLong();
+  volatile boolean acceptsDictionaries = true;
+
+  /** Gets each record, and whether its frame has a compressed value. */
+  volatile BiConsumer<FrameRecord, Boolean> recordListener = (record, isCompressed) -> {};
+
   final AtomicLong frameCount = new AtomicLong();
 
   /** Counts all commands after the handshakes. */
@@ -171,6 +178,8 @@ final class MockNode {
     private final RequestDecoder decoder = new RequestDecoder();
     private boolean authenticated = cluster.password == null;
     private boolean unordered;
+    private final ValueDecompressor decompressor = new ValueDecompressor();
+    private ValueDecompressor.Dictionary dictionary;
     private long nextIndex;
 
     @Override
@@ -233,6 +242,9 @@ final class MockNode {
         RespWriter.writeUnorderedHeader(output, index);
         if (name.equals("CLUSTER")) {
           cluster.writeSlots(output);
+        } else if (name.equals("DIRECT.DICTIONARY")) {
+          dictionary = acceptsDictionaries ? decompressor.openDictionary(arguments[1]) : null;
+          output.writeCharSequence(acceptsDictionaries ? OK : "-OVERLOADED shed\r\n", UTF_8);
         } else if (name.equals("DIRECT.CLOCK") && directReply != null) {
           output.writeCharSequence("*5\r\n:0\r\n:" + stampMs + "\r\n" + ":0\r\n".repeat(3), UTF_8);
         } else {
@@ -241,7 +253,7 @@ final class MockNode {
         return;
       }
       if (name.equals("DIRECT.WRITE")) {
-        handleFrame(arguments, index, dataOutput);
+        handleFrame(arguments, dictionary, index, dataOutput);
         return;
       }
       boolean dropped = dropFilter.test(arguments);
@@ -269,11 +281,13 @@ final class MockNode {
   }
 
   /** Each record counts as the command {@code DIRECT.WRITE key writer}. */
-  private void handleFrame(byte[][] arguments, long index, ByteBuf output) {
+  private void handleFrame(
+      byte[][] arguments, ValueDecompressor.Dictionary dictionary, long index, ByteBuf output) {
     frameCount.incrementAndGet();
     var reply = new WriteFrameReply();
     boolean isDropped = false;
-    for (FrameRecord record : WriteFrameDecoder.decodeFrame(arguments[1])) {
+    for (FrameRecord record : WriteFrameDecoder.decodeFrame(arguments[1], dictionary)) {
+      recordListener.accept(record, WriteFrame.getTotalPlainBytes(arguments[1]) > 0);
       byte[][] recordArguments = {arguments[0], record.key(), record.writer()};
       isDropped |= dropFilter.test(recordArguments);
       recordCommand(recordArguments);

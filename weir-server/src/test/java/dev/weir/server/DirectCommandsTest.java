@@ -12,6 +12,7 @@ import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.FrameRecord;
 import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.ReplicaAck;
+import dev.weir.protocol.direct.ValueCompressor;
 import dev.weir.protocol.direct.WriteFrame;
 import dev.weir.protocol.direct.WriteFrameEncoder;
 import dev.weir.protocol.direct.WriteFrameReply;
@@ -19,6 +20,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,36 @@ class DirectCommandsTest extends SharedCluster {
     assertThat(client.callForList("KV.LOCAL", "{frame}old").toString()).contains("newer");
     assertThat(client.callForList("KV.LOCAL", "{frame}invalid").get(1)).isEqualTo(List.of());
     assertThat(client.callForList("KV.LOCAL", "{frame}last").toString()).contains("two");
+  }
+
+  @Test
+  void dictionaryServesOnlyItsConnectionUntilItIsReplaced() throws IOException {
+    String value = "{\"speed\":88,\"fuel\":42}".repeat(20);
+    ValueCompressor compressor =
+        ValueCompressor.trainCompressor(
+                IntStream.range(0, 160).mapToObj(i -> (value + i).getBytes(ISO_8859_1)).toList())
+            .orElseThrow();
+    FrameRecord record = createRecord("compressed", 1, value);
+    ByteBuf command = Unpooled.buffer();
+    var encoder = new WriteFrameEncoder();
+    encoder.startFrame(command);
+    encoder.appendRecord(command, record, compressor.compressValue(record.value()));
+    encoder.finishFrame(command);
+    String frame =
+        new String(
+            ((Request.Command) new RequestDecoder().decode(command)).arguments()[1], ISO_8859_1);
+    String dictionary = new String(compressor.getDictionary(), ISO_8859_1);
+
+    try (RespTestClient owner = cluster.connect(0)) {
+      assertThat(owner.callForText("DIRECT.DICTIONARY", dictionary)).isEqualTo("+OK");
+      assertThat(client.callForText("DIRECT.WRITE", frame)).contains("no dictionary");
+      assertThat(owner.callForText("DIRECT.WRITE", frame)).doesNotStartWith("-");
+      assertThat(client.callForList("KV.LOCAL", "compressed").toString()).contains(value);
+
+      assertThat(owner.callForText("DIRECT.DICTIONARY", "x".repeat(16_385)))
+          .startsWith("-ERR the dictionary has 16385 bytes");
+      assertThat(owner.callForText("DIRECT.WRITE", frame)).contains("no dictionary");
+    }
   }
 
   @Test

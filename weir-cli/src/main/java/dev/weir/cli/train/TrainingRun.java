@@ -68,6 +68,7 @@ final class TrainingRun {
     config.readRate = config.writeRate / 5;
     config.vehicleCount = (int) (config.writeRate * 2);
     config.sharedShare = 0.02;
+    config.payload = BenchConfig.PayloadFormat.JSON;
     config.ttlSeconds = 30; // The shortest TTL that sorted runs take.
     return config;
   }

@@ -5,7 +5,7 @@ package dev.weir.protocol.direct;
  * share one admission and one {@link WriteFrameReply} (journal/write-frames.md).
  *
  * <pre>
- * frame  = recordCount:u8 record*
+ * frame  = recordCount:u8 plainPageCount:u8 record*
  * record = flags:varint
  *          [stampMs:delta horizonMs:delta wallMs:delta]   HAS_TIME, else the previous time
  *          [fallbackHash:i32]                             HAS_FALLBACK
@@ -15,6 +15,7 @@ package dev.weir.protocol.direct;
  *          [epoch:varint]                                 HAS_EPOCH
  *          sequence:delta
  *          [ttlSeconds:varint]                            HAS_TTL
+ *          [plainBytes:varint]                            IS_COMPRESSED
  *          [value:bytes]                                  unless IS_DELETE
  * bytes  = length:varint byte*
  * </pre>
@@ -23,8 +24,12 @@ package dev.weir.protocol.direct;
  * The key starts with {@code sharedKeyBytes} of the previous key. No frame depends on another, so a
  * node can shed one without decoding it.
  *
- * <p>A flag that is not defined here is an error. Bit 6 is reserved for a value encoding, bit 9 for
- * a second key with the same value, and bit 10 for a low priority.
+ * <p>A compressed value comes from the {@link ValueCompressor} whose dictionary the connection last
+ * sent. All {@code plainBytes} together fit in {@code plainPageCount} times 4 KiB, so that a node
+ * can reserve them before it decodes the frame.
+ *
+ * <p>A flag that is not defined here is an error. Bit 9 is reserved for a second key with the same
+ * value, and bit 10 for a low priority.
  */
 public final class WriteFrame {
   /** The argument of {@code DIRECT.CLOCK}. A node gives no sample for another version. */
@@ -32,6 +37,8 @@ public final class WriteFrame {
 
   public static final int MAX_RECORD_COUNT = 255;
 
+  static final int PAGE_BYTES = 4096;
+  static final int MAX_TOTAL_PLAIN_BYTES = 255 * PAGE_BYTES;
   static final int MAX_SHARED_KEY_BYTES = 255;
   static final int MAX_REPLICA_COUNT = 3;
 
@@ -44,6 +51,7 @@ public final class WriteFrame {
   static final int WRITER_ENDS_WITH_TAG = 1 << 4;
 
   static final int HAS_TTL = 1 << 5;
+  static final int IS_COMPRESSED = 1 << 6;
   static final int HAS_EPOCH = 1 << 7;
   static final int IS_DELETE = 1 << 8;
 
@@ -54,6 +62,7 @@ public final class WriteFrame {
           | HAS_WRITER
           | WRITER_ENDS_WITH_TAG
           | HAS_TTL
+          | IS_COMPRESSED
           | HAS_EPOCH
           | IS_DELETE;
 
@@ -67,5 +76,10 @@ public final class WriteFrame {
   /** Returns the number of records that {@code frame} declares, without validating it. */
   public static int getRecordCount(byte[] frame) {
     return frame.length == 0 ? 0 : Byte.toUnsignedInt(frame[0]);
+  }
+
+  /** Returns the most bytes that the decoder can decompress from {@code frame}. */
+  public static int getTotalPlainBytes(byte[] frame) {
+    return frame.length < 2 ? 0 : Byte.toUnsignedInt(frame[1]) * PAGE_BYTES;
   }
 }

@@ -3,6 +3,7 @@ package dev.weir.protocol.direct;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.Slots;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes one {@link WriteFrame}. */
 public final class WriteFrameDecoder {
@@ -14,6 +15,8 @@ public final class WriteFrameDecoder {
   private static final Recipients NO_RECIPIENTS = new Recipients(Recipients.NO_FALLBACK, NO_HASHES);
 
   private final FieldReader fields;
+  private final ValueDecompressor.@Nullable Dictionary dictionary;
+  private int remainingPlainBytes;
 
   // The fields of the previous record.
   private DirectTime time = WriteFrame.INITIAL_TIME;
@@ -21,7 +24,8 @@ public final class WriteFrameDecoder {
   private byte[] writerPrefix = WriteFrame.NO_BYTES;
   private long sequence;
 
-  private WriteFrameDecoder(byte[] frame) {
+  private WriteFrameDecoder(byte[] frame, ValueDecompressor.@Nullable Dictionary dictionary) {
+    this.dictionary = dictionary;
     fields = new FieldReader(frame);
   }
 
@@ -29,14 +33,17 @@ public final class WriteFrameDecoder {
    * Returns the records of {@code frame}, at least one. Each has a key and a writer within the
    * {@link Limits}. The ranges of its numbers are not checked.
    *
+   * @param dictionary that of the frame's connection
    * @throws IllegalArgumentException if any part of {@code frame} is malformed
    */
-  public static FrameRecord[] decodeFrame(byte[] frame) {
-    return new WriteFrameDecoder(frame).readRecords();
+  public static FrameRecord[] decodeFrame(
+      byte[] frame, ValueDecompressor.@Nullable Dictionary dictionary) {
+    return new WriteFrameDecoder(frame, dictionary).readRecords();
   }
 
   private FrameRecord[] readRecords() {
     var records = new FrameRecord[fields.readByte()];
+    remainingPlainBytes = fields.readByte() * WriteFrame.PAGE_BYTES;
     if (records.length == 0) {
       throw fields.createError("recordCount is 0");
     }
@@ -53,8 +60,8 @@ public final class WriteFrameDecoder {
       throw fields.createError("flags=0x" + Long.toHexString(flags) + " has an undefined bit");
     }
     boolean isDelete = (flags & WriteFrame.IS_DELETE) != 0;
-    if (isDelete && (flags & WriteFrame.HAS_TTL) != 0) {
-      throw fields.createError("a delete takes no TTL");
+    if (isDelete && (flags & (WriteFrame.HAS_TTL | WriteFrame.IS_COMPRESSED)) != 0) {
+      throw fields.createError("a delete takes no TTL and no compression");
     }
     if ((flags & WriteFrame.HAS_TIME) != 0) {
       time =
@@ -69,8 +76,33 @@ public final class WriteFrameDecoder {
     long epoch = (flags & WriteFrame.HAS_EPOCH) != 0 ? fields.readVarint() : 0;
     sequence = fields.readDelta(sequence);
     long ttlSeconds = (flags & WriteFrame.HAS_TTL) != 0 ? fields.readVarint() : 0;
-    byte[] value = isDelete ? null : fields.readBytes("value", Limits.MAX_VALUE_BYTES);
+    byte[] value = isDelete ? null : readValue(flags);
     return new FrameRecord(key, value, writer, epoch, sequence, ttlSeconds, time, recipients);
+  }
+
+  private byte[] readValue(long flags) {
+    if ((flags & WriteFrame.IS_COMPRESSED) == 0) {
+      return fields.readBytes("value", Limits.MAX_VALUE_BYTES);
+    }
+    long plainBytes = fields.readVarint();
+    int maxBytes = Math.min(remainingPlainBytes, ValueCompressor.MAX_VALUE_BYTES);
+    if (plainBytes < 0 || plainBytes > maxBytes) {
+      throw fields.createError(
+          "plainBytes=" + Long.toUnsignedString(plainBytes) + " exceeds " + maxBytes);
+    }
+    if (dictionary == null) {
+      throw fields.createError("a value is compressed, but the connection has no dictionary");
+    }
+    byte[] compressed = fields.readBytes("the compressed value", (int) plainBytes);
+    var value = new byte[(int) plainBytes];
+    remainingPlainBytes -= value.length;
+    try {
+      dictionary.decompressValue(compressed, value);
+    } catch (IllegalArgumentException e) {
+      throw fields.createError(
+          "cannot decompress a value of plainBytes=" + plainBytes + ": " + e.getMessage());
+    }
+    return value;
   }
 
   private Recipients readRecipients(long flags) {

@@ -2,25 +2,28 @@ package dev.weir.protocol.direct;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.weir.protocol.Limits;
 import dev.weir.protocol.Slots;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends {@code DIRECT.WRITE} commands to a connection's output, one record at a time. Nothing
  * else may be appended between {@link #startFrame} and {@link #finishFrame}. Not thread-safe.
  */
 public final class WriteFrameEncoder {
-  /** The length has leading zeros, so that it can be set last. The record count follows it. */
+  /** The length has leading zeros, so that it can be set last. */
   private static final byte[] HEADER =
-      "*2\r\n$12\r\nDIRECT.WRITE\r\n$0000000\r\n\0".getBytes(US_ASCII);
+      "*2\r\n$12\r\nDIRECT.WRITE\r\n$000000\r\n".getBytes(US_ASCII);
+
+  private static final int MAX_FRAME_BYTES = 999_999;
 
   private static final byte[] CRLF = {'\r', '\n'};
 
   private final FieldWriter fields = new FieldWriter();
   private int frameIndex;
   private int recordCount;
+  private int totalPlainBytes;
   private DirectTime previousTime = WriteFrame.INITIAL_TIME;
   private byte[] previousKey = WriteFrame.NO_BYTES;
   private byte[] previousWriter = WriteFrame.NO_BYTES;
@@ -28,7 +31,9 @@ public final class WriteFrameEncoder {
   private long previousSequence;
 
   public void startFrame(ByteBuf output) {
-    frameIndex = output.writeBytes(HEADER).writerIndex() - 1;
+    frameIndex = output.writeBytes(HEADER).writerIndex();
+    output.writeShort(0);
+    totalPlainBytes = 0;
     recordCount = 0;
     previousTime = WriteFrame.INITIAL_TIME;
     previousKey = WriteFrame.NO_BYTES;
@@ -38,6 +43,11 @@ public final class WriteFrameEncoder {
   }
 
   public void appendRecord(ByteBuf output, FrameRecord record) {
+    appendRecord(output, record, null);
+  }
+
+  /** {@code compressedValue}, unless null, is sent in place of the record's value. */
+  public void appendRecord(ByteBuf output, FrameRecord record, byte @Nullable [] compressedValue) {
     byte[] writer = record.writer();
     byte[] value = record.value();
     int prefixBytes = findWriterPrefixLength(writer, record.key());
@@ -52,6 +62,7 @@ public final class WriteFrameEncoder {
             | (hasWriter ? WriteFrame.HAS_WRITER : 0)
             | (prefixBytes < writer.length ? WriteFrame.WRITER_ENDS_WITH_TAG : 0)
             | (record.ttlSeconds() != 0 ? WriteFrame.HAS_TTL : 0)
+            | (compressedValue != null ? WriteFrame.IS_COMPRESSED : 0)
             | (record.epoch() != 0 ? WriteFrame.HAS_EPOCH : 0)
             | (value == null ? WriteFrame.IS_DELETE : 0));
     if (hasTime) {
@@ -75,9 +86,14 @@ public final class WriteFrameEncoder {
     if (value == null) {
       fields.drainTo(output);
     } else {
-      fields.writeVarint(value.length);
+      if (compressedValue != null) {
+        fields.writeVarint(value.length);
+        totalPlainBytes += value.length;
+      }
+      byte[] sentBytes = compressedValue == null ? value : compressedValue;
+      fields.writeVarint(sentBytes.length);
       fields.drainTo(output);
-      output.writeBytes(value);
+      output.writeBytes(sentBytes);
     }
     recordCount++;
   }
@@ -89,11 +105,16 @@ public final class WriteFrameEncoder {
    */
   public void finishFrame(ByteBuf output) {
     int frameBytes = output.writerIndex() - frameIndex;
-    if (recordCount > WriteFrame.MAX_RECORD_COUNT || frameBytes > Limits.MAX_VALUE_BYTES) {
+    if (recordCount > WriteFrame.MAX_RECORD_COUNT
+        || frameBytes > MAX_FRAME_BYTES
+        || totalPlainBytes > WriteFrame.MAX_TOTAL_PLAIN_BYTES) {
       throw new IllegalStateException(
-          "the frame is too large: recordCount=" + recordCount + ", frameBytes=" + frameBytes);
+          "the frame is too large: recordCount=%d, frameBytes=%d, totalPlainBytes=%d"
+              .formatted(recordCount, frameBytes, totalPlainBytes));
     }
     output.setByte(frameIndex, recordCount);
+    output.setByte(
+        frameIndex + 1, (totalPlainBytes + WriteFrame.PAGE_BYTES - 1) / WriteFrame.PAGE_BYTES);
     int digitIndex = frameIndex - CRLF.length - 1;
     for (int remaining = frameBytes; remaining > 0; remaining /= 10) {
       output.setByte(digitIndex--, '0' + remaining % 10);

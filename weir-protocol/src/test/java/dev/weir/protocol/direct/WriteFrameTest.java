@@ -79,7 +79,7 @@ class WriteFrameTest {
   void decodesWhatOneEncoderWroteInSuccessiveFrames() {
     for (int recordCount : List.of(1, 2, WriteFrame.MAX_RECORD_COUNT, 100, 100, 100, 1)) {
       List<FrameRecord> records = createRandomRecords(recordCount);
-      assertThat(List.of(WriteFrameDecoder.decodeFrame(encodeFrame(records))))
+      assertThat(List.of(WriteFrameDecoder.decodeFrame(encodeFrame(records), null)))
           .usingRecursiveComparison()
           .isEqualTo(records);
     }
@@ -90,31 +90,34 @@ class WriteFrameTest {
     byte[] frame = encodeFrame(createRandomRecords(5));
     for (int length = 0; length < frame.length; length++) {
       byte[] prefix = Arrays.copyOf(frame, length);
-      assertThatIllegalArgumentException().isThrownBy(() -> WriteFrameDecoder.decodeFrame(prefix));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> WriteFrameDecoder.decodeFrame(prefix, null));
     }
   }
 
   @ParameterizedTest
   @CsvSource({
-    "00, recordCount is 0",
-    "01 40, flags=0x40 has an undefined bit",
-    "01 8004, flags=0x200 has an undefined bit",
-    "01 8008, flags=0x400 has an undefined bit",
-    "01 ffffffffffffffffffff, a varint exceeds 64 bits",
-    "01 a002, a delete takes no TTL",
-    "01 04 04, replicaCount=4",
-    "01 00 01, sharedKeyBytes=1",
-    "01 00 00 8108, keySuffix has 1025 bytes",
-    "01 00 00 016b, the writer is empty",
-    "01 10 00 016b, the key has none",
-    "01 08 00 016b 8101, writerPrefix has 129 bytes",
-    "01 08 00 016b 0177 00 ffffffff0f, value has 4294967295 bytes",
-    "01 08 00 016b 0177 00 00 00, 1 bytes follow the last record"
+    "0000, recordCount is 0",
+    "0100 c002, a delete takes no TTL and no compression",
+    "0101 48 00 016b 0177 00 8120, plainBytes=4097 exceeds 4096",
+    "01ff 48 00 016b 0177 00 818001, plainBytes=16385 exceeds 16384",
+    "0100 8004, flags=0x200 has an undefined bit",
+    "0100 8008, flags=0x400 has an undefined bit",
+    "0100 ffffffffffffffffffff, a varint exceeds 64 bits",
+    "0100 a002, a delete takes no TTL",
+    "0100 04 04, replicaCount=4",
+    "0100 00 01, sharedKeyBytes=1",
+    "0100 00 00 8108, keySuffix has 1025 bytes",
+    "0100 00 00 016b, the writer is empty",
+    "0100 10 00 016b, the key has none",
+    "0100 08 00 016b 8101, writerPrefix has 129 bytes",
+    "0100 08 00 016b 0177 00 ffffffff0f, value has 4294967295 bytes",
+    "0100 08 00 016b 0177 00 00 00, 1 bytes follow the last record"
   })
   void namesTheProblemOfAMalformedFrame(String frameHex, String expectedProblem) {
     byte[] frame = HexFormat.of().parseHex(frameHex.replace(" ", ""));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> WriteFrameDecoder.decodeFrame(frame))
+        .isThrownBy(() -> WriteFrameDecoder.decodeFrame(frame, null))
         .withMessageContaining(expectedProblem);
   }
 

@@ -454,6 +454,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     reader.releaseMemory();
     waitingBarrier = null;
     input.releaseAllChunks();
+    session.replaceDictionary(null);
   }
 
   @Override

@@ -29,6 +29,7 @@ enum Command {
   SET(Kind.WRITE, 1, Integer.MAX_VALUE),
   DEL(Kind.WRITE, 1, Integer.MAX_VALUE),
   DIRECT_CLOCK(Kind.OTHER, 1, 1),
+  DIRECT_DICTIONARY(Kind.OTHER, 1, 1),
   PING(Kind.OTHER, 0, 1),
   ECHO(Kind.OTHER, 1, 1),
   AUTH(Kind.BARRIER, 1, 2),

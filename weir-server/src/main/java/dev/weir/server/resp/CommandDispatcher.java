@@ -101,6 +101,7 @@ record CommandDispatcher(
             : 0;
     if (command == Command.DIRECT_WRITE && arguments.length > 1) {
       requestBytes += WriteFrame.getRecordCount(arguments[1]) * RECORD_BYTES;
+      requestBytes += WriteFrame.getTotalPlainBytes(arguments[1]);
     }
     if (command == Command.KV_SCAN || command == Command.KV_CHANGES) {
       requestBytes += ScanOptions.estimateQueryBytes(command, arguments);
@@ -127,7 +128,8 @@ record CommandDispatcher(
     if (session.isInTransaction && command != Command.MULTI) {
       throw new RequestException(TRANSACTION_MESSAGE);
     }
-    if (command.isWrite() && session.permission != Permission.READ_WRITE) {
+    if ((command.isWrite() || command == Command.DIRECT_DICTIONARY)
+        && session.permission != Permission.READ_WRITE) {
       throw new RequestException(ErrorCode.NOAUTH, Authenticator.READ_ONLY_MESSAGE);
     }
     // Any node serves KV.SCAN, which may have no argument.
@@ -143,6 +145,7 @@ record CommandDispatcher(
       case DIRECT_WRITE,
           DIRECT_READ,
           DIRECT_CLOCK,
+          DIRECT_DICTIONARY,
           KV_RANGE,
           KV_SCAN,
           KV_CHANGES,

@@ -10,6 +10,7 @@ import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.FrameRecord;
+import dev.weir.protocol.direct.ValueDecompressor;
 import dev.weir.protocol.direct.WriteFrame;
 import dev.weir.protocol.direct.WriteFrameDecoder;
 import dev.weir.protocol.direct.WriteFrameReply;
@@ -28,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the event loop only.
  */
-record DirectCommands(DataCommands data, DataService service) {
+record DirectCommands(DataCommands data, DataService service, ValueDecompressor decompressor) {
+  /** Together they take at most 44 MiB. Further connections send uncompressed values. */
+  private static final int MAX_DICTIONARY_COUNT = 1024;
+
   private static final List<DirectRole> ROLES =
       List.of(DirectRole.PRIMARY, DirectRole.SECONDARY, DirectRole.FETCH);
 
@@ -46,12 +50,27 @@ record DirectCommands(DataCommands data, DataService service) {
     return null;
   }
 
+  /** The dictionary serves only this connection's later frames, and is never stored or sent. */
+  ReplyWriter setDictionary(Session session, byte[] bytes) {
+    session.replaceDictionary(null);
+    if (decompressor.getDictionaryCount() >= MAX_DICTIONARY_COUNT) {
+      return ReplyWriter.ofError(
+          ErrorCode.OVERLOADED, "the node has " + MAX_DICTIONARY_COUNT + " dictionaries");
+    }
+    try {
+      session.replaceDictionary(decompressor.openDictionary(bytes));
+    } catch (IllegalArgumentException e) {
+      throw new RequestException(String.valueOf(e.getMessage()));
+    }
+    return ReplyWriter.OK;
+  }
+
   /** A malformed frame is refused as a whole, before any of its records is stored. */
   @Nullable ReplyWriter startWrites(Session session, Call call, byte[] frame) {
     if (!data.admitWrite(session, call)) {
       return DataCommands.QUEUE_FULL;
     }
-    FrameRecord[] records = decodeFrame(frame);
+    FrameRecord[] records = decodeFrame(session, frame);
     var batch = new DirectWriteBatch(records.length);
     for (FrameRecord record : records) {
       var key = new Key(record.key());
@@ -118,9 +137,9 @@ record DirectCommands(DataCommands data, DataService service) {
                     && batch.getErrorMessage(index).equals(batch.getErrorMessage(0)));
   }
 
-  private static FrameRecord[] decodeFrame(byte[] frame) {
+  private static FrameRecord[] decodeFrame(Session session, byte[] frame) {
     try {
-      return WriteFrameDecoder.decodeFrame(frame);
+      return WriteFrameDecoder.decodeFrame(frame, session.getDictionary());
     } catch (IllegalArgumentException e) {
       throw new RequestException(String.valueOf(e.getMessage()));
     }

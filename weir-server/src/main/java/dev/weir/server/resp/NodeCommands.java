@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.protocol.direct.ValueDecompressor;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.HotKeys;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ final class NodeCommands implements EndpointCommands {
     this.service = service;
     this.data = data;
     this.cluster = cluster;
-    direct = new DirectCommands(data, service);
+    direct = new DirectCommands(data, service, new ValueDecompressor());
   }
 
   private static ReplyWriter describeHotKey(HotKeys.HotKey hotKey) {
@@ -36,6 +37,7 @@ final class NodeCommands implements EndpointCommands {
       case DIRECT_WRITE -> direct.startWrites(session, call, arguments[1]);
       case DIRECT_READ -> direct.startRead(session, call, arguments);
       case DIRECT_CLOCK -> direct.startClockSample(session, call, arguments[1]);
+      case DIRECT_DICTIONARY -> direct.setDictionary(session, arguments[1]);
       case KV_RANGE ->
           data.startPageRead(
               new RangeRead(loop, service, session, call, RangeRead.parseQuery(arguments)));

@@ -13,7 +13,7 @@ record ProxyCommands(EventLoop loop, Upstream upstream, DataCommands data)
   public @Nullable ReplyWriter startCommand(
       Session session, Call call, Command command, byte[][] arguments) {
     return switch (command) {
-      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, KV_HOTKEYS ->
+      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, DIRECT_DICTIONARY, KV_HOTKEYS ->
           throw new RequestException(
               "a proxy stores no copy; send "
                   + Arguments.quoteArgument(arguments[0])

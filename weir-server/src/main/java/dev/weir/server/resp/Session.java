@@ -3,6 +3,7 @@ package dev.weir.server.resp;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.RoutingNotice;
+import dev.weir.protocol.direct.ValueDecompressor;
 import dev.weir.server.config.Credentials.Permission;
 import java.net.SocketAddress;
 import java.util.function.BooleanSupplier;
@@ -69,6 +70,7 @@ final class Session {
   @Nullable Command lastCommand;
 
   private boolean wasUnsuitable;
+  private ValueDecompressor.@Nullable Dictionary dictionary;
 
   /** No further command is read, and the connection closes after the outstanding replies. */
   boolean isClosing;
@@ -105,6 +107,18 @@ final class Session {
 
   boolean isAuthenticated() {
     return permission != Permission.NONE;
+  }
+
+  ValueDecompressor.@Nullable Dictionary getDictionary() {
+    return dictionary;
+  }
+
+  /** Closes the previous dictionary. */
+  void replaceDictionary(ValueDecompressor.@Nullable Dictionary replacement) {
+    if (dictionary != null) {
+      dictionary.close();
+    }
+    dictionary = replacement;
   }
 
   /** Sends a {@link RoutingNotice} if {@code isUnsuitable} differs from the previous one. */

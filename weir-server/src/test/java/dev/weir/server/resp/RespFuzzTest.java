@@ -30,7 +30,7 @@ class RespFuzzTest {
         frame -> {
           FrameRecord[] records;
           try {
-            records = WriteFrameDecoder.decodeFrame(frame);
+            records = WriteFrameDecoder.decodeFrame(frame, null);
           } catch (IllegalArgumentException refusal) {
             assertThat(refusal.getMessage()).startsWith("malformed frame");
             return;

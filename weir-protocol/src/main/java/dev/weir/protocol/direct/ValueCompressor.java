@@ -1,0 +1,98 @@
+package dev.weir.protocol.direct;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDictCompress;
+import com.github.luben.zstd.ZstdDictTrainer;
+import com.github.luben.zstd.ZstdException;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compresses single values with one dictionary, for {@link ValueDecompressor}. The result is a
+ * Zstandard frame without the magic number and the content size (journal/value-compression.md).
+ *
+ * <p>Zstandard sees only direct buffers, because an array would block garbage collection while its
+ * thread waits for a core. Not thread-safe.
+ */
+public final class ValueCompressor {
+  public static final int MAX_VALUE_BYTES = 16 << 10;
+  public static final int MAX_DICTIONARY_BYTES = 16 << 10;
+
+  /** Higher levels make telemetry no smaller. */
+  private static final int COMPRESSION_LEVEL = 1;
+
+  /** One in this many samples tests the dictionary, and does not train it. */
+  private static final int TEST_SAMPLE_INTERVAL = 5;
+
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  private final byte[] dictionary;
+  private final ZstdCompressCtx context = new ZstdCompressCtx();
+  private final ByteBuffer input = ByteBuffer.allocateDirect(MAX_VALUE_BYTES);
+  private final ByteBuffer output =
+      ByteBuffer.allocateDirect((int) Zstd.compressBound(MAX_VALUE_BYTES));
+
+  private ValueCompressor(byte[] dictionary) {
+    this.dictionary = dictionary;
+    CLEANER.register(this, context::close);
+    context.setMagicless(true).setContentSize(false);
+    context.loadDict(new ZstdDictCompress(dictionary, COMPRESSION_LEVEL));
+  }
+
+  /**
+   * Trains a dictionary, which takes about 50 ms for 160 values of 1 KB.
+   *
+   * @param samples each of at most {@link #MAX_VALUE_BYTES}
+   * @return empty if such values are not worth compressing
+   */
+  public static Optional<ValueCompressor> trainCompressor(List<byte[]> samples) {
+    int sampleBytes = samples.stream().mapToInt(sample -> sample.length).sum();
+    var trainer = new ZstdDictTrainer(sampleBytes, MAX_DICTIONARY_BYTES, COMPRESSION_LEVEL);
+    for (int index = 0; index < samples.size(); index++) {
+      if (index % TEST_SAMPLE_INTERVAL != 0) {
+        trainer.addSample(samples.get(index));
+      }
+    }
+    ValueCompressor compressor;
+    try {
+      compressor = new ValueCompressor(trainer.trainSamples());
+    } catch (ZstdException tooLittleContent) {
+      return Optional.empty();
+    }
+    int plainBytes = 0;
+    int sentBytes = 0;
+    for (int index = 0; index < samples.size(); index += TEST_SAMPLE_INTERVAL) {
+      byte[] value = samples.get(index);
+      byte[] compressed = compressor.compressValue(value);
+      plainBytes += value.length;
+      sentBytes += (compressed == null ? value : compressed).length;
+    }
+    return isWorthwhile(sentBytes, plainBytes) ? Optional.of(compressor) : Optional.empty();
+  }
+
+  private static boolean isWorthwhile(int compressedBytes, int plainBytes) {
+    return compressedBytes < plainBytes - plainBytes / 4;
+  }
+
+  /** The caller must not change the array. It contains parts of the samples. */
+  public byte[] getDictionary() {
+    return dictionary;
+  }
+
+  /** Returns null if compression saves less than a quarter of {@code value}. */
+  public byte @Nullable [] compressValue(byte[] value) {
+    int compressedBytes = context.compress(output.clear(), input.clear().put(value).flip());
+    Reference.reachabilityFence(this);
+    if (!isWorthwhile(compressedBytes, value.length)) {
+      return null;
+    }
+    var compressed = new byte[compressedBytes];
+    output.get(0, compressed);
+    return compressed;
+  }
+}

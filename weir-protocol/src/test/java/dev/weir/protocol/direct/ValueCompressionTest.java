@@ -1,0 +1,158 @@
+package dev.weir.protocol.direct;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.weir.protocol.Request;
+import dev.weir.protocol.RequestDecoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ValueCompressionTest {
+  private final Random random = new Random(1);
+  private final ValueCompressor compressor = trainCompressor(() -> createReport("speed"));
+  private final ValueDecompressor decompressor = new ValueDecompressor();
+  private final ValueDecompressor.Dictionary dictionary =
+      decompressor.openDictionary(compressor.getDictionary());
+
+  private byte[] createReport(String fieldName) {
+    var report = new StringBuilder("{");
+    for (int index = 0; index < 30; index++) {
+      report.append("\"%s_of_wheel_%d\":%d,".formatted(fieldName, index, random.nextInt(100)));
+    }
+    return report.toString().getBytes(US_ASCII);
+  }
+
+  private byte[] createRandomBytes(int byteCount) {
+    var bytes = new byte[byteCount];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static ValueCompressor trainCompressor(Supplier<byte[]> values) {
+    return ValueCompressor.trainCompressor(Stream.generate(values).limit(160).toList())
+        .orElseThrow();
+  }
+
+  private static byte[] encodeFrame(ValueCompressor compressor, List<byte[]> values) {
+    ByteBuf command = Unpooled.buffer();
+    var encoder = new WriteFrameEncoder();
+    encoder.startFrame(command);
+    byte[] key = {'k'};
+    var recipients = new Recipients(Recipients.NO_FALLBACK, new long[0]);
+    for (byte[] value : values) {
+      var record = new FrameRecord(key, value, key, 0, 1, 0, new DirectTime(0, 0, 0), recipients);
+      encoder.appendRecord(command, record, compressor.compressValue(value));
+    }
+    encoder.finishFrame(command);
+    return ((Request.Command) new RequestDecoder().decode(command)).arguments()[1];
+  }
+
+  private static List<byte[]> decodeValues(byte[] frame, ValueDecompressor.Dictionary dictionary) {
+    return Stream.of(WriteFrameDecoder.decodeFrame(frame, dictionary))
+        .map(FrameRecord::value)
+        .toList();
+  }
+
+  @Test
+  void decodesCompressedAndPlainValuesOfOneFrame() {
+    byte[] report = createReport("speed");
+    byte[] largest = new byte[ValueCompressor.MAX_VALUE_BYTES];
+    List<byte[]> values = List.of(report, createRandomBytes(500), new byte[0], largest);
+
+    byte[] frame = encodeFrame(compressor, values);
+
+    assertThat(decodeValues(frame, dictionary)).containsExactlyElementsOf(values);
+    assertThat(WriteFrame.getTotalPlainBytes(frame))
+        .isEqualTo(largest.length + WriteFrame.PAGE_BYTES);
+    assertThat(frame.length).isLessThan(600 + report.length / 4);
+  }
+
+  @Test
+  void givesNoCompressorForRandomValues() {
+    assertThat(
+            ValueCompressor.trainCompressor(
+                Stream.generate(() -> createRandomBytes(1024)).limit(160).toList()))
+        .isEmpty();
+  }
+
+  @Test
+  void alternatesBetweenDictionariesAndRefusesTheWrongOne() {
+    ValueCompressor otherCompressor = trainCompressor(() -> createReport("pressure"));
+    var otherDictionary = decompressor.openDictionary(otherCompressor.getDictionary());
+    List<byte[]> values = List.of(createReport("pressure"));
+    byte[] frame = encodeFrame(compressor, values);
+    byte[] otherFrame = encodeFrame(otherCompressor, values);
+
+    assertThat(decodeValues(frame, dictionary)).containsExactlyElementsOf(values);
+    assertThat(decodeValues(otherFrame, otherDictionary)).containsExactlyElementsOf(values);
+    otherDictionary.close();
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeValues(otherFrame, dictionary))
+        .withMessageContaining("Dictionary mismatch");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeValues(frame, null))
+        .withMessageContaining("no dictionary");
+    assertThat(decodeValues(frame, dictionary)).containsExactlyElementsOf(values);
+    assertThat(decompressor.getDictionaryCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAValueWhoseLengthDiffersFromItsDeclaration() {
+    byte[] compressed = compressor.compressValue(new byte[1_000]);
+    for (int declaredBytes : List.of(999, 1_001)) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> dictionary.decompressValue(compressed, new byte[declaredBytes]));
+    }
+  }
+
+  @Test
+  void damagedFrameIsRefusedOrStaysWithinItsDeclaredBytes() {
+    byte[] original =
+        encodeFrame(compressor, List.of(createReport("speed"), new byte[16_000], new byte[900]));
+    int refusalCount = 0;
+    for (int trial = 0; trial < 30_000; trial++) {
+      byte[] frame = original.clone();
+      for (int change = 0; change <= trial % 3; change++) {
+        frame[random.nextInt(frame.length)] = (byte) random.nextInt();
+      }
+      try {
+        assertThat(
+                decodeValues(frame, dictionary).stream()
+                    .mapToInt(value -> value == null ? 0 : value.length)
+                    .sum())
+            .isLessThanOrEqualTo(frame.length + WriteFrame.getTotalPlainBytes(frame));
+      } catch (IllegalArgumentException refusal) {
+        assertThat(refusal).hasMessageStartingWith("malformed frame");
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isBetween(1, 29_999);
+  }
+
+  @Test
+  void damagedDictionaryIsRefusedOrGivesAValueOrAnError() {
+    byte[] frame = encodeFrame(compressor, List.of(createReport("speed")));
+    int refusalCount = 0;
+    for (int trial = 0; trial < 3_000; trial++) {
+      int length = trial % 2 == 0 ? random.nextInt(300) : compressor.getDictionary().length;
+      byte[] bytes = Arrays.copyOf(compressor.getDictionary(), length + 1 - trial % 2);
+      bytes[random.nextInt(Math.min(200, bytes.length))] = (byte) random.nextInt();
+      try (var damaged = decompressor.openDictionary(bytes)) {
+        assertThat(decodeValues(frame, damaged)).hasSize(1);
+      } catch (IllegalArgumentException refusal) {
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isBetween(1, 2_999);
+    assertThat(decompressor.getDictionaryCount()).isEqualTo(1);
+  }
+}
