@@ -65,3 +65,7 @@ Two of five seeds used the expiring writer's deletes of release 0.2.0. No node w
 
 Its oracle required every quorum read to omit a late retry of a replaced value. A directed history violates that in the model itself,
 although 240,000 random ones did not ([details](oracle.md#a-late-retry-can-be-shown-and-then-removed)). It now requires that of the final read.
+
+## FailingSeedTest
+
+Its only test replayed a seed of VE-92, which any change of a message or timer made pass. `NewMemberClockTest` is a deterministic scenario of that bug, which is fixed.

@@ -149,7 +149,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-89](VE-89.md) | A read repair removed a restart that followed its read | fixed |
 | [VE-90](VE-90.md) | A write fails if a holder's horizon floor rises during its restart check | open |
 | [VE-91](VE-91.md) | A write that got `SUPERSEDED` for all its attempts leaves its marker | open |
-| [VE-92](VE-92.md) | A new member fails writes while it reaches none of its clock sources | open |
+| [VE-92](VE-92.md) | A new member fails writes while it reaches none of its clock sources | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |

@@ -95,6 +95,9 @@ public final class ClockSampler {
   /** The sources until there is a view, so that its download and the first samples overlap. */
   private final Set<NodeId> initialSources = new LinkedHashSet<>();
 
+  /** Further sources until the stamp clock has started, since it may reach none of the others. */
+  private final Set<NodeId> connectedPeers = new LinkedHashSet<>();
+
   /** The sources whose latest request, sent with a view, has ended; true if it was answered. */
   private final Map<NodeId, Boolean> answersBySource = new HashMap<>();
 
@@ -183,7 +186,9 @@ public final class ClockSampler {
   private void handlePeerIdentified(NodeDescriptor descriptor) {
     NodeId peer = descriptor.id();
     peersWithAges.remove(peer);
-
+    if (!context.stamps().isStarted()) {
+      connectedPeers.add(peer);
+    }
     if (topology.getView() == null && initialSources.size() < MIN_SOURCE_COUNT) {
       initialSources.add(peer);
     }
@@ -249,6 +254,10 @@ public final class ClockSampler {
     for (int i = 1; i <= members.size() && hostsBySource.size() < MIN_SOURCE_COUNT; i++) {
       addSource(view, members.get(Math.floorMod(ownIndex + i, members.size())).id(), hostsBySource);
     }
+    if (context.stamps().isStarted()) {
+      connectedPeers.clear();
+    }
+    connectedPeers.forEach(peer -> addSource(view, peer, hostsBySource));
   }
 
   /** As for copies, each node counts as a host in a cluster of fewer than three hosts. */
