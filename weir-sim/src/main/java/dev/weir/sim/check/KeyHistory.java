@@ -37,6 +37,13 @@ final class KeyHistory {
     return attemptsByName.getOrDefault(name, List.of());
   }
 
+  /** Includes the deletes that a node cannot tell from {@code write}. */
+  List<WriteAttempt> listEqualAttempts(WriteRecord write) {
+    return write.isDelete()
+        ? attempts.stream().filter(it -> it.write.mayBeSameWrite(write)).toList()
+        : getAttempts(write.name());
+  }
+
   WriteRecord getWrite(String name) {
     return getAttempts(name).get(0).write;
   }

@@ -50,7 +50,7 @@ final class ReplacementRule {
       return false;
     }
     return (mayCover(replacer, attempt) && !isProvenUncovered(attempt, replacer))
-        || history.getAttempts(attempt.write.name()).stream()
+        || history.listEqualAttempts(attempt.write).stream()
             .anyMatch(
                 original ->
                     original != attempt
@@ -67,13 +67,9 @@ final class ReplacementRule {
         || !(attempt.write.isDelete() || context.values().contains(attempt.write.name()))) {
       return false;
     }
-    return (attempt.write.isDelete() ? history.attempts : history.getAttempts(attempt.write.name()))
-        .stream()
-            .anyMatch(
-                seen ->
-                    seen.write.mayBeSameWrite(attempt.write)
-                        && seen.interval.startNanos <= context.endNanos()
-                        && mayCover(seen, attempt));
+    return history.listEqualAttempts(attempt.write).stream()
+        .anyMatch(
+            seen -> seen.interval.startNanos <= context.endNanos() && mayCover(seen, attempt));
   }
 
   /** Returns whether {@code attempt} may be stamped before the period of {@code covering} ends. */
