@@ -46,7 +46,7 @@ abstract sealed class Operation<T>
   private final boolean needsMargin;
   private @Nullable ResultCallback<T> callback;
 
-  private @Nullable NodeId spareHolder;
+  
 
   Operation(Dispatcher dispatcher, Start<T> start) {
     this.dispatcher = dispatcher;
@@ -166,11 +166,6 @@ abstract sealed class Operation<T>
     return (int) delta.getValueBytes() + key.getBytes().length;
   }
 
-  /** Records the replica that has stored the write, for the spare copies that follow. */
-  final void setSpareHolder(NodeId holder) {
-    spareHolder = holder;
-  }
-
   final Attempt sendDelta(Peer peer, KeyState delta, boolean isSpare, long nowNanos) {
     Attempt attempt = addAttempt(peer);
     var write =
@@ -180,8 +175,7 @@ abstract sealed class Operation<T>
             key,
             delta,
             isSpare,
-            placement.formerHolders().viewEpoch(),
-            isSpare ? spareHolder : null);
+            placement.formerHolders().viewEpoch());
     dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, getWriteBytes(delta), nowNanos);
     return attempt;
   }

@@ -41,7 +41,7 @@ public final class ReplicaProtocol {
    * @param isSpare whether a replica has already stored the write. The recipient applies it as a
    *     hint, and may refuse it to save space.
    * @param holderEpoch that of the partition's former holders in the coordinator's view
-   * @param spareHolder the replica that has stored a spare copy's write
+   
    */
   public record Write(
       long requestId,
@@ -49,17 +49,14 @@ public final class ReplicaProtocol {
       Key key,
       KeyState delta,
       boolean isSpare,
-      long holderEpoch,
-      @Nullable NodeId spareHolder) {
+      long holderEpoch) {
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeShort(partitionIndex);
       Wire.writeVarLong(
-          output, holderEpoch << 2 | (spareHolder != null ? 2 : 0) | (isSpare ? 1 : 0));
+          output, holderEpoch << 1 | (isSpare ? 1 : 0));
       Key.CODEC.encode(key, output);
       KeyStateCodec.WITH_VALUES.encode(delta, output);
-      if (spareHolder != null) {
-        NodeId.CODEC.encode(spareHolder, output);
-      }
+      
     }
 
     private static Write decode(ByteBuf input) {
@@ -71,15 +68,14 @@ public final class ReplicaProtocol {
       if (delta.versions().size() != 1) {
         throw new IllegalArgumentException("a write has versionCount=" + delta.versions().size());
       }
-      NodeId spareHolder = (epochAndFlags & 2) != 0 ? NodeId.CODEC.decode(input) : null;
+      
       return new Write(
           requestId,
           partitionIndex,
           key,
           delta,
           (epochAndFlags & 1) != 0,
-          epochAndFlags >>> 2,
-          spareHolder);
+          epochAndFlags >>> 1);
     }
   }
 
