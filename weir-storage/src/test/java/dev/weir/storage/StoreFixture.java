@@ -268,7 +268,7 @@ public final class StoreFixture implements AutoCloseable {
                 .count());
   }
 
-  void rebuildFilters() {
+  public void rebuildFilters() {
     waitUntil(() -> runMaintenance() == 0 && !store.resources.filters.needsRebuild());
   }
 

@@ -5,7 +5,10 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionSummary.Snapshot;
+import dev.weir.storage.run.KeyZone;
 import dev.weir.storage.run.RunTable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -43,6 +46,12 @@ public final class CheckpointWriter {
 
   /** The rows that sort after all state rows. */
   private final RowBatch laterRows = new RowBatch();
+
+  /** The zones of the new runs, by partition. */
+  private final Int2ObjectMap<List<KeyZone>> runZones = new Int2ObjectOpenHashMap<>();
+
+  /** Cover the rows of the partition that is being written. */
+  private List<KeyZone> zones = List.of();
 
   private int rowNumber;
   private List<Runnable> filterCompletions = List.of();
@@ -119,6 +128,9 @@ public final class CheckpointWriter {
         runRows.delete(rowKey);
       } else {
         runRows.put(rowKey, change.row());
+        runZones
+            .computeIfAbsent(change.partitionIndex(), unused -> new ArrayList<>())
+            .addAll(change.zones());
       }
     }
     runRows.writeRows(writer, pacer);
@@ -138,6 +150,7 @@ public final class CheckpointWriter {
   private void writeStates(Snapshot partition, SstFileWriter writer) throws RocksDBException {
     int partitionIndex = partition.partitionIndex();
     var writeTimes = new KeyLists(partitionIndex);
+    zones = List.of();
     var hashes = new LongArrayList(checkpoint.flushed().getKeyHashes(partitionIndex));
     hashes.addAll(checkpoint.generation().importedKeys.getHashes(partitionIndex));
     checkpoint
@@ -153,14 +166,15 @@ public final class CheckpointWriter {
                 return;
               }
               hashes.add(entry.key().getHash());
+              zones = KeyFilter.coverKey(zones, entry.key());
               database.putRow(writer, key, entry.state());
               if ((entry.flags() & Generation.NEW_VERSION) != 0) {
                 listEntry(entry, partition.firstListedBucket(), writeTimes);
               }
             });
-    // Tagged keys reach the filter in random order. In one loop, their cache misses overlap.
-    hashes.forEach(filters.beginAdditions(partitionIndex, partition.keyCount()));
-    filters.finishAdditions(partitionIndex);
+    var addedZones = new ArrayList<>(zones);
+    addedZones.addAll(runZones.getOrDefault(partitionIndex, List.of()));
+    filters.addKeys(partitionIndex, partition.keyCount(), hashes, addedZones);
     writeTimes.finishRows();
   }
 

@@ -1,8 +1,14 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import dev.weir.storage.run.KeyZone;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
@@ -18,8 +24,8 @@ import org.rocksdb.SstFileWriter;
 final class FilterRows {
   private static final int WORDS_PER_ROW = 8192;
 
-  /** {@code wordCount:i32 rowCount:i32 initialBitCount:i64} */
-  private static final int HEADER_BYTES = 16;
+  /** The header is {@code wordCount:i32 rowCount:i32 initialBitCount:i64 [zones]}. */
+  private static final Codec<List<KeyZone>> ZONES_CODEC = Codec.listOf(KeyZone.CODEC);
 
   private final int partitionIndex;
 
@@ -46,15 +52,16 @@ final class FilterRows {
     if (headerRow == null) {
       return null;
     }
-    ByteBuffer header = ByteBuffer.wrap(headerRow);
-    int wordCount = header.getInt();
-    rowCount = header.getInt();
+    ByteBuf header = Wire.wrapBytes(headerRow);
+    int wordCount = header.readInt();
+    rowCount = header.readInt();
     if ((long) wordCount * Long.BYTES > maxBytes) {
       return null;
     }
 
     var filter = new KeyFilter(wordCount);
-    filter.initialBitCount = header.getLong();
+    filter.initialBitCount = header.readLong();
+    filter.zones = header.isReadable() ? ZONES_CODEC.decode(header) : null;
     try {
       database.scanRows(
           encodeRowKey(1),
@@ -105,7 +112,11 @@ final class FilterRows {
       return () -> markDurable(false, 0, 0);
     }
     if (isCurrent) {
-      return newHashes.isEmpty() ? () -> {} : writeHashes(writer, filter);
+      if (!newHashes.isEmpty()) {
+        return writeHashes(writer, filter);
+      }
+      writeHeader(writer, filter, rowCount); // A key can extend a zone and set no bit.
+      return () -> {};
     }
 
     int newRowCount = 1 + (filter.getWordCount() + WORDS_PER_ROW - 1) / WORDS_PER_ROW;
@@ -130,13 +141,13 @@ final class FilterRows {
 
   private void writeHeader(SstFileWriter writer, KeyFilter filter, int newRowCount)
       throws RocksDBException {
-    writer.put(
-        encodeRowKey(0),
-        ByteBuffer.allocate(HEADER_BYTES)
-            .putInt(filter.getWordCount())
-            .putInt(newRowCount)
-            .putLong(filter.initialBitCount)
-            .array());
+    ByteBuf header = Wire.createBuffer(64);
+    header.writeInt(filter.getWordCount()).writeInt(newRowCount).writeLong(filter.initialBitCount);
+    List<KeyZone> zones = filter.zones;
+    if (zones != null) {
+      ZONES_CODEC.encode(zones, header);
+    }
+    writer.put(encodeRowKey(0), ByteBufUtil.getBytes(header));
   }
 
   private void deleteRows(SstFileWriter writer, int firstNumber, int endNumber)

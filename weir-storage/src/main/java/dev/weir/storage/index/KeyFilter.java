@@ -1,9 +1,14 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.version.Key;
+import dev.weir.protocol.Slots;
+import dev.weir.storage.run.KeyZone;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap Bloom filter of key hashes. A hash sets 4 bits in the one word that its top bits
@@ -11,6 +16,8 @@ import java.nio.ByteBuffer;
  * are never cleared. The layout is part of the storage format.
  */
 final class KeyFilter {
+  private static final int MAX_ZONE_COUNT = 16;
+
   private final ByteBuf memory;
 
   /**
@@ -23,6 +30,12 @@ final class KeyFilter {
 
   /** The bits that were set when the scan that built this filter finished. */
   long initialBitCount;
+
+  /**
+   * Cover every key that has a hash tag, or are null in a filter of format 4. A key that ends in a
+   * later time than all stored keys is in none, so it needs no lookup however full the filter is.
+   */
+  volatile @Nullable List<KeyZone> zones = List.of();
 
   KeyFilter(int wordCount) {
     int byteCount = wordCount * Long.BYTES;
@@ -40,8 +53,31 @@ final class KeyFilter {
     return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
   }
 
-  boolean mayContain(long hash) {
-    return (getMask(hash) & ~words.getLong(getOffset(hash))) == 0;
+  boolean mayContain(Key key) {
+    if ((getMask(key.getHash()) & ~words.getLong(getOffset(key.getHash()))) != 0) {
+      return false;
+    }
+    List<KeyZone> currentZones = zones;
+    return currentZones == null || !hasTag(key) || KeyZone.containsKey(currentZones, key);
+  }
+
+  private static boolean hasTag(Key key) {
+    return Slots.findTagEnd(key.getBytes()) >= 0;
+  }
+
+  /** Returns {@code zones} extended by {@code key}. */
+  static List<KeyZone> coverKey(List<KeyZone> zones, Key key) {
+    return hasTag(key) ? KeyZone.ofKey(key).addTo(zones, MAX_ZONE_COUNT) : zones;
+  }
+
+  void addZones(List<KeyZone> addedZones) {
+    List<KeyZone> extended = zones;
+    if (extended != null) {
+      for (KeyZone zone : addedZones) {
+        extended = zone.addTo(extended, MAX_ZONE_COUNT);
+      }
+      zones = extended;
+    }
   }
 
   /** Returns whether the filter changed. */

@@ -1,18 +1,20 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.Key;
 import dev.weir.storage.io.CompletionQueue;
+import dev.weir.storage.run.KeyZone;
 import dev.weir.storage.run.LostEntriesException;
 import dev.weir.storage.run.RunCursor;
 import dev.weir.storage.run.RunScan;
 import dev.weir.storage.run.StoredRun;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
@@ -134,7 +136,7 @@ public final class KeyFilters implements AutoCloseable {
       return false;
     }
     KeyFilter filter = partition.filter;
-    return filter == null || filter.mayContain(key.key().getHash());
+    return filter == null || filter.mayContain(key.key());
   }
 
   public boolean needsRebuild() {
@@ -179,11 +181,11 @@ public final class KeyFilters implements AutoCloseable {
     }
   }
 
-  /** Returns the receiver of the key hashes that a checkpoint writes to a partition. */
-  LongConsumer beginAdditions(int partitionIndex, long keyCount) {
+  /** Adds the keys that a checkpoint writes to a partition, which then has {@code keyCount}. */
+  void addKeys(int partitionIndex, long keyCount, LongList hashes, List<KeyZone> zones) {
     Partition partition = partitions.get(partitionIndex);
     if (partition == null && keyCount == 0) {
-      return hash -> {};
+      return;
     }
     if (partition == null) {
       partition = new Partition(partitionIndex);
@@ -192,24 +194,20 @@ public final class KeyFilters implements AutoCloseable {
       partitions.put(partitionIndex, partition);
     }
     setKeyCount(partition, keyCount);
-    KeyFilter filter = partition.filter;
-    FilterRows rows = partition.rows;
     partition.isDirty = true;
-    LongConsumer receiver =
-        hash -> {
-          if (filter != null && filter.addHash(hash)) {
-            rows.addHash(hash);
-          }
-        };
-    return rebuild != null && rebuild.partitionIndex() == partitionIndex
-        ? receiver.andThen(rebuild.filter()::addHash)
-        : receiver;
-  }
-
-  void finishAdditions(int partitionIndex) {
-    Partition partition = partitions.get(partitionIndex);
-    KeyFilter filter = partition == null ? null : partition.filter;
-    if (partition != null && filter != null) {
+    if (rebuild != null && rebuild.partitionIndex() == partitionIndex) {
+      hashes.forEach(rebuild.filter()::addHash);
+      rebuild.filter().addZones(zones);
+    }
+    KeyFilter filter = partition.filter;
+    if (filter != null) {
+      // Tagged keys reach the filter in random order. In one loop, their cache misses overlap.
+      for (int i = 0; i < hashes.size(); i++) {
+        if (filter.addHash(hashes.getLong(i))) {
+          partition.rows.addHash(hashes.getLong(i));
+        }
+      }
+      filter.addZones(zones);
       // Rebuilding an emptied partition's filter returns its memory to the budget.
       partition.needsRebuild |=
           (filter.getFill() > MAX_FILL
@@ -272,6 +270,7 @@ public final class KeyFilters implements AutoCloseable {
     List<StoredRun> runs =
         storedStates.loadRuns(current.partitionIndex(), current.partitionIndex() + 1);
     runs.removeIf(StoredRun::isRetired);
+    runs.forEach(stored -> current.filter().addZones(stored.getLayout().zones()));
     RunScan scan = storedStates.runs().openSequentialScan(runs, range);
     long keyCount = 0;
     for (RunCursor entry; (entry = scan.nextEntry()) != null; ) {
@@ -297,7 +296,9 @@ public final class KeyFilters implements AutoCloseable {
         nextRowKey,
         Rows.encodePrefix(Rows.STATE, current.partitionIndex() + 1),
         row -> {
-          current.filter().addHash(Rows.decodeStateKey(row.key()).getHash());
+          Key key = Rows.decodeStateKey(row.key());
+          current.filter().addHash(key.getHash());
+          current.filter().addZones(KeyFilter.coverKey(List.of(), key));
           pacer.run();
           if (++keyCount[0] < maxKeyCount) {
             return true;

@@ -20,7 +20,7 @@ import java.util.List;
  * @param lowest a pattern, as ISO 8859-1 text, whose order is that of unsigned bytes
  */
 public record KeyZone(String lowest, String highest) {
-  static final Codec<KeyZone> CODEC =
+  public static final Codec<KeyZone> CODEC =
       Codec.of(
           (zone, output) -> {
             Wire.writeString(output, zone.lowest);
@@ -60,45 +60,58 @@ public record KeyZone(String lowest, String highest) {
         .reduceUpper(KeyBound.above(toKey(highest, tag)));
   }
 
+  /** Returns whether {@code key}, which has a hash tag, is in one of {@code zones}. */
+  public static boolean containsKey(List<KeyZone> zones, Key key) {
+    String pattern = toPattern(key);
+    for (int i = 0; i < zones.size(); i++) {
+      if (zones.get(i).containsPattern(pattern)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** {@code key} has a hash tag. */
+  public static KeyZone ofKey(Key key) {
+    String pattern = toPattern(key);
+    return new KeyZone(pattern, pattern);
+  }
+
   /**
-   * Covers keys with a few zones: one for each <em>series</em>, which is a pattern up to the first
-   * digit after the tag. The last zone takes all further series.
+   * Returns at most {@code maxCount} zones that cover {@code zones} and this one. There is one for
+   * each <em>series</em>, which is a pattern up to the first digit after the tag. The last zone
+   * takes all further series.
+   *
+   * @return {@code zones} if one of them covers this zone
    */
-  static final class Builder {
-    private static final int MAX_ZONE_COUNT = 4;
-
-    private final List<KeyZone> zones = new ArrayList<>();
-
-    void addKey(Key key) {
-      String pattern = toPattern(key);
-      for (int i = 0; i < zones.size(); i++) {
-        if (zones.get(i).containsPattern(pattern)) {
-          return;
-        }
+  public List<KeyZone> addTo(List<KeyZone> zones, int maxCount) {
+    for (int i = 0; i < zones.size(); i++) {
+      if (zones.get(i).containsPattern(highest) && zones.get(i).containsPattern(lowest)) {
+        return zones;
       }
-      String series = getSeries(pattern);
-      for (int i = 0; i < zones.size(); i++) {
-        KeyZone zone = zones.get(i);
-        if (i == MAX_ZONE_COUNT - 1 || getSeries(zone.lowest).equals(series)) {
-          boolean isLower = pattern.compareTo(zone.lowest) < 0;
-          zones.set(
-              i, isLower ? new KeyZone(pattern, zone.highest) : new KeyZone(zone.lowest, pattern));
-          return;
-        }
+    }
+    var extended = new ArrayList<>(zones);
+    String series = getSeries(lowest);
+    for (int i = 0; i < zones.size(); i++) {
+      KeyZone zone = zones.get(i);
+      if (i == maxCount - 1 || getSeries(zone.lowest).equals(series)) {
+        extended.set(
+            i,
+            new KeyZone(
+                lowest.compareTo(zone.lowest) < 0 ? lowest : zone.lowest,
+                highest.compareTo(zone.highest) > 0 ? highest : zone.highest));
+        return List.copyOf(extended);
       }
-      zones.add(new KeyZone(pattern, pattern));
     }
+    extended.add(this);
+    return List.copyOf(extended);
+  }
 
-    private static String getSeries(String pattern) {
-      int end = pattern.indexOf('{');
-      while (end < pattern.length() && !Character.isDigit(pattern.charAt(end))) {
-        end++;
-      }
-      return pattern.substring(0, end);
+  private static String getSeries(String pattern) {
+    int end = pattern.indexOf('{');
+    while (end < pattern.length() && !Character.isDigit(pattern.charAt(end))) {
+      end++;
     }
-
-    List<KeyZone> listZones() {
-      return List.copyOf(zones);
-    }
+    return pattern.substring(0, end);
   }
 }

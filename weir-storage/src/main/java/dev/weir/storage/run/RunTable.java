@@ -30,9 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class RunTable {
   /** The row of a run in the next checkpoint; null deletes it. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Change(int partitionIndex, long runId, byte @Nullable [] row) {
+  public record Change(int partitionIndex, long runId, byte @Nullable [] row, List<KeyZone> zones) {
     public static Change of(StoredRun stored) {
-      return new Change(stored.scope.partitionIndex(), stored.run.getId(), stored.encode());
+      return new Change(
+          stored.scope.partitionIndex(),
+          stored.run.getId(),
+          stored.encode(),
+          stored.getLayout().zones());
     }
   }
 
@@ -314,7 +318,8 @@ public final class RunTable {
                 stored ->
                     runsById.containsKey(stored.run.getId())
                         ? Change.of(stored)
-                        : new Change(stored.scope.partitionIndex(), stored.run.getId(), null))
+                        : new Change(
+                            stored.scope.partitionIndex(), stored.run.getId(), null, List.of()))
             .toList();
     revision += changes.size();
     changedRuns.clear();

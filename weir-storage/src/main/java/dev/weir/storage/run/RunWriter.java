@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,13 +40,14 @@ public final class RunWriter {
   private static final int MIN_KEYS_PER_BLOCK = 192;
 
   private static final int MAX_KEYS_PER_BLOCK = 256;
+  private static final int MAX_ZONE_COUNT = 4;
   private static final int MAX_KEY_BLOCK_BYTES = 64 << 10;
 
   /** What is known about the run that is being written. */
   private static final class OpenRun {
     final ByteBuf directoryRecords = Wire.createBuffer(256);
     final LongArrayList keyHashes = new LongArrayList();
-    final KeyZone.Builder zones = new KeyZone.Builder();
+    List<KeyZone> zones = List.of();
     final Int2DoubleLinkedOpenHashMap bytesByValueSegment = new Int2DoubleLinkedOpenHashMap();
     int blockCount;
     int tagCount;
@@ -122,7 +124,7 @@ public final class RunWriter {
     run.lastKey = key;
     run.tagCount += isNewTag ? 1 : 0;
     run.keyHashes.add(key.getHash());
-    run.zones.addKey(key);
+    run.zones = KeyZone.ofKey(key).addTo(run.zones, MAX_ZONE_COUNT);
   }
 
   private void finishValueBlock() throws IOException {
@@ -190,7 +192,7 @@ public final class RunWriter {
             run.tagCount,
             run.firstOrderHash,
             Objects.requireNonNull(run.lastKey).getOrderHash(),
-            run.zones.listZones(),
+            run.zones,
             directory,
             filter,
             new RunLayout.Share(directory.getSegmentId(), run.keyBytes),

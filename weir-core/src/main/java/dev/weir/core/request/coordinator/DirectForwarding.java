@@ -33,7 +33,7 @@ final class DirectForwarding extends Operation<Void> {
   }
 
   void sendCopies(KeyState delta, Recipients recipients, boolean needsSpareCopy) {
-    
+
     boolean lacksCopy = false;
     List<NodeId> replicas = placement.replicas();
     for (int index = 0; index < replicas.size(); index++) {

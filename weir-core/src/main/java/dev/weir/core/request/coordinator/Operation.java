@@ -46,8 +46,6 @@ abstract sealed class Operation<T>
   private final boolean needsMargin;
   private @Nullable ResultCallback<T> callback;
 
-  
-
   Operation(Dispatcher dispatcher, Start<T> start) {
     this.dispatcher = dispatcher;
     key = start.key();

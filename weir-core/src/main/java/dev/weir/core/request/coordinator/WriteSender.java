@@ -70,7 +70,7 @@ final class WriteSender {
   void sendSpareCopyIfDue(NodeId holder, long nowNanos) {
     if (isSpareCopyDue && write.placement.isReplica(holder)) {
       isSpareCopyDue = false;
-      
+
       sendToFirst(write.placement.fallbacks(), Peer::isUsable, true, nowNanos);
     }
   }

@@ -41,7 +41,6 @@ public final class ReplicaProtocol {
    * @param isSpare whether a replica has already stored the write. The recipient applies it as a
    *     hint, and may refuse it to save space.
    * @param holderEpoch that of the partition's former holders in the coordinator's view
-   
    */
   public record Write(
       long requestId,
@@ -52,11 +51,9 @@ public final class ReplicaProtocol {
       long holderEpoch) {
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeShort(partitionIndex);
-      Wire.writeVarLong(
-          output, holderEpoch << 1 | (isSpare ? 1 : 0));
+      Wire.writeVarLong(output, holderEpoch << 1 | (isSpare ? 1 : 0));
       Key.CODEC.encode(key, output);
       KeyStateCodec.WITH_VALUES.encode(delta, output);
-      
     }
 
     private static Write decode(ByteBuf input) {
@@ -68,14 +65,9 @@ public final class ReplicaProtocol {
       if (delta.versions().size() != 1) {
         throw new IllegalArgumentException("a write has versionCount=" + delta.versions().size());
       }
-      
+
       return new Write(
-          requestId,
-          partitionIndex,
-          key,
-          delta,
-          (epochAndFlags & 1) != 0,
-          epochAndFlags >>> 1);
+          requestId, partitionIndex, key, delta, (epochAndFlags & 1) != 0, epochAndFlags >>> 1);
     }
   }
 
