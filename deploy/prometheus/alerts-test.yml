@@ -43,6 +43,7 @@ tests:
       - {series: 'weir_cluster_failed_checks{code="METADATA_QUORUM_LOST"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="PARTITIONS_UNAVAILABLE"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="DATA_LOSS"}', values: 1x60}
+      - {series: 'weir_cluster_failed_checks{code="POSSIBLE_DATA_LOSS"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="CLOCK_SKEW"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="TRANSFER_STALLED"}', values: 1x57 0 1 1}
       - {series: 'weir_cluster_node_state{node="n1",state="down"}', values: 1x60}
@@ -72,6 +73,7 @@ tests:
           - {labels: '{alertname="WeirWriteLatencyHigh"}', value: 1}
           - {labels: '{alertname="WeirPartitionsUnavailable"}', value: 1}
           - {labels: '{alertname="WeirDataLoss"}', value: 1}
+          - {labels: '{alertname="WeirPossibleDataLoss"}', value: 1}
           - {labels: '{alertname="WeirWatermarkStalled"}', value: 1}
           - {labels: '{alertname="WeirStampClockAhead"}', value: 1}
           - {labels: '{alertname="WeirWritesFailing"}', value: 1}

@@ -33,6 +33,12 @@ groups:
         annotations:
           summary: "Some partitions lost 2 or 3 copies at once; acknowledged writes may be lost."
           runbook: docs/runbook.md#data-loss
+      - alert: WeirPossibleDataLoss
+        expr: max(weir_cluster_failed_checks{code="POSSIBLE_DATA_LOSS"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A node learned late of its rollback or clone; writes are lost if a second copy was."
+          runbook: docs/runbook.md#data-loss
       - alert: WeirPartitionsUnavailable
         # The minimum ignores a scraped node that is itself cut off.
         expr: min(weir_cluster_failed_checks{code="PARTITIONS_UNAVAILABLE"}) > 0

@@ -1,6 +1,6 @@
 # BK-39: Backups and `replication wait` omit `HINTED` writes
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed
 
 **Found by.** The audit of the limits, and the independent backup tester (a model).
 
@@ -21,3 +21,5 @@ A fallback needs no scan since [BK-60](BK-60.md). A transfer target had no proof
 **Tests.** `BackupFaultTest.hintedWriteIsGapUntilItsDelivery`, `CompletenessTest.waitFailsUntilHintsAreDelivered` and `backupWithUndeliveredHintsFailsAndStaysRestorable` fail without the fix. `oneStoppedNodeLeavesNoGap` covers availability. `wait_omits_hinted_writes.py` and its control pass.
 
 **Cost.** One query of all members per poll. With two related nodes down, a backup waits for `--timeout` and exits with 1. `wait` needs write access to `--dir`.
+
+**In 0.5.0.** The remaining case needed a member of 0.4.0 beside this release. Peer protocol 8 has none.

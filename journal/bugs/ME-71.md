@@ -1,6 +1,6 @@
 # ME-71: A clone turns an earlier reboot into a false `DATA_LOSS`
 
-Status: open
+Status: redefined
 
 **Found by** seed 30005096 of the random simulation.
 
@@ -20,3 +20,5 @@ But `LateDiskTest.rollbackIsReportedToTheRunningReplacement` then missed a lost 
 **Fix left to try.** A process reports the starts of its directory. A clone that descends from a start shows no rollback of it, whatever the clocks.
 
 **Tests.** Both `FalseDataLossTest.laterCloneDoesNotTurnARebootIntoARollback` tests are expected to fail. Seed 30005096 failed on a build without the rule.
+
+**In 0.5.0.** Rollbacks and clones that are [revealed late](../late-rollbacks.md) now raise `POSSIBLE_DATA_LOSS`. This history raises no `DATA_LOSS` any more, and can raise that warning.

@@ -1,6 +1,6 @@
 # ME-78: No `DATA_LOSS` if no peer that recorded a clone answers during the recovery
 
-Status: open
+Status: fixed
 
 **Found by** the independent tester of [ME-74](ME-74.md) (a model), as a lead. The fixer of [ME-77](ME-77.md) (a model) confirmed it in the simulator. It has not run on real processes.
 
@@ -14,3 +14,5 @@ the peer returned while the replica was cut off, and recorded a clone that began
 **Fix left to try.** A peer saves the stamp of a lineage's first claim, and the replica saves the stamp of each sync of a lost copy.
 
 **Test.** `LateConflictReportTest.lossIsReportedIfAllWitnessesAreDownDuringTheCatchUp` is expected to fail.
+
+**In 0.5.0.** Rollbacks and clones that are [revealed late](../late-rollbacks.md) now raise `POSSIBLE_DATA_LOSS`. The witness has not answered since the catch-up, so its answer raises the warning. `LateConflictReportTest.warningIsRaisedIfAllWitnessesAreDownDuringTheCatchUp` passes.

@@ -1,6 +1,6 @@
 # ME-84: A wrong clock hides a rollback or a clone that is revealed late
 
-Status: open
+Status: fixed
 
 **Found by** the fixer of [ME-75](ME-75.md) (a model), by reading. The independent tester of that fix (a model) showed it on real processes.
 
@@ -27,3 +27,5 @@ Neither rule addresses the clone with a slow clock. The change would have replac
 
 **Tests.** `LateDiskTest.rollbackOfAProcessWithAFastClockIsReportedAfterAnotherReboot` and `fast_clock_hides_late_rollback.py` are expected to fail, as is `LateConflictReportTest.lossIsReportedIfOnlyAFirstAnswerRevealsACloneWithASlowClock`.
 The two `LateDiskTest.laterUnreported…` tests and `unreported_process_turns_reboot_into_rollback.py` pass, and have the histories that defeated the attempts.
+
+**In 0.5.0.** Rollbacks and clones that are [revealed late](../late-rollbacks.md) now raise `POSSIBLE_DATA_LOSS`. No clock decides. `LateDiskTest.rollbackOfAProcessWithAFastClockRaisesAWarningAfterAnotherReboot` and `LateConflictReportTest.warningIsRaisedIfOnlyAFirstAnswerRevealsACloneWithASlowClock` pass.

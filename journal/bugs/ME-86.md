@@ -1,6 +1,6 @@
 # ME-86: An isolated start of a copy turns a later reboot into a false `DATA_LOSS`
 
-Status: open; a regression of the fix of [ME-75](ME-75.md)
+Status: redefined
 
 **Found by** the independent tester of that fix (a model), on real processes.
 
@@ -14,3 +14,5 @@ The cluster was `HEALTHY` before each step. `DATA_LOSS` named n1 and n2 in 2 of 
 **Fix left to try.** A directory saves which of its processes have stored a write, and only those count against another directory's start. The log offset is no substitute: see the second attempt at [ME-84](ME-84.md).
 
 **Tests.** `LateDiskTest.isolatedStartOfACopyDoesNotTurnARebootIntoARollback` and `unreported_process_turns_reboot_into_rollback.py --trial` are expected to fail.
+
+**In 0.5.0.** Rollbacks and clones that are [revealed late](../late-rollbacks.md) now raise `POSSIBLE_DATA_LOSS`. This history raises that warning instead of `DATA_LOSS`.

@@ -1,6 +1,6 @@
 # ME-87: A late report of a stopped clone turns a forced removal into a false `DATA_LOSS`
 
-Status: open
+Status: redefined
 
 **Found by** the simulator, in seed 1200016560 at f1333747.
 
@@ -15,3 +15,5 @@ Unlike [ME-71](ME-71.md) and [ME-86](ME-86.md), this needs no remembered sync in
 **Fix left to try.** None was tried. A readmitted node collects its name's positions from all members before it receives a partition. Ignoring the late report instead could hide a real loss ([ME-73](ME-73.md)).
 
 **Test.** `ReadmittedOriginalTest.lateReportOfAStoppedCloneDoesNotTurnAForcedRemovalIntoALoss` is expected to fail. The same steps without the clone report no loss. It has not run on real processes.
+
+**In 0.5.0.** Rollbacks and clones that are [revealed late](../late-rollbacks.md) now raise `POSSIBLE_DATA_LOSS`. This history raises no `DATA_LOSS` any more, and can raise that warning.

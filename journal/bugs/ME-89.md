@@ -1,6 +1,6 @@
 # ME-89: A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS`
 
-Status: open
+Status: redefined
 
 **Found by** the independent tester of [ME-82](ME-82.md)'s fix (a model), on real processes.
 
@@ -12,3 +12,5 @@ If n1 had booted on its new disk with a clock an hour slow, `DATA_LOSS` named 16
 **Attempts.** None. The fix of ME-82 stays, because stale quorum reads are worse than a false report.
 
 **Test.** `returned_disk_resets_other_replica.py --slow-clock` is expected to fail.
+
+**In 0.5.0.** Rollbacks and clones that are [revealed late](../late-rollbacks.md) now raise `POSSIBLE_DATA_LOSS`. This history raises no `DATA_LOSS` (`ReplacedPeerTest.returnOfAnOldDiskAfterAllWereReplacedIsNoLoss`). A process that only the old disk remembers still causes a catch-up, and the warning.

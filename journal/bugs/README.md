@@ -53,10 +53,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-46](ST-46.md) | A bad sector and a peer's refill wait for each other | fixed |
 | [ST-47](ST-47.md) | Two nodes with one bad sector each never repair them | fixed |
 | [ST-48](ST-48.md) | A bad sector that must be kept stops the refill of readable keys | fixed |
-| [ST-49](ST-49.md) | A skipped write returns after its partition has moved | partly fixed |
+| [ST-49](ST-49.md) | A skipped write returns after its partition has moved | fixed |
 | [ST-50](ST-50.md) | An unreadable directory of skipped segments prevents a start | fixed |
-| [ST-51](ST-51.md) | A replay merges a refused write whose refusal record is corrupt | partly fixed |
-| [ST-52](ST-52.md) | A node without partitions never ends the hold of its skipped writes | fixed, except during an upgrade |
+| [ST-51](ST-51.md) | A replay merges a refused write whose refusal record is corrupt | fixed |
+| [ST-52](ST-52.md) | A node without partitions never ends the hold of its skipped writes | fixed |
 | [ST-53](ST-53.md) | A forced removal beside 0.3.0 raises a false `DATA_LOSS` on a node with skipped writes | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
@@ -186,7 +186,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed |
 | [BK-37](BK-37.md) | A restore during the upgrade from 0.3.0 deletes values | fixed |
 | [BK-38](BK-38.md) | `replication wait` succeeds for a standby that has lost its data | fixed |
-| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed, with a known issue |
+| [BK-39](BK-39.md) | Backups and `replication wait` omit `HINTED` writes | fixed |
 | [BK-40](BK-40.md) | A standby keeps values that a hint has replaced | fixed |
 | [BK-41](BK-41.md) | Clients read replaced values during a chain's restore | fixed |
 | [BK-42](BK-42.md) | A standby keeps a retry's expiry time | fixed |
@@ -333,25 +333,25 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-68](ME-68.md) | A node that reaches only the metadata leader is never restored | fixed |
 | [ME-69](ME-69.md) | A write ignores the copy of a node that has become a holder again | fixed |
 | [ME-70](ME-70.md) | After a partial reboot of one of two hosts, the other refuses every write | fixed |
-| [ME-71](ME-71.md) | A clone turns an earlier reboot into a false `DATA_LOSS` | open |
+| [ME-71](ME-71.md) | A clone turns an earlier reboot into a false `DATA_LOSS` | redefined |
 | [ME-72](ME-72.md) | The reboot of an absent node prevents its own removal | fixed |
 | [ME-73](ME-73.md) | The attempt at ME-71 hid a real loss of two copies | fixed, by undoing its cause; no release had it |
 | [ME-74](ME-74.md) | A running original hides the loss of its clone's disk | fixed; [ME-76](ME-76.md) and [ME-77](ME-77.md) were remaining cases |
-| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | fixed; [ME-84](ME-84.md) is a remaining case, and [ME-86](ME-86.md) a false report that the fix causes |
+| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | fixed |
 | [ME-76](ME-76.md) | A process records only its first rollback | fixed; the fix caused [ME-83](ME-83.md) |
-| [ME-77](ME-77.md) | No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone | fixed; [ME-78](ME-78.md) is a remaining case |
-| [ME-78](ME-78.md) | No `DATA_LOSS` if no peer that recorded a clone answers during the recovery | open |
+| [ME-77](ME-77.md) | No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone | fixed |
+| [ME-78](ME-78.md) | No `DATA_LOSS` if no peer that recorded a clone answers during the recovery | fixed |
 | [ME-79](ME-79.md) | A restarted node fails a write whose only other healthy holder is a transfer target | fixed |
 | [ME-80](ME-80.md) | A write does not count the copy of a member that joined after its start | fixed |
 | [ME-81](ME-81.md) | An idle node with a stale view takes healthy peers for unreachable | fixed |
 | [ME-82](ME-82.md) | A peer's new disk hides a clone, and quorum reads miss `OK` writes | fixed |
 | [ME-83](ME-83.md) | A peer that returns to its own disk causes a false `DATA_LOSS` | fixed; no release had it |
-| [ME-84](ME-84.md) | A wrong clock hides a rollback or a clone that is revealed late | open |
+| [ME-84](ME-84.md) | A wrong clock hides a rollback or a clone that is revealed late | fixed |
 | [ME-85](ME-85.md) | No `DATA_LOSS` if the peer that recorded a clone stops after its sync | fixed |
-| [ME-86](ME-86.md) | An isolated start of a copy turns a later reboot into a false `DATA_LOSS` | open; a regression of the fix of [ME-75](ME-75.md) |
-| [ME-87](ME-87.md) | A late report of a stopped clone turns a forced removal into a false `DATA_LOSS` | open |
+| [ME-86](ME-86.md) | An isolated start of a copy turns a later reboot into a false `DATA_LOSS` | redefined |
+| [ME-87](ME-87.md) | A late report of a stopped clone turns a forced removal into a false `DATA_LOSS` | redefined |
 | [ME-88](ME-88.md) | A peer that returns stops quorum reads while one other replica is down | open |
-| [ME-89](ME-89.md) | A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS` | open |
+| [ME-89](ME-89.md) | A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS` | redefined |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |

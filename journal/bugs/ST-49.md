@@ -1,6 +1,6 @@
 # ST-49: A skipped write returns after its partition has moved
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the independent tester of the merge of skipped writes (a model). It is a regression from the last fix of [ST-33](ST-33.md).
 
@@ -43,3 +43,5 @@ The replica then backfills the partition, since another replica may already be c
 The cost is one backfill, which offers the metadata of the whole partition, for each partition with a merged write.
 
 **What remains.** An earlier release cannot take the page, so the write is still a hint until the upgrade has finished. `SkippedWriteUpgradeTest.replacedWriteDoesNotReturnIfAStallEndsAfterTheQuery` is the expected failure.
+
+**In 0.5.0.** The remaining case needed a member of an earlier release in the same quorum. Peer protocol 8 has none.

@@ -1,6 +1,6 @@
 # ST-51: A replay merges a refused write whose refusal record is corrupt
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the independent core tester (a model), by reading. The fixer confirmed it in tests of the real store. It was not shown on real processes.
 
@@ -27,3 +27,5 @@ Status: partly fixed
 **Tests.** `CorruptionTest.refusedWriteRemovesNoSiblingIfItsRefusalIsCorrupt` failed without the fix. `…InTheLastCommit` and `…AndFollowsARepair` are expected to fail.
 
 **Cost.** After a lost commit, the node fetches the skipped repairs again. No format changes.
+
+**In 0.5.0.** A write with a context to an uncached key is logged only after its lookup has admitted it, so no log has the context of a refused write. Such a write waits for the lookup and then for the sync, instead of for both at once. A replay that has lost a commit repeats every refusal, not only `SUPERSEDED`. `CorruptionTest.contextOfARefusedWriteIsNeverLogged` replaces the three tests. A write without a context that was refused for a key limit can still be replayed if its refusal is in a damaged last commit, like any write of a torn tail. It removes no other writer's value.

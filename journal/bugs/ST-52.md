@@ -1,6 +1,6 @@
 # ST-52: A node without partitions never ends the hold of its skipped writes
 
-Status: fixed, except during an upgrade
+Status: fixed
 
 **Found by** the independent tester (a model) of the last fix of [ST-33](ST-33.md), which caused it.
 
@@ -16,3 +16,5 @@ By that reading, the hold stays until the upgrade has finished. The removal and 
 
 **Tests.** `SkippedWriteTest.removalOfANodeWithSkippedWritesFinishes`, `removalOfANodeWithSkippedWritesWaitsForTheAcknowledgementOfALostPartner` and `SkippedWriteUpgradeTest.removalOfANodeWithSkippedWritesFinishesAfterTheUpgrade` fail without the fix.
 `removalOfANodeWithSkippedWritesFinishesDuringTheUpgrade` is expected to fail. `skipped_block_stops_node_removal.py` passed (1 run).
+
+**In 0.5.0.** The remaining case needed a member of an earlier release in the same quorum. Peer protocol 8 has none.

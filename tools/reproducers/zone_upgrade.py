@@ -57,7 +57,9 @@ class ZonedCluster(HostCluster if OPTIONS.host_run else Cluster):
         return self.directory / node / "node-0" if OPTIONS.host_run else self.directory / node
 
     def start_node(self, node):
-        super().start_node(node, self.settings if OPTIONS.host_run else (), zone=self.get_zone(node), **{"host-id": node})
+        super().start_node(
+            node, self.settings if OPTIONS.host_run else (), zone=self.get_zone(node), **{"host-id": node}
+        )
 
     def start_proxy(self, name, launcher, port):
         with open(self.directory / f"{name}.log", "ab") as log_file:

@@ -77,7 +77,7 @@ class LauncherIT {
   void givesOnlyForegroundThreadsShortTimeSlice() {
     // The warm-up would add the event loops of its synthetic nodes.
     List<String> threads = listThreadPolicies("--set jvm.warm_up=false", "a-loop");
-    assumeTrue(threads.contains("has time slices"), "needs JDK 22 and Linux 6.12");
+    assumeTrue(threads.contains("has time slices"), "needs Linux 6.12");
 
     assertThat(threads)
         .filteredOn(line -> line.endsWith("slice 300000"))
@@ -104,8 +104,7 @@ class LauncherIT {
         for task in /proc/$!/task/*; do
           awk -v name="$(<$task/comm)" '$1 == "se.slice" { print name, "slice", $3 }' $task/sched
         done
-        java_version=$("$(readlink /proc/$!/exe)" --version | awk 'NR == 1 { print int($2) }')
-        if [ $java_version -ge 22 ] && grep -q se.slice /proc/$!/sched &&
+        if grep -q se.slice /proc/$!/sched &&
           printf '6.12\\n%s\\n' "$(uname -r)" | sort -VC; then
           echo "has time slices"
         fi

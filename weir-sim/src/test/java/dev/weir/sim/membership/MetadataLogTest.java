@@ -7,8 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.cluster.membership.ClusterOperationException;
 import dev.weir.core.cluster.membership.ClusterOperations;
+import dev.weir.core.cluster.metadata.MetadataLog;
+import dev.weir.core.cluster.metadata.RaftStorage;
+import dev.weir.core.cluster.metadata.RecoveryFences;
+import dev.weir.core.cluster.metadata.RecoveryNumbers;
+import dev.weir.core.cluster.metadata.ViewStore;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Voter;
 import dev.weir.core.store.BlobStore;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -45,6 +52,44 @@ class MetadataLogTest {
 
     assertThat(driver.advanceEpoch()).isGreaterThan(epoch);
     assertThat(driver.waitForLeader()).isNotSameAs(leader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stoppedLogFailsItsProposals(boolean stopsFirst) {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
+    SimulatedHost host = driver.waitForLeader();
+    Voter voter =
+        driver.cluster.getView().getControl().voters().stream()
+            .filter(it -> it.node().equals(host.getId()))
+            .findFirst()
+            .orElseThrow();
+
+    var proposal =
+        driver.cluster.submitCall(
+            host,
+            node -> {
+              NodeContext context = node.getContext();
+              var log =
+                  new MetadataLog(
+                      context,
+                      new ViewStore(context),
+                      new RaftStorage(context),
+                      new RecoveryFences(context.blobs()),
+                      new RecoveryNumbers(context),
+                      voter);
+              if (stopsFirst) {
+                log.stop();
+              }
+              var outcome = log.confirmLeadership();
+              if (!stopsFirst) {
+                log.stop();
+              }
+              return outcome;
+            });
+    driver.cluster.runFor(Duration.ofMillis(10));
+
+    assertThat(proposal).isCompletedExceptionally();
   }
 
   /** A suspended voter may have resumed from a memory snapshot that lacks a committed entry. */

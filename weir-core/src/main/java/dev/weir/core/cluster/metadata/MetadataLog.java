@@ -33,10 +33,12 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,7 @@ public final class MetadataLog {
   private final ViewStateMachine stateMachine =
       new ViewStateMachine(this::publishView, this::failNode);
   private final ElectionBackoff backoff;
+  private final Set<CompletableFuture<?>> pendingOutcomes = new LinkedHashSet<>();
   private @Nullable Cancellable electionTimer;
   private RaftRole role = RaftRole.FOLLOWER;
   private boolean stopped;
@@ -115,9 +118,22 @@ public final class MetadataLog {
     raft.start();
   }
 
-  /** Runs no further MicroRaft task, so the storage is free for another run at once. */
+  /**
+   * Runs no further MicroRaft task, so the storage is free for another run at once. MicroRaft
+   * completes its futures in such tasks, so this fails them.
+   */
   public void stop() {
     stopped = true;
+    context.loop().execute(this::failPendingOutcomes);
+  }
+
+  private void failPendingOutcomes() {
+    List.copyOf(pendingOutcomes)
+        .forEach(
+            outcome ->
+                outcome.completeExceptionally(
+                    new OperationException(
+                        "this voter has left the metadata log before the commit")));
   }
 
   /** Returns whether this voter's removal has committed, or another process has superseded it. */
@@ -227,6 +243,11 @@ public final class MetadataLog {
   /** Continues in a later task: MicroRaft completes futures mid-step and swallows exceptions. */
   private <T> CompletableFuture<T> translateOutcome(CompletableFuture<Ordered<T>> outcome) {
     var translated = new CompletableFuture<T>();
+    pendingOutcomes.add(translated);
+    translated.whenComplete((result, failure) -> pendingOutcomes.remove(translated));
+    if (stopped) {
+      context.loop().execute(this::failPendingOutcomes);
+    }
     outcome.whenComplete(
         (ordered, failure) ->
             context

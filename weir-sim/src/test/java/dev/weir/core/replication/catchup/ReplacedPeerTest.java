@@ -71,6 +71,24 @@ class ReplacedPeerTest {
     assertThat(listLosses()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, -3_600_000})
+  void returnOfAnOldDiskAfterAllWereReplacedIsNoLoss(long clockSkewMs) {
+    original.crash();
+    restartAndConverge(original);
+    witness.cutPower();
+    DiskImage oldDisk = witness.getDisk().getImage().copy();
+    replaceDiskAndConverge(witness, new DiskImage());
+    replaceDiskAndConverge(partner, new DiskImage());
+    original.setClockSkewMs(clockSkewMs);
+    replaceDiskAndConverge(original, new DiskImage());
+    original.setClockSkewMs(0);
+
+    replaceDiskAndConverge(witness, oldDisk);
+
+    assertThat(listLosses()).isEmpty();
+  }
+
   /** The new disk catches up from the original, which stands in for the clone. */
   private void recordCloneOnNewDisk() {
     witness.cutPower();
