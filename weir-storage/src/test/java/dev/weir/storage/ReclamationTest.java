@@ -14,6 +14,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -258,6 +260,45 @@ class ReclamationTest extends StoreTestBase {
 
     setUptimeUnderFastClocks(DAY_MS + ttlMs);
     assertThat(fixture.listSegments(".values")).isEmpty();
+  }
+
+  /** Their segment has no age yet, and both clocks stand still. */
+  @Test
+  void unconfirmedValuesExpireByTheirOwnAgesAcrossARestart() throws IOException {
+    var uptimeMs = new AtomicLong(DAY_MS);
+    var ages =
+        new AgeProof() {
+          @Override
+          public long getProvenStampMs(long minStampMs, long maxStampMs) {
+            return UNPROVEN;
+          }
+
+          @Override
+          public long encodeCopyAge(long ageMs) {
+            return uptimeMs.get() - ageMs;
+          }
+
+          @Override
+          public long decodeCopyAgeMs(long copyAge) {
+            return uptimeMs.get() - copyAge;
+          }
+        };
+    Runnable setTime = () -> fixture.store.setExpiryTime(new ExpiryTime(0, 0, 0, ages));
+    KeyState write =
+        createPutAt(0, START_MS + 10 * MINUTE_MS).mapVersions(it -> it.withUnconfirmed(true));
+    fixture.loop.execute(setTime);
+    fixture.writeKeys(0, 1, number -> write);
+    fixture.writeCheckpoint();
+    uptimeMs.addAndGet(1_000);
+    fixture.writeKeys(1, 2, number -> write);
+    fixture.restartAfterPowerLoss();
+    fixture.loop.execute(setTime);
+
+    uptimeMs.set(DAY_MS + write.versions().get(0).getTtlMs());
+    assertThat(ReadTime.INITIAL.hasLiveVersion(fixture.read(0, StoreFixture.getKey(0)))).isFalse();
+    assertThat(ReadTime.INITIAL.hasLiveVersion(fixture.read(0, StoreFixture.getKey(1)))).isTrue();
+    uptimeMs.addAndGet(1_000);
+    assertThat(ReadTime.INITIAL.hasLiveVersion(fixture.read(0, StoreFixture.getKey(1)))).isFalse();
   }
 
   private void setUptimeUnderFastClocks(long uptimeMs) {

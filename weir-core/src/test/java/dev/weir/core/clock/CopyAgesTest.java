@@ -3,6 +3,13 @@ package dev.weir.core.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.codec.Codec;
+import dev.weir.core.store.ExpiryRange;
+import dev.weir.core.store.ExpiryTime;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -31,6 +38,32 @@ class CopyAgesTest {
     long getAgeMs(long stampMs) {
       return Math.max(stampMs, ages.getProvenStampMs(stampMs, stampMs)) - stampMs;
     }
+  }
+
+  @Test
+  void copyKeepsItsAgeOnAnotherNodeButNoUptimeOfThatNode() {
+    ExpiryTime source = new CopyAges(() -> realMs, 0, /* uptimeId= */ 1).createExpiryTime(0, 0);
+    ExpiryTime target =
+        new CopyAges(() -> realMs, DAY_MS, /* uptimeId= */ 2).createExpiryTime(0, 0);
+    var dot = new Dot(new Actor(true, new byte[1]), 1, 0);
+    Version value = Version.ofValue(dot, 1, 1 + MINUTE_MS, new byte[1]).withUnconfirmed(true);
+    KeyState stored = source.recordStorage(KeyState.ofWrite(value, VersionVector.EMPTY));
+    realMs += MINUTE_MS / 2;
+    KeyState repaired = target.recordStorage(readState(source, stored));
+    KeyState unread = target.recordStorage(stored);
+
+    realMs += MINUTE_MS / 2 - 1;
+    assertThat(readState(source, stored).versions()).noneMatch(Version::hasReachedTtl);
+    assertThat(readState(target, repaired).versions()).noneMatch(Version::hasReachedTtl);
+    realMs += 501;
+    assertThat(readState(source, stored).versions()).allMatch(Version::hasReachedTtl);
+    assertThat(readState(target, repaired).versions()).allMatch(Version::hasReachedTtl);
+    assertThat(readState(target, unread).versions()).noneMatch(Version::hasReachedTtl);
+    assertThat(readState(target, stored).versions()).noneMatch(Version::hasReachedTtl);
+  }
+
+  private static KeyState readState(ExpiryTime time, KeyState state) {
+    return time.dropExpiredValues(state, version -> ExpiryRange.NO_UPTIME);
   }
 
   /** Stamps are arbitrary here, except that no write starts below the horizon. */

@@ -60,6 +60,10 @@ public final class DiskImage {
     return position;
   }
 
+  public void putBlob(String name, byte[] content) {
+    blobs.put(name, content);
+  }
+
   public List<String> getBlobNames() {
     return List.copyOf(blobs.keySet());
   }

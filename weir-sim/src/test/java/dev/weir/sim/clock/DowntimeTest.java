@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Only wall clocks can measure an outage of all nodes, so the estimate hides values but frees none.
@@ -131,6 +132,22 @@ class DowntimeTest {
     setClockSkews(-SingleKeyScenario.HOUR_MS);
     cluster.getHosts().forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofMillis(6_500));
+
+    assertThat(readValues()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-43: wall time is set back before a measured age has reached the TTL",
+      withExceptions = AssertionError.class)
+  void restartOfAllProcessesUnderSlowClocksRevivesNoValueWithoutAMeasuredAge() {
+    startCluster(true, 600_000);
+    writeValue();
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    setClockSkews(-SingleKeyScenario.HOUR_MS);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(readValues()).isEmpty();
   }

@@ -287,6 +287,7 @@ class HandoffTest {
 
   @Test
   void refusesHintsOfNodeRemovedByForce() {
+    cluster.runFor(ONE_SECOND); // The new cluster's replicas save that they are caught up.
     crashReplicas(0, 1, 2);
     cluster.isolateHost(fallback);
     cluster.waitForResponse(cluster.submitWrite(fallback, KEY, "unacknowledged"));
