@@ -20,7 +20,7 @@ See [the design](late-rollbacks.md).
 
 | Check | Change | Reason |
 |---|---|---|
-| `LateDiskTest` (3), `LateConflictReportTest` (7), `ReplacedPeerTest` (1), `SameAddressCloneTest` (1), `LateRollbackTest` (1) | Expect `POSSIBLE_DATA_LOSS` instead of `DATA_LOSS` | The approved contract. Three of them were expected failures. |
+| `unobserved_rollback_discards_writes.py`, `LateDiskTest` (3), `LateConflictReportTest` (7), `ReplacedPeerTest` (1), `SameAddressCloneTest` (1), `LateRollbackTest` (1) | Expect `POSSIBLE_DATA_LOSS` instead of `DATA_LOSS` | The approved contract. Three of them were expected failures. |
 | `LateConflictReportTest.warningIsRaisedIfTheThirdReplica…` (2) | Heal the network before the assertion | The original warns when it hears from the witness. Its partner no longer asks for it. |
 | `LateConflictReportTest.warningIsRaisedIfTheOriginalDoesNotReach…` | Expects the warning also if the partner keeps its disk | The original cannot tell the two cases apart. |
 | `LateConflictReportTest.catchUpFinishesIfTheSourceStopsBeforeItsCheck` | Deleted | It tested that no catch-up waits for `SourceCheck`, which is gone. It had begun to fail: the third replica's readmission now wins a race with the partner's last sync, and the new placement epoch needs a sync from the stopped source. |

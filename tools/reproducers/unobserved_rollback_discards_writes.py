@@ -74,9 +74,9 @@ def run_scenario():
         cluster.start_nodes(["n0"])
         failures = []
         if "--control" not in sys.argv and "--unrecorded" not in sys.argv:
-            # The volume reveals that n0 and n1 had lost their copies at the same time.
-            if not wait_until(lambda: cluster.get_failed_checks() == ["DATA_LOSS"], 60):
-                failures.append(f"expected only DATA_LOSS, got {cluster.get_failed_checks()}")
+            # The volume reveals the rollback of n1 after its catch-up.
+            if not wait_until(lambda: cluster.get_failed_checks() == ["POSSIBLE_DATA_LOSS"], 60):
+                failures.append(f"expected only POSSIBLE_DATA_LOSS, got {cluster.get_failed_checks()}")
             cluster.run_cli("n0", "repair", "acknowledge-loss")
         require_precondition(wait_until(cluster.is_healthy, 60), f"failed checks: {cluster.get_failed_checks()}")
 
