@@ -3,22 +3,37 @@
 import contextlib
 import os
 import sys
+import time
 
 import redis
 
+REFRESH_INTERVAL_SECONDS = 10
+
 
 class ClusterClient(redis.RedisCluster):
-    """Sends a KV.PUT without a writer once.
+    """Sends a KV.PUT without a writer once, and refreshes the slot table periodically.
 
     RedisCluster repeats a command after a timeout, and each such attempt is a new write, which can
     take effect after a later delete. Version 4.3 has no option that turns those retries off.
+    It refreshes its table only after an error, so it would keep a slow node and ignore new ones.
     """
+
+    refresh_time = None
 
     def __deepcopy__(self, _memo):
         """Version 4.3 copies the client after a node fails, and cannot copy its locks."""
         return self
 
+    def refresh_slots_if_due(self):
+        now = time.monotonic()
+        if self.refresh_time is None:  # The constructor has just loaded the table.
+            self.refresh_time = now
+        elif now - self.refresh_time >= REFRESH_INTERVAL_SECONDS:
+            self.refresh_time = now
+            self.nodes_manager.initialize()
+
     def execute_command(self, *arguments, **options):
+        self.refresh_slots_if_due()
         if arguments[0] != "KV.PUT" or "WRITER" in arguments[3::2]:
             return super().execute_command(*arguments, **options)
         try:

@@ -266,6 +266,26 @@ class ExamplesIT {
   }
 
   @Test
+  void pythonClientRefreshesItsSlotTableWithoutAnError() {
+    String program =
+        """
+        import connection
+        from unittest import mock
+        with connection.open_client("%s") as client:
+            manager = client.nodes_manager
+            manager.initialize = mock.Mock(wraps=manager.initialize)
+            for elapsed_seconds in 0, connection.REFRESH_INTERVAL_SECONDS, 0:
+                client.refresh_time -= elapsed_seconds
+                client.execute_command("KV.GET", "absent")
+                print(manager.initialize.call_count)
+            print(len(client.execute_command("PING", target_nodes=client.ALL_NODES) and client.get_nodes()))
+        """
+            .formatted(address);
+
+    assertThat(runWithGeofenceDatabase(program)).containsExactly("0", "1", "1", "3");
+  }
+
+  @Test
   void geofenceUsesAnOlderSiblingAfterTheNewestHasExpired() {
     String program =
         """

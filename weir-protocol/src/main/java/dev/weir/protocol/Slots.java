@@ -19,6 +19,20 @@ public final class Slots {
     return crc & (SLOT_COUNT - 1);
   }
 
+  /**
+   * Returns which of {@code shardCount} equal ranges of consecutive slots has {@code key}, from 0.
+   * Such a range has few replicas, so a client that writes only its keys sends large batches.
+   *
+   * @throws IllegalArgumentException unless {@code shardCount} is from 1 to {@link #SLOT_COUNT}
+   */
+  public static int getShardIndex(byte[] key, int shardCount) {
+    if (shardCount < 1 || shardCount > SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "shardCount=" + shardCount + " is outside 1.." + SLOT_COUNT);
+    }
+    return getSlot(key) * shardCount / SLOT_COUNT;
+  }
+
   /** Returns the index of the first byte of the hash tag, for a {@code key} that has one. */
   public static int findTagStart(byte[] key) {
     return findByte(key, 0, '{') + 1;

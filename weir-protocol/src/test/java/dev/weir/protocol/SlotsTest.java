@@ -2,9 +2,11 @@ package dev.weir.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +25,25 @@ class SlotsTest {
   })
   void matchesReferenceSlots(String key, int expectedSlot) {
     assertThat(Slots.getSlot(key.getBytes(UTF_8))).isEqualTo(expectedSlot);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "foo, 1, 0",
+    "foo, 20, 14",
+    "é車, 20, 19",
+    "foo{{bar}}zap, 20, 4",
+    "foo, 16384, 12182"
+  })
+  void dividesTheSlotsIntoConsecutiveShards(String key, int shardCount, int expectedIndex) {
+    assertThat(Slots.getShardIndex(key.getBytes(UTF_8), shardCount)).isEqualTo(expectedIndex);
+  }
+
+  @Test
+  void refusesAShardCountOfZero() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Slots.getShardIndex(new byte[1], 0))
+        .withMessageContaining("shardCount=0");
   }
 
   @Property(seed = "1")
