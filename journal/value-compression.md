@@ -42,3 +42,17 @@ A dictionary contains parts of values, so it is user data.
 
 A node may shed any command unread. The client therefore sends plain values on a connection until the node has confirmed the dictionary, and needs no
 dictionary numbers or recovery path. Each value still carries Zstandard's dictionary id, 4 bytes, so that a bug gives an error and not a wrong value.
+
+## Gain by itself
+
+Three warm nodes of 2 cores took 20,000 mixed, skewed JSON writes/s and 2,000 reads/s over loopback, at 11a94620. Clients with and without compression alternated, for 12 s each,
+on a machine whose other cores were busy.
+
+| | Compressed | Plain |
+|---|---|---|
+| Client bytes per write | 880, 871, 881 | 3,098, 3,100, 3,100 |
+| Server CPU per write, µs | 91, 88, 87 | 103, 84, 92 |
+| Generator CPU per write, µs | 34, 34, 34 | 36, 29, 30 |
+| Write p99, ms | 14, 9.7, 10 | 17, 6.7, 10 |
+
+On loopback, where bytes are nearly free, the servers' cost is unchanged within the noise, and the client pays about 4 µs. Writes through a coordinator are not compressed.
