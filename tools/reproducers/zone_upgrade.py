@@ -10,7 +10,7 @@ import re
 import subprocess
 import time
 
-from lib.checked_load import REQUEST_RATES, SUCCESSES, CheckedLoad
+from lib.checked_load import LONG_TTL_S, REQUEST_RATES, SUCCESSES, CheckedLoad
 from lib.cluster import Cluster, delete_evidence
 from lib.harness import (
     HOST,
@@ -89,8 +89,36 @@ def select_zone_with_most_voters(cluster, zones):
     return max(zones, key=lambda zone: voter_counts[zone])
 
 
-def upgrade_zones(cluster):
-    """Return the failures of `weir status` between the steps."""
+class SplitWrites:
+    """Writes the same keys through every node in turn, so that the two releases replace each other's values."""
+
+    def __init__(self, cluster):
+        self.cluster, self.sequence, self.expected_sequences = cluster, 0, {}
+
+    def write_round(self):
+        failures, nodes = [], list(self.cluster.ports)
+        for index, node in enumerate(nodes):
+            self.sequence += 1
+            # Each node is the last writer of one group.
+            for group in nodes[index:]:
+                for ttl_s in (None, LONG_TTL_S):
+                    keys = tuple(build_keys(f"split:{group}:{ttl_s}", 20))
+                    counts = write_keys(self.cluster.ports[node], keys, sequence=self.sequence, ttl_s=ttl_s)
+                    self.expected_sequences[keys] = self.sequence
+                    if not set(counts) <= {"OK", "HINTED"}:
+                        failures.append(f"writes through {node} got {counts}")
+        return failures
+
+    def check_values(self):
+        results = [
+            (keys, read_keys(self.cluster.ports["n0"], keys, sequence=sequence))
+            for keys, sequence in self.expected_sequences.items()
+        ]
+        return [f"reads of {keys[0]} and its group: {it}" for keys, it in results if it != {"present": len(keys)}]
+
+
+def upgrade_zones(cluster, split_writes):
+    """Return the failures between the steps."""
     failures, zones = [], list(ZONES)
     while zones:
         zone = select_zone_with_most_voters(cluster, zones) if len(zones) == 2 else zones[0]
@@ -98,7 +126,9 @@ def upgrade_zones(cluster):
         cluster.upgrade_nodes(cluster.list_zone_nodes(zone))
         if zones:
             # Without the evidence, no read succeeds between the second zone's stop and the third one's start.
-            time.sleep(0 if OPTIONS.reboot and len(zones) == 1 else OPTIONS.pause_s)
+            pause_s = 0 if OPTIONS.reboot and len(zones) == 1 else OPTIONS.pause_s
+            time.sleep(pause_s)
+            failures += split_writes.write_round() if pause_s else []
             output = cluster.run_cli("n0", "status")[1]
             log_message(output)
             if "upgrade is under way" not in output or not any(f"zone '{it}'" in output for it in zones):
@@ -171,13 +201,14 @@ def run_scenario():
             set(write_keys(cluster.ports["n0"], expiring_keys, ttl_s=SHORT_TTL_S)) <= {"OK", "HINTED"}, "a write failed"
         )
         start_s = time.monotonic()
-        failures = []
+        split_writes = SplitWrites(cluster)
+        failures = split_writes.write_round()
         if OPTIONS.all_at_once:
             cluster.upgrade_nodes(nodes)
         else:
-            failures += upgrade_zones(cluster)
+            failures += upgrade_zones(cluster, split_writes)
         time.sleep(max(0, start_s + SHORT_TTL_S - time.monotonic()))
-        failures += check_final_state(cluster, loads, expiring_keys)
+        failures += check_final_state(cluster, loads, expiring_keys) + split_writes.check_values()
         for load in loads:
             failures += check_availability(load, start_s)
         return failures + [f"{node} exited with {status}" for node, status in cluster.list_exited_nodes().items()]

@@ -50,8 +50,8 @@ record Hello(
     TrafficClass trafficClass = Wire.readEnum(input, TrafficClass.values());
     byte[] nonce = Wire.readBytes(input);
     var versions = new VersionRange(input.readUnsignedShort(), input.readUnsignedShort());
-    if (input
-        .isReadable()) { // The hello of release 0.3.0 ends here. Its versions explain the refusal.
+    // The hello of release 0.3.0 ends here. Its versions explain the refusal.
+    if (input.isReadable()) {
       node =
           node.withHostIdentity(new HostIdentity(Wire.readString(input), Wire.readString(input)));
     }

@@ -26,9 +26,6 @@ final class HealthHistory {
   /** How long after a fault the nodes may take to notice its end. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** How long after the last fault a node may still be withdrawn: an election and a poll. */
-  private static final long READMISSION_NANOS = TimeUnit.SECONDS.toNanos(15);
-
   private static final long UNHEALTHY = Long.MAX_VALUE;
 
   /** No watermark advances while a replica catches up after a corruption. */
@@ -45,9 +42,6 @@ final class HealthHistory {
   private List<SimulatedHost> hosts = List.of();
 
   private long clusterHealthySinceNanos;
-
-  /** Unlike {@link #clusterHealthySinceNanos}, no view change resets it. */
-  private long faultFreeSinceNanos;
 
   private long corruptionNanos;
   private long placementsUnchangedSinceNanos;
@@ -79,7 +73,6 @@ final class HealthHistory {
       }
     }
     clusterHealthySinceNanos = updateSince(clusterHealthySinceNanos, isClusterHealthy());
-    faultFreeSinceNanos = updateSince(faultFreeSinceNanos, isFaultFree());
   }
 
   void recordCorruption() {
@@ -91,7 +84,6 @@ final class HealthHistory {
         updateSince(
             placementsUnchangedSinceNanos, cluster.getView().getTransferringPlacements().isEmpty());
     clusterHealthySinceNanos = updateSince(UNHEALTHY, isClusterHealthy());
-    faultFreeSinceNanos = updateSince(faultFreeSinceNanos, isFaultFree());
   }
 
   /** Returns since when the view is unchanged and all members are healthy, or a future time. */

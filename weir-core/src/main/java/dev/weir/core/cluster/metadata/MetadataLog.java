@@ -33,12 +33,11 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +81,7 @@ public final class MetadataLog {
   private final ViewStateMachine stateMachine =
       new ViewStateMachine(this::publishView, this::failNode);
   private final ElectionBackoff backoff;
-  private final Set<CompletableFuture<?>> pendingOutcomes = new LinkedHashSet<>();
+  private final List<CompletableFuture<?>> pendingOutcomes = new ArrayList<>();
   private @Nullable Cancellable electionTimer;
   private RaftRole role = RaftRole.FOLLOWER;
   private boolean stopped;
@@ -243,8 +242,8 @@ public final class MetadataLog {
   /** Continues in a later task: MicroRaft completes futures mid-step and swallows exceptions. */
   private <T> CompletableFuture<T> translateOutcome(CompletableFuture<Ordered<T>> outcome) {
     var translated = new CompletableFuture<T>();
+    pendingOutcomes.removeIf(CompletableFuture::isDone);
     pendingOutcomes.add(translated);
-    translated.whenComplete((result, failure) -> pendingOutcomes.remove(translated));
     if (stopped) {
       context.loop().execute(this::failPendingOutcomes);
     }

@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class FallbackSelector {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  private final NodeId selfId;
-
   private final PeerHealth health;
 
   /** Those probed in the interval that ends at {@link #nextProbeNanos}. */
@@ -38,7 +36,7 @@ final class FallbackSelector {
   private long nextProbeNanos;
 
   FallbackSelector(NodeContext context, PeerHealth health) {
-    this.selfId = context.selfId();
+
     this.health = health;
     nextProbeNanos = context.loop().getNanos();
   }
